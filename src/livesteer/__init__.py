@@ -1,0 +1,70 @@
+"""Look inside and adjust a parallel simulation while it runs.
+
+Names are imported on first use, so a simulation never pays for the client, nor a client for the ranks' side.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+from livesteer.model.errors import (
+    BadRequest,
+    Incomplete,
+    Overloaded,
+    SteeringError,
+    Unauthorized,
+    Unavailable,
+    UsageError,
+)
+
+if TYPE_CHECKING:
+    from livesteer import aio
+    from livesteer.client import connect
+    from livesteer.model.region import Point, Region
+    from livesteer.model.spec import Field, Param
+    from livesteer.model.view import View
+    from livesteer.rank.objects import Mesh, Parameters, Points
+    from livesteer.rank.steering import Steering, attach
+
+_HOMES = {
+    "connect": "client",
+    "Point": "model.region",
+    "Region": "model.region",
+    "Field": "model.spec",
+    "Param": "model.spec",
+    "View": "model.view",
+    "Mesh": "rank.objects",
+    "Parameters": "rank.objects",
+    "Points": "rank.objects",
+    "Steering": "rank.steering",
+    "attach": "rank.steering",
+}
+
+__all__ = [
+    "BadRequest",
+    "Field",
+    "Incomplete",
+    "Mesh",
+    "Overloaded",
+    "Param",
+    "Parameters",
+    "Point",
+    "Points",
+    "Region",
+    "Steering",
+    "SteeringError",
+    "Unauthorized",
+    "Unavailable",
+    "UsageError",
+    "View",
+    "aio",
+    "attach",
+    "connect",
+]
+
+
+def __getattr__(name: str) -> Any:
+    if name == "aio":
+        return import_module("livesteer.aio")
+    if name not in _HOMES:
+        raise AttributeError(f"module 'livesteer' has no attribute {name!r}")
+    return getattr(import_module(f"livesteer.{_HOMES[name]}"), name)

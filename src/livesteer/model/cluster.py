@@ -1,0 +1,60 @@
+"""The one file through which a run's processes find each other: `cluster.json`, in the run's folder."""
+
+from __future__ import annotations
+
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from livesteer.model.errors import UsageError
+
+FILE_NAME = "cluster.json"
+
+
+class GatewayPlace(Struct, frozen=True, forbid_unknown_fields=True):
+    public: str  # HOST:PORT for clients
+    tree: str  # HOST:PORT for stations, and for rank 0 when a run resumes or ends
+
+
+class LogPlace(Struct, frozen=True, forbid_unknown_fields=True):
+    """With no endpoints the log is a SQLite file beside the one gateway."""
+
+    endpoints: list[str] = []  # etcd client URLs
+    peers: list[str] = []  # peer URLs, when the run supervises its own members
+
+
+class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
+    run_id: str
+    secret: str  # admits a process to the links inside the cluster
+    gateways: list[GatewayPlace]
+    stations: list[str]  # HOST:PORT
+    nodes: list[str]  # names; neighbours in the list share a station
+    log: LogPlace = LogPlace()
+    budget: float = 0.05  # the share of step time that steering may add
+    shared_cores: bool | None = None  # whether agents take CPU from ranks; None works it out from affinities
+    heartbeat_s: float = 0.2
+    silence_s: float = 0.7
+    shm_dir: str = "/dev/shm"
+
+    def home_station(self, node: str) -> int:
+        if node not in self.nodes:
+            raise UsageError(f"node {node!r} is not in {FILE_NAME}; set LIVESTEER_NODE to one of its nodes")
+        return self.nodes.index(node) * len(self.stations) // len(self.nodes)
+
+    def node_dir(self, node: str) -> Path:
+        """Where one node's ranks and agent meet."""
+        return Path(self.shm_dir) / f"livesteer-{self.run_id}-{node}"
+
+
+def load_cluster(folder: str | Path) -> Cluster:
+    path = Path(folder) / FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_text("utf-8-sig"), type=Cluster)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise UsageError(f"cannot read {path}: {error}") from error
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)

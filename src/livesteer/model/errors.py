@@ -1,0 +1,56 @@
+"""The errors that users see."""
+
+from __future__ import annotations
+
+from typing import Any, ClassVar
+
+
+class SteeringError(Exception):
+    """Base of every error. `ticket` is set when a command's fate is unknown."""
+
+    code: ClassVar[str] = "error"
+    ticket: Any = None
+
+
+class BadRequest(SteeringError, ValueError):
+    """The request is malformed, out of range or names nothing. It changed nothing."""
+
+    code = "bad_request"
+
+
+class Unauthorized(SteeringError):
+    """The token is wrong, revoked or may only watch. The request changed nothing."""
+
+    code = "unauthorized"
+
+
+class Overloaded(SteeringError):
+    """There is no room for the request now. It changed nothing; try again in `retry_after` seconds."""
+
+    code = "overloaded"
+
+    def __init__(self, message: str, retry_after: float = 0.1) -> None:
+        super().__init__(message)
+        self.retry_after = retry_after
+
+
+class Unavailable(SteeringError):
+    """The run, or its log, could not be reached in time."""
+
+    code = "unavailable"
+
+
+class Incomplete(SteeringError):
+    """Part of the simulation did not answer. `reply` holds what arrived and what is missing."""
+
+    code = "incomplete"
+
+    def __init__(self, message: str, reply: Any = None) -> None:
+        super().__init__(message)
+        self.reply = reply
+
+
+class UsageError(SteeringError):
+    """The simulation called the library in a way that would break its promises."""
+
+    code = "usage"

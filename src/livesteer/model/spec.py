@@ -1,0 +1,87 @@
+"""Declarations: the objects that a simulation offers, with their fields, views and commands."""
+
+from __future__ import annotations
+
+from typing import Any, Literal
+
+from msgspec import Struct
+
+Kind = Literal["mesh", "points", "parameters"]
+ParamType = Literal["float", "int", "bool", "str", "region", "point", "array", "shape", "field"]
+
+
+class Param(Struct, frozen=True):
+    """One typed parameter of a command, a view or a parameters object. `type` is filled in when declared."""
+
+    default: Any = None
+    unit: str = ""
+    low: float | None = None
+    high: float | None = None
+    doc: str = ""
+    choices: tuple[str, ...] = ()
+    type: ParamType | None = None
+    required: bool = False
+    nullable: bool = False
+
+
+class Field(Struct, frozen=True):
+    """One field of a mesh or point set.
+
+    A `static` field is published again only after it is rebound or edited. A derived field is never stored:
+    `derive` is the import path of an elementwise function of the fields in `inputs`. `low` and `high` bound
+    what commands may write, and `effects` says what such a write invalidates.
+    """
+
+    unit: str = ""
+    dtype: str = "float64"
+    static: bool = False
+    writable: bool = True
+    low: float | None = None
+    high: float | None = None
+    derive: str | None = None
+    inputs: tuple[str, ...] = ()
+    effects: tuple[str, ...] = ()
+    doc: str = ""
+
+
+class CommandSpec(Struct, frozen=True):
+    params: dict[str, Param]
+    effects: tuple[str, ...] = ()
+    checked: bool = False
+    stock: bool = False
+    doc: str = ""
+
+
+class ViewSpec(Struct, frozen=True):
+    path: str
+    params: dict[str, Param] = {}
+    doc: str = ""
+
+
+class ObjectSpec(Struct, frozen=True):
+    """An object's whole declaration, the same on every rank that has the object."""
+
+    name: str
+    kind: Kind
+    incarnation: int = 0  # how often the name had been deleted before
+    domain: tuple[float, ...] = ()  # low corner, then high corner, x first
+    cells: tuple[int, ...] = ()  # across the domain at level 0, x first
+    levels: int = 1
+    ratio: int = 2
+    ghosts: int = 0
+    nested: bool = False  # False: patches tile the domain. True: they overlap, and the finest wins.
+    fields: dict[str, Field] = {}
+    params: dict[str, Param] = {}  # of a parameters object
+    effects: tuple[str, ...] = ()  # of setting one of them
+    regions: dict[str, Any] = {}  # named regions, in wire form
+    views: dict[str, ViewSpec] = {}
+    commands: dict[str, CommandSpec] = {}
+
+    @property
+    def key(self) -> str:
+        """Names this incarnation, so that a request never reaches a later object of the same name."""
+        return f"{self.name}#{self.incarnation}"
+
+    @property
+    def dim(self) -> int:
+        return len(self.domain) // 2

@@ -1,0 +1,67 @@
+"""Views: questions that are answered where the data is, and merged on the way up."""
+
+from __future__ import annotations
+
+from functools import cache
+from pkgutil import resolve_name
+from typing import Any, ClassVar
+
+from msgspec import Struct
+
+from livesteer.model.spec import ObjectSpec, Param
+
+
+class Plan(Struct, frozen=True):
+    """A checked query, as a gateway sends it down."""
+
+    args: dict[str, Any]  # in wire form; all that `answer`, `merge` and `finish` are given
+    cover: int | None = None  # the cover tiles that can contribute; None asks every node
+    needed: int | None = None  # once areas add up to this, the answer is whole whoever else is silent
+    cost_s: float = 2e-4  # a rough guess at the CPU time on the busiest node
+
+
+class Again(Struct, frozen=True):
+    """Returned by `finish` to ask all nodes once more, with other arguments."""
+
+    plan: Plan
+
+
+class View:
+    """Subclass this with `params`, `evaluate` and `merge`, and name the class by import path.
+
+    Agents run `evaluate` on the pieces of all their ranks at one step, stations and gateways run `merge`, and the
+    gateway runs `finish`. A partial answer may be made of numbers, text, lists, dicts and NumPy arrays; tuples
+    arrive as lists. None means that a node has nothing to add, and is never passed to `merge`.
+    """
+
+    params: ClassVar[dict[str, Param]] = {}
+
+    def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        """Check a client's arguments against `params`, or raise BadRequest."""
+        raise NotImplementedError
+
+    def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
+        """A node's partial answer, and the area that it accounts for towards `Plan.needed`."""
+        raise NotImplementedError
+
+    def evaluate(self, pieces: Any, args: dict[str, Any]) -> Any:
+        raise NotImplementedError
+
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        """Combine one or more partial answers into one. Order and grouping are arbitrary."""
+        raise NotImplementedError
+
+    def finish(
+        self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool
+    ) -> dict[str, Any] | Again:
+        """Make the reply from any number of partial answers: a dict with `value`, and whatever else helps."""
+        return {"value": self.merge(partials, args) if partials else None}
+
+
+@cache
+def load_view(path: str) -> View:
+    """The view at an import path. Paths come from the simulation's declarations, never from clients."""
+    view = resolve_name(path)()
+    if not isinstance(view, View):
+        raise TypeError(f"{path} is not a subclass of livesteer.View")
+    return view

@@ -1,0 +1,202 @@
+"""Messages between clients and gateways. Each response repeats its request's `id`; they may come in any order."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from msgspec import Struct
+
+from livesteer.model import errors
+from livesteer.model.entries import Blob, Command, Outcome
+from livesteer.model.spec import ObjectSpec
+
+TIMEOUT_S_MAX = 300.0
+PIPELINE_MAX = 256  # a client's commands that may be unanswered at once
+
+
+class Message(Struct, tag=True, omit_defaults=True):
+    id: int
+
+
+class Login(Message):
+    """The first message on a native link. Answered by Session."""
+
+    token: str
+
+
+class Session(Message):
+    run_id: str
+    user: str
+    can_steer: bool
+    position: int  # the log's position, which a new client puts in `Submit.born`
+
+
+class Ping(Message):
+    """Sent straight back, so that a client can tell a slow request from a silent gateway."""
+
+
+class Seen(Struct, frozen=True, array_like=True):
+    """The newest that a client has seen. It is never shown anything older."""
+
+    attempt: int = 0
+    step: int = -1
+    index: int = 0  # the last of its commands that it knows to be applied, or that a reply showed
+
+
+class Query(Message):
+    """Answered by Reply. With `step_min` it waits for that step, which is how subscriptions poll."""
+
+    object: str
+    view: str
+    args: dict[str, Any] = {}
+    timeout_s: float = 10.0
+    seen: Seen = Seen()
+    step_min: int = -1
+
+
+class Gap(Struct, frozen=True):
+    node: str | None  # None for ranks whose node has never been heard from
+    ranks: list[int]
+    reason: str
+    region: tuple[float, ...] | None = None  # a box around what the node last held
+
+
+class Reply(Message):
+    """`result` is what the view's `finish` returned: `value`, and others such as `position` or `unit`."""
+
+    attempt: int
+    step: int
+    time: float
+    index: int  # commands up to here are in the answer
+    result: dict[str, Any]
+    missing: list[Gap] = []
+    ended: bool = False  # this is the run's last step
+
+
+class Submit(Message):
+    """Answered by Ack once durably logged, or by Failure.
+
+    A client numbers its commands 1, 2, 3... and never reuses a number. Sending the same Submit again, to any
+    gateway, is safe and gets the same answer. A Failure that is `final` is in the log: the number is used up, no
+    copy can ever apply, and successors carry on. Any other Failure leaves the fate open, so the client sends the
+    command again before its successors. `void` gives up on the number: it is refused for good, unless it has
+    already been logged, in which case the answer is the Ack.
+    """
+
+    client: str
+    born: int
+    seq: int
+    object: str
+    command: str
+    args: dict[str, Any] = {}
+    incarnation: int | None = None
+    blob: Blob | None = None
+    acked: int = 0  # the highest index that this client has been acked; a log behind it has lost data
+    void: bool = False
+
+
+class Ack(Message):
+    index: int
+
+
+class Await(Message):
+    """Answered by Done once the entry's step is saved, or the run has ended without it."""
+
+    index: int
+    timeout_s: float = 10.0
+
+
+class Done(Message):
+    attempt: int
+    outcome: Outcome
+
+
+class Describe(Message):
+    """Answered by Catalogue, once the simulation has published a step."""
+
+    timeout_s: float = 10.0
+
+
+class Catalogue(Message):
+    objects: list[ObjectSpec]
+
+
+class History(Message):
+    """Answered by Records: the entries after `after`, or the newest if it is None."""
+
+    after: int | None = None
+    limit: int = 100
+
+
+class Record(Struct, frozen=True):
+    index: int
+    command: Command
+    outcome: Outcome | None
+
+
+class Records(Message):
+    records: list[Record]
+    head: int
+
+
+class Inspect(Message):
+    """Answered by Status. With `nodes` every agent is asked for its own figures."""
+
+    nodes: bool = False
+
+
+class NodeStatus(Struct):
+    name: str
+    ranks: list[int]
+    station: str | None
+    state: str  # ok, silent, lost or never seen
+    detail: dict[str, Any] = {}
+
+
+class Status(Message):
+    run_id: str
+    gateway: str
+    state: str  # waiting, running, stalled or ended
+    attempt: int
+    step: int | None
+    time: float | None
+    step_s: float
+    overhead: float  # the share of step time that steering takes, as the ranks count it
+    budget: float
+    ranks: int
+    ranks_reachable: int
+    holding_up: list[str]  # nodes that keep a stalled step from finishing
+    stations: dict[str, str]
+    nodes: list[NodeStatus]
+    pieces: dict[str, int]
+    logged: int
+    applied: int
+    problems: list[str]
+    counters: dict[str, float]
+
+
+class SetBudget(Message):
+    """Needs a steering token. Answered by Ack."""
+
+    budget: float
+
+
+class Failure(Message):
+    code: str
+    message: str
+    retry_after_s: float | None = None
+    final: bool = False
+
+    @classmethod
+    def of(cls, id: int, error: errors.SteeringError, final: bool = False) -> Failure:
+        return cls(id, error.code, str(error), getattr(error, "retry_after", None), final)
+
+    def error(self) -> errors.SteeringError:
+        if self.code == errors.Overloaded.code:
+            return errors.Overloaded(self.message, self.retry_after_s or 0.1)
+        kinds = {kind.code: kind for kind in (errors.BadRequest, errors.Unauthorized)}
+        return kinds.get(self.code, errors.Unavailable)(self.message)
+
+
+Request = Login | Ping | Query | Submit | Await | Describe | History | Inspect | SetBudget
+Response = Session | Ping | Reply | Ack | Done | Catalogue | Records | Status | Failure

@@ -1,0 +1,47 @@
+"""MessagePack with NumPy arrays. Only plain numbers can be carried in an array, so decoding never runs code."""
+
+from __future__ import annotations
+
+import struct
+from typing import Any
+
+import msgspec
+import numpy as np
+
+_ARRAY = 1
+_DTYPES = [np.dtype(code) for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")]
+_CODES = {dtype: code for code, dtype in enumerate(_DTYPES)}
+_HEADS = [struct.Struct(f"<BB{ndim}I") for ndim in range(7)]
+
+# What decoding can raise on bad bytes.
+DECODE_ERRORS = (msgspec.DecodeError, ValueError, IndexError, struct.error, RecursionError)
+
+
+def _encode_other(value: Any) -> Any:
+    if isinstance(value, np.ndarray):
+        dtype = value.dtype if value.dtype.isnative else value.dtype.newbyteorder()
+        if dtype not in _CODES or value.ndim >= len(_HEADS):
+            raise TypeError(f"cannot send a {value.ndim}-dimensional array of {value.dtype}")
+        head = _HEADS[value.ndim].pack(_CODES[dtype], value.ndim, *value.shape)
+        return msgspec.msgpack.Ext(_ARRAY, head + np.ascontiguousarray(value, dtype).data)
+    if isinstance(value, np.generic):
+        return value.item()
+    raise TypeError(f"cannot send a {type(value).__name__}")
+
+
+def _decode_array(code: int, data: memoryview) -> np.ndarray:
+    if code != _ARRAY:
+        raise ValueError(f"unknown extension {code}")
+    head = _HEADS[data[1]]
+    dtype, _, *shape = head.unpack_from(data)
+    return np.frombuffer(data, _DTYPES[dtype], offset=head.size).reshape(shape).copy()
+
+
+def decoder(kind: Any = Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(kind, ext_hook=_decode_array)
+
+
+_ENCODER = msgspec.msgpack.Encoder(enc_hook=_encode_other)
+encode = _ENCODER.encode
+encode_into = _ENCODER.encode_into
+decode = decoder().decode

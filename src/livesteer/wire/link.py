@@ -1,0 +1,149 @@
+"""A link: typed messages over a stream, each after a four-byte length.
+
+The side that dials opens with MAGIC, which no HTTP request starts with, so one port can serve both. A link
+that is sent too large a message, bytes that don't decode, or more than its peer will read, is dropped.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from typing import Any, cast
+
+import msgspec
+
+from livesteer.model.cluster import split_address
+from livesteer.wire import codec
+
+MAGIC = b"\x89LS1"
+LENGTH = struct.Struct("<I")
+GREETING_BYTES_MAX = 4096
+MESSAGE_BYTES_MAX = 64 << 20
+UNSENT_BYTES_MAX = 96 << 20
+
+logger = logging.getLogger(__name__)
+
+
+def frame(message: Any) -> bytearray:
+    data = bytearray(4)
+    codec.encode_into(message, data, 4)
+    LENGTH.pack_into(data, 0, len(data) - 4)
+    return data
+
+
+class Link(asyncio.Protocol):
+    """An accepted link takes only small messages until its owner, having seen a token, raises `bytes_max`."""
+
+    def __init__(
+        self,
+        decoder: msgspec.msgpack.Decoder[Any],
+        on_message: Callable[[Link, Any], None],
+        on_close: Callable[[Link], None],
+        *,
+        accepted: bool,
+    ) -> None:
+        self.on_message = on_message
+        self.on_close = on_close
+        self.bytes_max = GREETING_BYTES_MAX if accepted else MESSAGE_BYTES_MAX
+        self.closed = False
+        self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
+        self._clock = asyncio.get_running_loop().time
+        self.heard_at = self.sent_at = self._clock()
+        self._decode = decoder.decode
+        self._accepted = self._expects_magic = accepted
+        self._chunks: list[bytes | memoryview] = []
+        self._held = 0
+        self._wanted = 4
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        if not self._accepted:
+            self.transport.write(MAGIC)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close()
+
+    def data_received(self, data: bytes) -> None:
+        self.heard_at = self._clock()
+        self.received_bytes += len(data)
+        self._chunks.append(data)
+        self._held += len(data)
+        if self._held < self._wanted:
+            return
+        rest = memoryview(b"".join(self._chunks))
+        if self._expects_magic:
+            if rest[:4] != MAGIC:
+                return self.close()
+            self._expects_magic = False
+            rest = rest[4:]
+        self._wanted = 4
+        while len(rest) >= 4 and not self.closed:
+            size = LENGTH.unpack_from(rest)[0]
+            if size > self.bytes_max:
+                return self._drop(f"a message of {size} bytes is over the limit of {self.bytes_max}")
+            if len(rest) < 4 + size:
+                self._wanted = 4 + size
+                break
+            try:
+                message = self._decode(rest[4 : 4 + size])
+            except codec.DECODE_ERRORS as error:
+                return self._drop(f"a message is malformed: {error}")
+            rest = rest[4 + size :]
+            self.received_messages += 1
+            self.on_message(self, message)
+        self._held = len(rest)
+        self._chunks = [rest] if rest else []
+
+    def send(self, message: Any) -> None:
+        """Never waits, and does nothing once closed."""
+        if self.closed or self.transport.is_closing():
+            return
+        if self.transport.get_write_buffer_size() > UNSENT_BYTES_MAX:
+            logger.warning("dropping a link: its peer has stopped reading")
+            return self.transport.abort()
+        data = frame(message)
+        self.sent_at = self._clock()
+        self.sent_messages += 1
+        self.sent_bytes += len(data)
+        self.transport.write(data)
+
+    def close(self, *, flush: bool = False) -> None:
+        if self.closed:
+            return
+        self.closed = True
+        if flush:
+            self.transport.close()
+        else:
+            self.transport.abort()
+        self.on_close(self)
+
+    def _drop(self, reason: str) -> None:
+        logger.warning("dropping a link: %s", reason)
+        self.close()
+
+
+async def dial(
+    address: str,
+    decoder: msgspec.msgpack.Decoder[Any],
+    on_message: Callable[[Link, Any], None],
+    on_close: Callable[[Link], None],
+    tls: ssl.SSLContext | None = None,
+) -> Link:
+    _, link = await asyncio.get_running_loop().create_connection(
+        lambda: Link(decoder, on_message, on_close, accepted=False), *split_address(address), ssl=tls
+    )
+    return link
+
+
+def exchange(address: str, messages: list[Any], decoder: msgspec.msgpack.Decoder[Any], timeout_s: float) -> Any:
+    """Send messages on a new blocking connection, and return the first one back. Raises OSError on silence."""
+    with socket.create_connection(split_address(address), timeout_s) as stream, stream.makefile("rb") as reader:
+        stream.sendall(b"".join([MAGIC, *map(frame, messages)]))
+        try:
+            return decoder.decode(reader.read(min(LENGTH.unpack(reader.read(4))[0], MESSAGE_BYTES_MAX)))
+        except codec.DECODE_ERRORS as error:
+            raise ConnectionError(f"{address} closed the connection without an answer") from error
