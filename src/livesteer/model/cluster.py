@@ -22,6 +22,12 @@ class LogPlace(Struct, frozen=True, forbid_unknown_fields=True):
 
     endpoints: list[str] = []  # etcd client URLs
     peers: list[str] = []  # peer URLs, when the run supervises its own members
+    # Credentials for an existing etcd. Paths may be relative to the run's folder.
+    ca_file: str | None = None
+    cert_file: str | None = None
+    key_file: str | None = None
+    user: str | None = None
+    password: str | None = None
 
 
 class Cluster(Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,0 +1,318 @@
+"""The command log, as one gateway sees it: a replicated state machine over a Store.
+
+One task does all the work, in rounds. A round decides the waiting requests against the state (rules.py), and
+offers the result to the store as the next record. If another gateway took that position first, the round applies
+that gateway's record and decides again. Answers leave only after the store has returned the record, so an ack
+always follows the sync. Requests that arrive during a round share the next one.
+
+Nothing here uses a thread, a wall clock or randomness, so it runs unchanged in virtual time.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+import logging
+from collections import deque
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from livesteer.log import resume
+from livesteer.log.history import History, outcome_bytes
+from livesteer.log.records import Damaged
+from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Submission, clip
+from livesteer.log.state import State
+from livesteer.log.store import Store
+from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Outcome, Progress
+from livesteer.model.errors import SteeringError, Unavailable
+
+QUEUE_MAX = 16_384
+QUEUE_BYTES_MAX = 32 << 20
+BATCH_BYTES_MAX = 384 << 10  # with one more request, and the forks, still well under etcd's 1.5 MiB
+POLL_S = 0.25
+PATIENCE_S = 5.0  # for a batch that keeps losing its position to other gateways
+RIVAL_RECORDS = 6  # a gateway that wrote within this many records may be waiting for a turn
+PAUSE_S_MAX = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+class _Request(Struct):
+    decide: Callable[[Draft], Any]
+    size: int
+    future: asyncio.Future[Any]
+    alone: bool = False  # it reads stored history, so no other request may come before it in its record
+
+
+def _settle(future: asyncio.Future[Any], answer: Any) -> None:
+    if future.done():
+        return
+    if isinstance(answer, Exception):
+        future.set_exception(answer)
+    else:
+        future.set_result(answer)
+
+
+class CommandLog:
+    """Properties show committed state, which may lag other gateways' until `refresh` returns.
+
+    Requests are queued in call order, and are carried out even if their futures are cancelled. Unavailable
+    always leaves a request's fate open, and every request is safe to repeat.
+    """
+
+    def __init__(self, store: Store, state: State, run_id: str, writer: int) -> None:
+        self.store, self.run_id = store, run_id
+        self.on_change: Callable[[], None] = lambda: None
+        self.problem = ""  # why the last round failed, if it did
+        self.conflicts = 0  # rounds lost to another gateway
+        self._state, self._writer = state, writer
+        self._history = History(store, state, run_id)
+        self._loop = asyncio.get_running_loop()
+        self._queue: deque[_Request] = deque()
+        self._queue_bytes = 0
+        self._wake = asyncio.Event()
+        self._heard = 0  # the highest position that the store's watch has named
+        self._writers: deque[int] = deque(maxlen=RIVAL_RECORDS)
+        self._turn = (0, 0.0)  # the position, or failing that the time, at which this gateway may append again
+        self._worker: asyncio.Task[None] | None = None
+        self._snapshotter: asyncio.Task[None] | None = None
+
+    @classmethod
+    async def open(cls, store: Store, run_id: str, writer: int = 0) -> CommandLog:
+        """Reads the store to its end. The log then owns the store. `writer` tells gateways apart."""
+        snapshot = await store.load_snapshot()
+        log = cls(store, State.restore(snapshot) if snapshot else State.empty(run_id), run_id, writer)
+        await log._catch_up()
+        store.watch(log._hear)
+        log._worker = asyncio.create_task(log._work())
+        return log
+
+    async def close(self) -> None:
+        tasks = [task for task in (self._worker, self._snapshotter) if task]
+        self._worker = None
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        self._fail_queue("the command log is closed")
+        await self.store.close()
+
+    @property
+    def position(self) -> int:
+        return self._state.position
+
+    @property
+    def head(self) -> int:
+        return self._state.head
+
+    @property
+    def saved(self) -> int:
+        return self._state.saved
+
+    @property
+    def attempt(self) -> int:
+        return self._state.control.attempt
+
+    @property
+    def sealed(self) -> bool:
+        return self._state.control.sealed
+
+    @property
+    def budget(self) -> float | None:
+        return self._state.control.budget
+
+    @property
+    def skipped(self) -> list[int]:
+        return sorted(self._state.control.skipped)
+
+    async def entries(self, after: int, count_max: int, bytes_max: float = ENTRY_BYTES_MAX) -> list[Entry]:
+        """The entries that follow `after`. The first is returned whatever its size."""
+        return await self._history.entries(after, count_max, bytes_max)
+
+    async def hash_at(self, index: int) -> bytes:
+        return await self._history.hash_at(index)
+
+    async def outcomes(self, after: int, count_max: int) -> list[Outcome]:
+        """The saved outcomes that follow `after`, as they stand after any forks."""
+        return await self._history.outcomes(after, count_max)
+
+    def submit(self, submission: Submission) -> asyncio.Future[int]:
+        """Gives the entry's index. Raises Refused if that is final, and Unavailable if the fate is open."""
+        refusal = submission.refusal
+        size = 4 * min(len(refusal.message), MESSAGE_CHARS_MAX) if refusal else len(submission.body or b"")
+        size = min(size, ENTRY_BYTES_MAX) + len(submission.client) + 128
+        return self._enqueue(lambda draft: draft.submit(submission), size)
+
+    async def save_outcomes(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
+        """Saves those that extend the saved prefix, and returns its length. BadRequest for another attempt's."""
+        batch: list[Outcome] = []
+        size = 0
+        for outcome in sorted(outcomes, key=lambda outcome: outcome.index):
+            if size >= ENTRY_BYTES_MAX:
+                await self._save(attempt, batch, size)
+                batch, size = [], 0
+            batch.append(replace(outcome, error=clip(outcome.error)))
+            size += outcome_bytes(batch[-1])
+        return await self._save(attempt, batch, size)
+
+    def _save(self, attempt: int, outcomes: list[Outcome], size: int) -> asyncio.Future[int]:
+        return self._enqueue(lambda draft: draft.save(attempt, outcomes), size)
+
+    async def begin_attempt(self, nonce: str, progress: Progress | None, skip: Sequence[int]) -> int:
+        """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce."""
+        return await self._enqueue(
+            lambda draft: resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip)), alone=True
+        )
+
+    async def seal(self, attempt: int) -> int:
+        """Refuses later commands, until another attempt begins. Returns the last index."""
+        return await self._enqueue(lambda draft: draft.seal(attempt))
+
+    async def set_budget(self, budget: float) -> None:
+        await self._enqueue(lambda draft: draft.set_budget(budget))
+
+    async def refresh(self) -> None:
+        """Returns once the state holds everything that any gateway had committed before the call."""
+        await self._enqueue(lambda draft: None)
+
+    def _enqueue(self, decide: Callable[[Draft], Any], size: int = 0, alone: bool = False) -> asyncio.Future[Any]:
+        future = self._loop.create_future()
+        if self._worker is None:
+            future.set_exception(Unavailable("the command log is closed"))
+        elif len(self._queue) >= QUEUE_MAX or self._queue_bytes + size > QUEUE_BYTES_MAX:
+            future.set_exception(Unavailable("too many requests are waiting for the command log; try again"))
+        else:
+            self._queue.append(_Request(decide, size, future, alone))
+            self._queue_bytes += size
+            self._wake.set()
+        return future
+
+    def _hear(self, position: int) -> None:
+        if position > self.position:
+            self._heard = position
+            self._wake.set()
+
+    async def _work(self) -> None:
+        while True:
+            if not self._queue and self._heard <= self.position:
+                await self._sleep(POLL_S if self.store.shared else None)
+            try:
+                if self._queue:
+                    await self._await_turn()
+                    await self._commit()
+                else:
+                    self._heard = 0
+                    await self._catch_up()
+                self.problem = ""
+            except Exception as error:
+                if self.problem != str(error):
+                    logger.error("command log: %s", error, exc_info=not isinstance(error, SteeringError))
+                self.problem = str(error)
+                self._heard = 0
+                self._fail_queue(self.problem)
+
+    async def _sleep(self, timeout_s: float | None) -> None:
+        self._wake.clear()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._wake.wait()
+
+    async def _await_turn(self) -> None:
+        position, time = self._turn
+        while max(self.position, self._heard) < position and (left_s := time - self._loop.time()) > 1e-4:
+            await self._sleep(left_s)
+
+    def _give_way(self, round_s: float) -> None:
+        """The winner of a round hears first, so under load it would win every round. It lets the others go first.
+
+        A gateway that never wins leaves no trace, so a busy winner pauses even when it has seen no rival.
+        """
+        rivals = len(set(self._writers) - {self._writer}) or int(bool(self._queue))
+        if self.store.shared:
+            self._turn = self.position + rivals, self._loop.time() + min(rivals * round_s, PAUSE_S_MAX)
+
+    async def _commit(self) -> None:
+        """Answers the requests at the front of the queue."""
+        deadline = self._loop.time() + PATIENCE_S
+        while self._loop.time() < deadline:
+            if self._heard > self.position:
+                self._heard = 0
+                self._apply(await self.store.read(self.position + 1))
+            draft = Draft(self._state)
+            answers = await self._decide(draft)
+            if await self._offer(draft.record(self._writer)):
+                for answer in answers:
+                    request = self._queue.popleft()
+                    self._queue_bytes -= request.size
+                    _settle(request.future, answer)
+                return
+            self.conflicts += 1
+        raise Unavailable("other gateways are keeping the command log busy; try again")
+
+    async def _decide(self, draft: Draft) -> list[Any]:
+        answers: list[Any] = []
+        size = 0
+        while len(answers) < len(self._queue) and size < BATCH_BYTES_MAX:
+            request = self._queue[len(answers)]
+            if request.alone and answers:
+                break
+            try:
+                answer = request.decide(draft)
+                answers.append(await answer if inspect.iscoroutine(answer) else answer)
+            except SteeringError as error:
+                answers.append(error)
+            size += BATCH_BYTES_MAX if request.alone else request.size
+        return answers
+
+    async def _offer(self, record: bytes | None) -> bool:
+        """Whether the draft that made `record` stands. Either way the state moves on."""
+        if record is None:
+            found = await self.store.read(self.position + 1)
+            self._apply(found)
+            return not found
+        began = self._loop.time()
+        found = await self.store.append(self.position + 1, record, self._state.link)
+        if not found:
+            raise Damaged(
+                f"the command log's store no longer holds record {self.position}: it was lost or rolled back; "
+                "restore it, or start a new run"
+            )
+        won = found[0] == record
+        self._apply(found)
+        if won:
+            self._give_way(self._loop.time() - began)
+        return won
+
+    async def _catch_up(self) -> None:
+        while found := await self.store.read(self.position + 1):
+            self._apply(found)
+            if self._worker and (self._queue or len(found) == 1):
+                return
+
+    def _apply(self, found: list[bytes]) -> None:
+        for stored in found:
+            record, entries = self._state.apply(stored)
+            self._history.add(entries, record.outcomes)
+            self._writers.append(record.writer)
+            idle = self._snapshotter is None or self._snapshotter.done()
+            if self._state.unsnapped_bytes == 0 and record.writer == self._writer and self._worker and idle:
+                self._snapshotter = asyncio.create_task(self._snapshot(self.position, self._state.snapshot()))
+        if found:
+            try:
+                self.on_change()
+            except Exception:
+                logger.exception("the command log's listener failed")
+
+    async def _snapshot(self, position: int, snapshot: bytes) -> None:
+        try:
+            await self.store.save_snapshot(position, snapshot)
+        except SteeringError as error:
+            logger.warning("command log: no snapshot at position %d: %s", position, error)
+
+    def _fail_queue(self, why: str) -> None:
+        while self._queue:
+            _settle(self._queue.popleft().future, Unavailable(why))
+        self._queue_bytes = 0

@@ -1,0 +1,134 @@
+"""Entries and outcomes by index: the newest from memory, older ones from the store.
+
+There is no index on disk. Each record says how many entries and outcomes came before it, so bisection finds one.
+"""
+
+from __future__ import annotations
+
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import aclosing
+from typing import Generic, TypeVar
+
+from livesteer.log.records import Damaged, Record, decode_record
+from livesteer.log.state import State
+from livesteer.log.store import Store
+from livesteer.model.entries import BACKLOG_MAX, Entry, Outcome, genesis
+from livesteer.model.errors import BadRequest
+
+CACHED_MAX = 4 * BACKLOG_MAX
+CACHED_BYTES_MAX = 16 << 20
+MARKS_MAX = 256
+SCAN_RECORDS = 128  # bisection stops this near: one read of many records costs little more than a read of one
+
+T = TypeVar("T", Entry, Outcome)
+
+
+def outcome_bytes(outcome: Outcome) -> int:
+    """An upper bound on the stored size."""
+    return 80 + 4 * len(outcome.error) + 5 * len(outcome.ranks)
+
+
+class _Series(Generic[T]):
+    """One of the two numbered series that records hold."""
+
+    def __init__(
+        self,
+        store: Store,
+        before: Callable[[Record], int],
+        items: Callable[[Record], Iterable[T]],
+        size: Callable[[T], int],
+    ) -> None:
+        self._store, self._before = store, before
+        self._items: Callable[[Record], Iterable[T]] = items
+        self._size: Callable[[T], int] = size
+        self._cache: dict[int, T] = {}
+        self._cached_bytes = 0
+        self._marks: dict[int, int] = {}  # position -> items before it, from recent searches
+
+    def add(self, items: Iterable[T]) -> None:
+        cache = self._cache
+        for item in items:
+            cache[item.index] = item
+            self._cached_bytes += self._size(item)
+            while len(cache) > CACHED_MAX or self._cached_bytes > CACHED_BYTES_MAX:
+                self._cached_bytes -= self._size(cache.pop(item.index - len(cache) + 1))
+
+    async def get(self, after: int, last: int, bytes_max: float, position_max: int) -> list[T]:
+        """Items after `after` up to `last`. The first is returned whatever its size."""
+        found: list[T] = []
+        if after >= last:
+            return found
+        async with aclosing(self._walk(after + 1, position_max)) as items:  # type: ignore[type-var]
+            async for item in items:
+                bytes_max -= self._size(item)
+                if found and bytes_max < 0:
+                    break
+                found.append(item)
+                if item.index == last:
+                    break
+        return found
+
+    async def _walk(self, index: int, position_max: int) -> AsyncIterator[T]:
+        position = 0
+        while True:
+            while index in self._cache:
+                yield self._cache[index]
+                index += 1
+            position = position or await self._locate(index, position_max)
+            for record in await self._read(position, 2 * SCAN_RECORDS):
+                for item in self._items(record):
+                    if item.index == index:
+                        self._mark(position, record)
+                        yield item
+                        index += 1
+                position += 1
+
+    async def _locate(self, index: int, position_max: int) -> int:
+        """A position at or shortly before the record that holds `index`."""
+        low, before = max((mark for mark in self._marks.items() if mark[1] < index), default=(1, 0))
+        high = min((position for position, count in self._marks.items() if count >= index), default=position_max)
+        probe = low + SCAN_RECORDS if index - before < SCAN_RECORDS else (low + high) // 2  # the next page is near
+        while high - low > SCAN_RECORDS:
+            (record,) = await self._read(probe, 1)
+            self._mark(probe, record)
+            low, high = (probe, high) if self._before(record) < index else (low, probe)
+            probe = (low + high) // 2
+        return low
+
+    def _mark(self, position: int, record: Record) -> None:
+        self._marks[position] = self._before(record)
+        if len(self._marks) > MARKS_MAX:
+            del self._marks[next(iter(self._marks))]
+
+    async def _read(self, position: int, count_max: int) -> list[Record]:
+        found = await self._store.read(position, count_max)
+        if not found:
+            raise Damaged(f"record {position} has gone from the command log; restore the log, or start a new run")
+        return [decode_record(stored, position + offset) for offset, stored in enumerate(found)]
+
+
+class History:
+    def __init__(self, store: Store, state: State, run_id: str) -> None:
+        self.state, self.run_id = state, run_id
+        self._entries = _Series(store, lambda record: record.head, Record.entries, lambda entry: len(entry.body))
+        self._outcomes = _Series(store, lambda record: record.saved, lambda record: record.outcomes, outcome_bytes)
+
+    def add(self, entries: list[Entry], outcomes: list[Outcome]) -> None:
+        self._entries.add(entries)
+        self._outcomes.add(outcomes)
+
+    async def entries(self, after: int, count_max: int, bytes_max: float) -> list[Entry]:
+        after, state = max(after, 0), self.state
+        return await self._entries.get(after, min(after + count_max, state.head), bytes_max, state.position)
+
+    async def outcomes(self, after: int, count_max: int) -> list[Outcome]:
+        after, state = max(after, 0), self.state
+        found = await self._outcomes.get(after, min(after + count_max, state.saved), float("inf"), state.position)
+        return [state.control.amend(outcome) for outcome in found]
+
+    async def hash_at(self, index: int) -> bytes:
+        if not 0 <= index <= self.state.head:
+            raise BadRequest(f"the log has no entry {index}: it holds {self.state.head}")
+        if index == self.state.head:
+            return self.state.hash
+        return (await self.entries(index - 1, 1, 0))[0].hash if index else genesis(self.run_id)

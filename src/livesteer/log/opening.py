@@ -1,0 +1,97 @@
+"""Opening a run's log, wherever its cluster.json says it is, and copying it to a file."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+import tempfile
+from pathlib import Path
+
+from livesteer.log.command_log import CommandLog
+from livesteer.log.records import Damaged, decode_record, first_link, tag_of
+from livesteer.log.sqlite import SqliteStore, sync_folder
+from livesteer.log.store import Store
+from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.errors import Unavailable, UsageError
+
+logger = logging.getLogger(__name__)
+
+
+def log_path(cluster: Cluster, folder: str | Path) -> Path:
+    return Path(folder) / f"log-{cluster.run_id}.sqlite"
+
+
+def _store(cluster: Cluster, folder: str | Path, gateway_index: int) -> Store:
+    if not cluster.log.endpoints:
+        return SqliteStore(log_path(cluster, folder), cluster.run_id)
+    from livesteer.log.etcd import EtcdStore
+    from livesteer.log.etcd_client import connect
+
+    return EtcdStore(connect(cluster, Path(folder), gateway_index), cluster.run_id)
+
+
+async def open_log(cluster: Cluster, folder: str | Path, gateway_index: int = 0) -> CommandLog:
+    """Waits for etcd for as long as it takes, since a run's processes start in any order."""
+    if len(cluster.gateways) > 1 and not cluster.log.endpoints:
+        raise UsageError("several gateways need a log on etcd; name its endpoints under `log` in cluster.json")
+    store = _store(cluster, folder, gateway_index)
+    try:
+        while True:
+            try:
+                return await CommandLog.open(store, cluster.run_id, gateway_index)
+            except Unavailable as error:
+                if isinstance(error, Damaged) or not store.shared:
+                    raise
+                logger.warning("waiting for the command log: %s", error)
+                await asyncio.sleep(0.1)
+    except BaseException:
+        await store.close()
+        raise
+
+
+async def export(log: CommandLog, path: str | Path) -> None:
+    """Writes all that is committed as a SQLite log, which `read_script` reads. The file appears whole or not at all."""
+    await _copy(log.store, log.run_id, Path(path))
+
+
+async def export_run(folder: str | Path, path: str | Path) -> None:
+    """Exports the log of the run in `folder`. It needs no gateway, but a log on etcd needs its members."""
+    cluster = load_cluster(folder)
+    if not cluster.log.endpoints and not log_path(cluster, folder).exists():
+        raise UsageError(f"{log_path(cluster, folder)} doesn't exist; export on the gateway's machine")
+    store = _store(cluster, folder, 0)
+    try:
+        await _copy(store, cluster.run_id, Path(path))
+    finally:
+        await store.close()
+
+
+async def _copy(source: Store, run_id: str, path: Path) -> None:
+    if Path(f"{path}-wal").exists() or (isinstance(source, SqliteStore) and source.path.resolve() == path.resolve()):
+        raise UsageError(f"{path} is a log in use; export to another path")
+    try:
+        with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
+            copy = SqliteStore(Path(scratch) / "log", run_id)
+            try:
+                await _copy_records(source, copy, first_link(run_id))
+            finally:
+                await copy.close()
+            if Path(f"{copy.path}-wal").exists():
+                raise OSError("there was no room to finish the file")
+            os.replace(copy.path, path)
+        sync_folder(path.parent)
+    except OSError as error:
+        raise UsageError(f"cannot write {path}: {error}") from error
+
+
+async def _copy_records(source: Store, copy: SqliteStore, link: bytes) -> None:
+    position = 1
+    while True:
+        found, first = await source.read(position), (position, link)
+        for stored in found:
+            decode_record(stored, position, link)
+            position, link = position + 1, tag_of(stored)
+        await copy.extend(first[0], found, first[1])
+        if not found:
+            return

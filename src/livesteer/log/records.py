@@ -1,0 +1,118 @@
+"""What is stored: a chain of records, numbered from 1. A record's number is its *position*.
+
+A record holds decisions, never requests. Reading a log back therefore depends on no limit or rule, and a later
+release that changes one still gets the same history. The structs here are the stored format: add fields at the
+end, with defaults, and raise FORMAT for anything that an older release would misread.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from hashlib import blake2b
+
+import msgspec
+from msgspec import Struct
+
+from livesteer.model.entries import Entry, Outcome, chain, genesis
+from livesteer.model.errors import Unavailable
+
+FORMAT = 1
+TAG_BYTES = 8
+
+
+class Damaged(Unavailable):
+    """The store doesn't hold the history that it should. Waiting won't help."""
+
+
+class Refusal(Struct, frozen=True, array_like=True):
+    code: str
+    message: str
+    retry_after_s: float | None = None
+
+
+class Verdict(Struct, frozen=True, array_like=True):
+    """One sequence number of one client, used up: by the body of the next entry, or by a refusal."""
+
+    client: str
+    seq: int
+    digest: bytes  # TAG_BYTES long
+    result: bytes | Refusal
+
+
+class Control(Struct, frozen=True, omit_defaults=True):
+    """The run's attempts and forks. A record that changes any of it carries all of it."""
+
+    attempt: int = 1
+    nonces: tuple[str, ...] = ()  # of the newest attempts; the last began `attempt`
+    sealed: bool = False
+    budget: float | None = None
+    skipped: frozenset[int] = frozenset()
+    moved: tuple[tuple[int, int, int], ...] = ()  # (first index, last index, step), oldest fork first
+
+    def amend(self, outcome: Outcome) -> Outcome:
+        """A saved outcome, as it stands after the forks."""
+        for first, last, step in self.moved:
+            if first <= outcome.index <= last:
+                outcome = msgspec.structs.replace(outcome, step=step)
+        if outcome.index in self.skipped:
+            return Outcome(outcome.index, outcome.step, "skipped", 0)
+        return outcome
+
+
+class Record(Struct, frozen=True, array_like=True):
+    link: bytes  # the tag of the record before, or the run's first link
+    writer: int
+    head: int  # entries before this record
+    saved: int  # outcomes before this record
+    hash: bytes  # the hash at `head`; empty if the record has no verdicts
+    verdicts: list[Verdict]
+    outcomes: list[Outcome]
+    control: Control | None = None
+
+    def entries(self) -> Iterator[Entry]:
+        index, hash = self.head, self.hash
+        for verdict in self.verdicts:
+            if isinstance(verdict.result, bytes):
+                index, hash = index + 1, chain(hash, verdict.result)
+                yield Entry(index, verdict.result, hash)
+
+
+def tag(data: bytes) -> bytes:
+    return blake2b(data, digest_size=TAG_BYTES).digest()
+
+
+def first_link(run_id: str) -> bytes:
+    return tag(genesis(run_id))
+
+
+_ENCODER = msgspec.msgpack.Encoder(order="deterministic")
+_DECODER = msgspec.msgpack.Decoder(Record)
+
+
+def seal_bytes(value: Struct) -> bytes:
+    """The stored form of a record or snapshot: the format's number, the value, and a checksum of both."""
+    data = bytes([FORMAT]) + _ENCODER.encode(value)
+    return data + tag(data)
+
+
+def unseal_bytes(stored: bytes, what: str) -> bytes:
+    if tag(stored[:-TAG_BYTES]) != tag_of(stored):
+        raise Damaged(f"{what} of the command log fails its checksum; restore the log from a copy")
+    if stored[0] > FORMAT:
+        raise Damaged(f"{what} of the command log has format {stored[0]}; upgrade Livesteer, which reads {FORMAT}")
+    return stored[1:-TAG_BYTES]
+
+
+def tag_of(stored: bytes) -> bytes:
+    """Names a record and, through its link, every record before it."""
+    return stored[-TAG_BYTES:]
+
+
+def decode_record(stored: bytes, position: int, link: bytes | None = None) -> Record:
+    record = _DECODER.decode(unseal_bytes(stored, f"record {position}"))
+    if link is not None and record.link != link:
+        raise Damaged(
+            f"record {position} of the command log doesn't follow the one before: the log belongs to another run, "
+            "or was rolled back and written again; restore it, or start a new run"
+        )
+    return record

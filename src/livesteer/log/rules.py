@@ -1,0 +1,159 @@
+"""How requests are decided. No I/O and no clock.
+
+A Draft decides requests against one state and becomes the record that would follow it. Its answers hold only if
+that record is stored at that position or, when it has nothing to store, if the state is shown to be the newest.
+Otherwise the draft is thrown away and the requests are decided again.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from livesteer.log import records
+from livesteer.log.records import Record, Refusal, Verdict
+from livesteer.log.state import Receipt, State
+from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+
+MESSAGE_CHARS_MAX = 2000
+CLIENT_CHARS_MAX = 256
+
+
+class Refused(SteeringError):
+    """A final refusal: no copy of this command can ever apply."""
+
+    def __init__(self, code: str, message: str, retry_after_s: float | None = None) -> None:
+        super().__init__(message)
+        self.code = code  # type: ignore[misc]
+        self.message = message
+        self.retry_after_s = self.retry_after = retry_after_s
+
+
+class Forgotten(Unavailable):
+    """The log can no longer tell whether it holds this command. This copy was not logged."""
+
+    code = "forgotten"
+
+
+class RefusalLike(Protocol):
+    @property
+    def code(self) -> str: ...
+    @property
+    def message(self) -> str: ...
+    @property
+    def retry_after_s(self) -> float | None: ...
+
+
+class Submission(Struct, frozen=True):
+    """A command as one gateway judged it. `digest` covers what the client asked for, and is the same in each copy."""
+
+    client: str
+    born: int
+    seq: int
+    digest: bytes
+    body: bytes | None = None
+    refusal: RefusalLike | None = None
+
+
+def clip(text: str) -> str:
+    """Text that is short enough to store, and can be encoded."""
+    return text[:MESSAGE_CHARS_MAX].encode(errors="replace").decode()
+
+
+class Draft:
+    """Each method returns its request's answer or raises it. One that raises anything but Refused changed nothing."""
+
+    def __init__(self, state: State) -> None:
+        self.state = state
+        self.head, self.saved, self.control = state.head, state.saved, state.control
+        self._verdicts: list[Verdict] = []
+        self._outcomes: list[Outcome] = []
+        self._seqs: dict[str, int] = {}
+        self._receipts: dict[tuple[str, int], Receipt] = {}
+
+    def record(self, writer: int) -> bytes | None:
+        state = self.state
+        control = None if self.control == state.control else self.control
+        if not (self._verdicts or self._outcomes or control):
+            return None
+        hash = state.hash if self._verdicts else b""
+        return records.seal_bytes(
+            Record(state.link, writer, state.head, state.saved, hash, self._verdicts, self._outcomes, control)
+        )
+
+    def submit(self, submission: Submission) -> int:
+        client, seq, digest = submission.client, submission.seq, records.tag(submission.digest)
+        if seq < 1 or len(client) > CLIENT_CHARS_MAX:
+            raise Refused(
+                BadRequest.code, f"seq starts at 1, and a client's name has {CLIENT_CHARS_MAX} letters at most"
+            )
+        last = self._last_seq(submission)
+        if seq > last + 1:
+            raise Unavailable(f"command {seq} came before command {last + 1} of the same client; send that one first")
+        if seq == last + 1:
+            result = self._judge(submission)
+            self._verdicts.append(Verdict(client, seq, digest, result))
+            self.head += isinstance(result, bytes)
+            self._seqs[client] = seq
+            self._receipts[client, seq] = digest, self.head if isinstance(result, bytes) else result
+        receipt = self._receipts.get((client, seq)) or self.state.clients[client].receipt(seq)
+        if receipt is None:
+            raise Forgotten(f"command {seq} is too far behind this client's newest, {last}; look in the history")
+        logged_digest, answer = receipt
+        if logged_digest != digest:
+            raise Refused(BadRequest.code, f"this client used seq {seq} for another command; never reuse a number")
+        if isinstance(answer, Refusal):
+            raise Refused(answer.code, answer.message, answer.retry_after_s)
+        return answer
+
+    def _last_seq(self, submission: Submission) -> int:
+        if submission.client in self._seqs:
+            return self._seqs[submission.client]
+        if known := self.state.clients.get(submission.client):
+            return known.seq
+        if submission.born < self.state.horizon:
+            raise Forgotten("the log no longer remembers this client; connect again, and look in the history")
+        if submission.born > self.state.position:
+            raise Unavailable(
+                f"this client has seen position {submission.born} of the log, which ends at {self.state.position}: "
+                "the log has lost records; restore it, or start a new run"
+            )
+        return 0
+
+    def _judge(self, submission: Submission) -> bytes | Refusal:
+        if given := submission.refusal:
+            return Refusal(given.code, clip(given.message), given.retry_after_s)
+        if self.control.sealed:
+            return Refusal(BadRequest.code, "the run has ended, and takes no more commands")
+        if not submission.body or len(submission.body) > ENTRY_BYTES_MAX:
+            return Refusal(BadRequest.code, f"a command takes 1 to {ENTRY_BYTES_MAX} bytes; send less at a time")
+        if self.head - self.saved >= BACKLOG_MAX:
+            return Refusal(Overloaded.code, f"{BACKLOG_MAX} commands are waiting for the simulation", 0.5)
+        return submission.body
+
+    def save(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
+        """Saves those that extend the saved prefix."""
+        self._fence(attempt)
+        for outcome in outcomes:
+            if outcome.index == self.saved + 1 <= self.head and outcome.step is not None:
+                if outcome.status == "not_applied":
+                    break
+                self._outcomes.append(outcome)
+                self.saved += 1
+        return self.saved
+
+    def seal(self, attempt: int) -> int:
+        self._fence(attempt)
+        self.control = replace(self.control, sealed=True)
+        return self.head
+
+    def set_budget(self, budget: float) -> None:
+        self.control = replace(self.control, budget=float(budget))
+
+    def _fence(self, attempt: int) -> None:
+        if attempt != self.control.attempt:
+            raise BadRequest(f"attempt {attempt} is not the run's current attempt, {self.control.attempt}")

@@ -1,0 +1,119 @@
+"""The state that the records add up to, in bounded memory.
+
+The client table is a cache with a horizon. When a client is dropped, the horizon moves up to its last record. A
+stranger born before the horizon may be such a client, so it is never taken for a new one.
+"""
+
+from __future__ import annotations
+
+import struct
+from collections import OrderedDict
+
+import msgspec
+from msgspec import Struct
+
+from livesteer.log import records
+from livesteer.log.records import TAG_BYTES, Control, Record, Refusal, Verdict
+from livesteer.model.entries import Entry, genesis
+from livesteer.wire.api import PIPELINE_MAX
+
+CLIENTS_MAX = 16_384
+CLIENT_BYTES_MAX = 8 << 20
+SNAPSHOT_EVERY_BYTES = 4 << 20
+RECORD_WEIGHT = 1024  # what a record counts for beyond its bytes: a snapshot at least every 4,096 records
+
+_RECEIPT = struct.Struct(f"<{TAG_BYTES}sQ")  # digest, index (0 for a refusal)
+Receipt = tuple[bytes, int | Refusal]
+
+
+class Client(Struct, array_like=True, gc=False):
+    seq: int = 0
+    position: int = 0  # of its last record
+    receipts: bytearray = msgspec.field(default_factory=bytearray)  # the last is for `seq`
+    refusals: dict[int, Refusal] = {}
+    refusal_bytes: int = 0
+
+    def receipt(self, seq: int) -> Receipt | None:
+        offset = len(self.receipts) - (self.seq - seq + 1) * _RECEIPT.size
+        if offset < 0:
+            return None
+        digest, index = _RECEIPT.unpack_from(self.receipts, offset)
+        return digest, index or self.refusals[seq]
+
+    def add(self, verdict: Verdict, index: int) -> None:
+        self.seq = verdict.seq
+        self.receipts += _RECEIPT.pack(verdict.digest, index)
+        if isinstance(verdict.result, Refusal):
+            self.refusals[self.seq] = verdict.result
+            self.refusal_bytes += _weight(verdict.result)
+        del self.receipts[: -PIPELINE_MAX * _RECEIPT.size]
+        if dropped := self.refusals.pop(self.seq - PIPELINE_MAX, None):
+            self.refusal_bytes -= _weight(dropped)
+
+    @property
+    def size(self) -> int:
+        return len(self.receipts) + self.refusal_bytes
+
+
+def _weight(refusal: Refusal) -> int:
+    return len(refusal.message) + 200
+
+
+class State(Struct):
+    """Also the stored form of a snapshot."""
+
+    link: bytes
+    hash: bytes
+    position: int = 0
+    head: int = 0
+    saved: int = 0
+    control: Control = Control()
+    horizon: int = 0
+    client_bytes: int = 0
+    unsnapped_bytes: int = 0  # 0 just after a record whose writer owes a snapshot
+    clients: dict[str, Client] = {}  # an OrderedDict, least recently active first
+
+    def __post_init__(self) -> None:
+        self.clients = OrderedDict(self.clients)  # finding a plain dict's first key slows down as keys are dropped
+
+    @classmethod
+    def empty(cls, run_id: str) -> State:
+        return cls(records.first_link(run_id), genesis(run_id))
+
+    @classmethod
+    def restore(cls, snapshot: bytes) -> State:
+        return msgspec.msgpack.decode(records.unseal_bytes(snapshot, "the snapshot"), type=cls)
+
+    def snapshot(self) -> bytes:
+        return records.seal_bytes(msgspec.structs.replace(self, clients=self.clients))
+
+    def apply(self, stored: bytes) -> tuple[Record, list[Entry]]:
+        """Takes in the next record, or raises Damaged and changes nothing."""
+        record = records.decode_record(stored, self.position + 1, self.link)
+        entries = list(record.entries())
+        self.position += 1
+        self.link = records.tag_of(stored)
+        for verdict in record.verdicts:
+            accepted = isinstance(verdict.result, bytes)
+            self.head += accepted
+            self._remember(verdict, self.head if accepted else 0)
+        if entries:
+            self.hash = entries[-1].hash
+        self.saved += len(record.outcomes)
+        self.control = record.control or self.control
+        self.unsnapped_bytes += len(stored) + RECORD_WEIGHT
+        if self.unsnapped_bytes >= SNAPSHOT_EVERY_BYTES:
+            self.unsnapped_bytes = 0
+        return record, entries
+
+    def _remember(self, verdict: Verdict, index: int) -> None:
+        client = self.clients.pop(verdict.client, None) or Client()
+        self.client_bytes -= client.size
+        client.add(verdict, index)
+        client.position = self.position
+        self.client_bytes += client.size
+        self.clients[verdict.client] = client
+        while len(self.clients) > CLIENTS_MAX or self.client_bytes > CLIENT_BYTES_MAX:
+            oldest = self.clients.pop(next(iter(self.clients)))
+            self.client_bytes -= oldest.size
+            self.horizon = oldest.position

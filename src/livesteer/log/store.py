@@ -1,0 +1,54 @@
+"""What a CommandLog needs from the place where records are kept."""
+
+from __future__ import annotations
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable
+
+READ_RECORDS_MAX = 512
+READ_BYTES_MAX = 2 << 20
+
+
+class Store(ABC):
+    """Numbered records that never change. Every call is linearizable, and ends within seconds.
+
+    A call that raises Unavailable may still have had its effect, then or later.
+    """
+
+    shared = False  # whether other gateways append too
+
+    @abstractmethod
+    async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
+        """Durably stores `record` at `position`, if the store ends with the record before, whose tag is `link`.
+
+        Returns what `read(position)` now would. So the caller won if the first is its own, and an empty list means
+        that the store has lost records.
+        """
+
+    @abstractmethod
+    async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
+        """Consecutive records from `position` on: at least one, if there are any."""
+
+    @abstractmethod
+    async def load_snapshot(self) -> bytes | None: ...
+
+    @abstractmethod
+    async def save_snapshot(self, position: int, snapshot: bytes) -> None:
+        """Keeps the state after `position`, and tidies up. A snapshot only saves time: the records stay."""
+
+    def watch(self, wake: Callable[[int], None]) -> None:  # noqa: B027
+        """Calls `wake(position)` when others append. Calls may be late, lost or repeated."""
+
+    async def close(self) -> None:  # noqa: B027
+        pass
+
+
+def page(records: Iterable[bytes]) -> list[bytes]:
+    """As many of the first records as one read may return."""
+    taken, size = [], 0
+    for record in records:
+        taken.append(record)
+        size += len(record)
+        if size >= READ_BYTES_MAX:
+            break
+    return taken
