@@ -8,6 +8,7 @@ from typing import Any, ClassVar
 
 from msgspec import Struct
 
+from livesteer.model.params import bind, check
 from livesteer.model.spec import ObjectSpec, Param
 
 
@@ -38,13 +39,14 @@ class View:
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         """Check a client's arguments against `params`, or raise BadRequest."""
-        raise NotImplementedError
+        return Plan(check(spec, self.params, args))
 
     def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
         """A node's partial answer, and the area that it accounts for towards `Plan.needed`."""
-        raise NotImplementedError
+        return self.evaluate(pieces, bind(pieces.spec, self.params, args)), 0
 
     def evaluate(self, pieces: Any, args: dict[str, Any]) -> Any:
+        """A node's partial answer. Here a region in `args` is a Region, and a point a Point."""
         raise NotImplementedError
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:

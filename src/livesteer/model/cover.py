@@ -1,0 +1,59 @@
+"""Covers: which of 64 x 64 tiles over a domain's x and y something may touch, as the bits of an int.
+
+A node's cover holds every tile that its pieces touch, and a query's every tile that can contribute. When the two
+share no tile, the node has nothing to add. Tile (column, row) is bit `row * 64 + column`.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from livesteer.model.spec import ObjectSpec
+
+SIDE = 64
+ALL = (1 << SIDE * SIDE) - 1
+_STRIPES = [sum(1 << SIDE * row for row in range(rows)) for rows in range(SIDE + 1)]
+
+
+def rectangle(column0: int, row0: int, column1: int, row1: int) -> int:
+    """The tiles from one corner to the other, both included."""
+    stripe = _STRIPES[row1 - row0 + 1]
+    return ((stripe << column1 + 1) - (stripe << column0)) << SIDE * row0
+
+
+def of_tiles(columns: np.ndarray, rows: np.ndarray) -> int:
+    tiles = np.zeros(SIDE * SIDE, bool)
+    tiles[rows * SIDE + columns] = True
+    return int.from_bytes(np.packbits(tiles, bitorder="little").tobytes(), "little")
+
+
+def of_positions(spec: ObjectSpec, positions: np.ndarray) -> int:
+    """The tiles that hold (n, dim) positions. One outside the domain counts in the nearest tile."""
+    return of_tiles(*_tiles(spec, positions).T)
+
+
+def of_box(spec: ObjectSpec, box: Sequence[float]) -> int:
+    """The tiles in which `of_positions` can put a position inside the box."""
+    dim = len(box) // 2
+    return rectangle(*_tiles(spec, np.array([box[:2], box[dim : dim + 2]])).ravel().tolist())
+
+
+def _tiles(spec: ObjectSpec, positions: np.ndarray) -> np.ndarray:
+    low, high = np.array(spec.domain[:2]), np.array(spec.domain[spec.dim : spec.dim + 2])
+    return np.fmin(np.fmax((positions[:, :2] - low) * (SIDE / (high - low)), 0), SIDE - 1).astype(np.int64)
+
+
+def bounds(spec: ObjectSpec, bits: int) -> tuple[float, ...] | None:
+    """A box around the tiles, or None when there are none or the object has no domain."""
+    if not bits or not spec.domain:
+        return None
+    data = np.frombuffer(bits.to_bytes(SIDE * SIDE // 8, "little"), np.uint8)
+    rows, columns = np.unpackbits(data, bitorder="little").reshape(SIDE, SIDE).nonzero()
+    box = list(spec.domain)
+    for axis, tiles in enumerate((columns, rows)):
+        low, high = spec.domain[axis], spec.domain[axis + spec.dim]
+        box[axis] = low + (high - low) * int(tiles.min()) / SIDE
+        box[axis + spec.dim] = low + (high - low) * (int(tiles.max()) + 1) / SIDE
+    return tuple(box)

@@ -1,0 +1,98 @@
+"""A mesh's geometry: how positions map to cells.
+
+A position is turned into a cell of the finest level once, and into coarser cells by integer division. So patches
+that tile the domain also tile any set of samples, whatever the rounding.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+
+from livesteer.model import cover
+from livesteer.model.spec import ObjectSpec
+
+# Rows of `Grid.axes`, which is how kernels see a grid. Its columns are x, y and z.
+ORIGIN, END, DENSITY, COUNT, SPACING = range(5)
+
+Cells = tuple[int, int, int, int, int, int]  # a box of finest cells: low corner, then exclusive high corner
+
+
+class Grid:
+    """A 2-D mesh is treated as one cell thick."""
+
+    def __init__(self, domain: tuple[float, ...], cells: tuple[int, ...], levels: int, ratio: int) -> None:
+        self.dim = dim = len(cells)
+        self.low, self.high = tuple(map(float, domain[:dim])), tuple(map(float, domain[dim:]))
+        self.scales = np.array([ratio ** (levels - 1 - level) for level in range(levels)])  # finest cells to a cell
+        self.counts = tuple(int(count) * ratio ** (levels - 1) for count in cells)
+        extent = np.subtract(self.high, self.low)
+        self.density = tuple((self.counts / extent).tolist())
+        self.spacing = extent / np.outer(self.scales[::-1], cells)  # (levels, dim)
+        self.axes = np.ones((SPACING + levels, 3))
+        self.axes[ORIGIN] = 0
+        self.axes[:, :dim] = [self.low, self.high, self.density, self.counts, *self.spacing]
+        self.areas_fit = math.prod(self.counts) < 1 << 62
+
+    def index(self, axis: int, position: float) -> int:
+        """The finest cell at a position: -1 below the domain, and the count above it."""
+        if position < self.low[axis]:
+            return -1
+        if position > self.high[axis]:
+            return self.counts[axis]
+        return min(int((position - self.low[axis]) * self.density[axis]), self.counts[axis] - 1)
+
+    def indices(self, axis: int, positions: np.ndarray) -> np.ndarray:
+        """`index` for positions that only rise or only fall."""
+        low, high, count = self.low[axis], self.high[axis], self.counts[axis]
+        scaled = (positions - low) * self.density[axis]
+        if 0 <= scaled[0] < count - 1 and 0 <= scaled[-1] < count - 1:
+            return scaled.astype(np.int64)
+        found = np.minimum(np.maximum(scaled, 0), count - 1).astype(np.int64)
+        found[positions < low] = -1
+        found[positions > high] = count
+        return found
+
+    def box(self, bounds: Sequence[float]) -> list[float]:
+        """A region's bounds as six numbers. A flat region is given the whole height."""
+        if len(bounds) == 6:
+            return list(bounds)
+        bottom, top = (self.low[2], self.high[2]) if self.dim == 3 else (0.0, 1.0)
+        return [bounds[0], bounds[1], bottom, bounds[2], bounds[3], top]
+
+    def reach(self, box: Sequence[float]) -> Cells | None:
+        """Finest cells around a six-number box, with one to spare for rounding. None if it misses the domain."""
+        lo, hi = [0, 0, 0], [1, 1, 1]
+        for axis, count in enumerate(self.counts):
+            low, density = self.low[axis], self.density[axis]
+            if box[axis] >= self.high[axis] or box[axis + 3] <= low:
+                return None
+            first, last = int((box[axis] - low) * density) - 1, int((box[axis + 3] - low) * density) + 2
+            lo[axis], hi[axis] = first if first > 0 else 0, last if last < count else count
+        return lo[0], lo[1], lo[2], hi[0], hi[1], hi[2]
+
+    def cover(self, cells: Cells) -> int:
+        width, height, side = self.counts[0], self.counts[1], cover.SIDE
+        return cover.rectangle(
+            cells[0] * side // width,
+            cells[1] * side // height,
+            (cells[3] - 1) * side // width,
+            (cells[4] - 1) * side // height,
+        )
+
+    def centres(self, level: int, axis: int, cells: np.ndarray) -> np.ndarray:
+        return self.low[axis] + (cells + 0.5) * self.spacing[level, axis]
+
+    def centre(self, level: int, cell: Sequence[int]) -> list[float]:
+        spacing = self.spacing[level].tolist()
+        return [low + (cell[axis] + 0.5) * spacing[axis] for axis, low in enumerate(self.low)]
+
+
+_grid = lru_cache(256)(Grid)
+
+
+def grid_of(spec: ObjectSpec) -> Grid:
+    return _grid(spec.domain, spec.cells, spec.levels, spec.ratio)

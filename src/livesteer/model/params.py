@@ -1,0 +1,245 @@
+"""Typed parameters: declared by a simulation, checked once at a gateway, and bound where they are used."""
+
+from __future__ import annotations
+
+import inspect
+import math
+import types
+from collections.abc import Callable, Iterable, Mapping
+from numbers import Integral, Real
+from typing import Annotated, Any, Literal, Union, get_args, get_origin, get_type_hints
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.model.errors import BadRequest, UsageError
+from livesteer.model.region import Point, Region, box, brief, coordinates
+from livesteer.model.spec import ObjectSpec, Param, ParamType
+
+TEXT_CHARS_MAX = 4096
+ARRAY_ITEMS_MAX = 1 << 21
+ARRAY_DIMS_MAX = 4
+SAMPLES_MAX = 1 << 21  # 16 MiB of float64
+_INT_MAX = (1 << 63) - 1
+
+_TYPES: dict[Any, ParamType] = {
+    bool: "bool",
+    int: "int",
+    float: "float",
+    str: "str",
+    Region: "region",
+    Point: "point",
+    np.ndarray: "array",
+}
+_NO_OBJECT = ObjectSpec("", "parameters")
+
+
+def typed(param: Param) -> Param:
+    """The parameter with its type filled in from its default, and that default checked and in wire form."""
+    default = param.default.item() if isinstance(param.default, np.generic) else param.default
+    kind = param.type or _TYPES.get(type(default))
+    if kind is None:
+        raise UsageError(f"cannot tell a parameter's type from the default {brief(default)}; give Param(type=...)")
+    param = replace(param, type=kind, default=default, choices=tuple(param.choices))
+    if default is None or kind == "field" or (kind == "region" and isinstance(default, str)):
+        return param
+    try:
+        return replace(param, default=_CHECKS[kind](_NO_OBJECT, "the default", param, default))
+    except BadRequest as error:
+        raise UsageError(str(error)) from error
+
+
+def declare(handler: Callable[..., Any]) -> dict[str, Param]:
+    """A command's parameters, from its handler's signature. The first parameter is the target."""
+    try:
+        signature = inspect.signature(handler)
+        scope = {"Region": Region, "Point": Point, "Param": Param, **getattr(handler, "__globals__", {})}
+        parameters = list(signature.parameters.values())[1:]
+        hints = _hints({p.name: p.annotation for p in parameters if p.annotation is not p.empty}, scope)
+        return {p.name: _declare_one(p, hints.get(p.name)) for p in parameters}
+    except (NameError, UsageError) as error:
+        raise UsageError(f"cannot declare the command {getattr(handler, '__name__', handler)}: {error}") from error
+
+
+def _hints(annotations: dict[str, Any], scope: dict[str, Any]) -> dict[str, Any]:
+    # The target's annotation is left out: it often names a class that is imported only for type checkers.
+    holder = types.SimpleNamespace(__annotations__=annotations)
+    return get_type_hints(holder, scope, include_extras=True)
+
+
+def _declare_one(parameter: inspect.Parameter, hint: Any) -> Param:
+    if parameter.kind not in (parameter.POSITIONAL_OR_KEYWORD, parameter.KEYWORD_ONLY):
+        raise UsageError(f"{parameter} must be a parameter that can be given by name")
+    param, nullable = Param(), parameter.default is None
+    while (origin := get_origin(hint)) is not None:
+        members = get_args(hint)
+        if origin is Annotated:
+            param = next((extra for extra in members[1:] if isinstance(extra, Param)), param)
+            hint = members[0]
+        elif origin in (Union, types.UnionType) and len(members) == 2 and type(None) in members:
+            nullable, hint = True, members[members[0] is type(None)]
+        elif origin is Literal and all(isinstance(member, str) for member in members):
+            param, hint = replace(param, choices=members), str
+        else:
+            hint = origin
+    default = param.default if parameter.default is parameter.empty else parameter.default
+    kind = param.type or _TYPES.get(type(default) if hint is None else hint)
+    if kind is None:
+        raise UsageError(f"annotate {parameter.name} as float, int, bool, str, Region, Point or numpy.ndarray")
+    required = parameter.default is parameter.empty and default is None and kind != "region"
+    return typed(replace(param, default=default, type=kind, required=required, nullable=nullable or param.nullable))
+
+
+def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]) -> dict[str, Any]:
+    """Every parameter's value in wire form, defaults included. A region defaults to the whole domain."""
+    for name in args:
+        if name not in params:
+            raise BadRequest(f"there is no parameter {brief(name)}; {offer('parameters', params)}")
+    checked = {}
+    for name, param in params.items():
+        if param.type is None:
+            param = typed(param)
+        value = args.get(name)
+        if value is None and not (param.nullable and name in args):
+            if param.required:
+                raise BadRequest(f"{name} is required: give a value of type {param.type}")
+            value = param.default
+            if value is None and param.type == "region" and not param.nullable:
+                value = spec.domain
+        checked[name] = None if value is None else _CHECKS[param.type](spec, name, param, value)
+    return checked
+
+
+def bind(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]) -> dict[str, Any]:
+    """Checked arguments as handlers take them: with Region, Point and array objects."""
+    bound = dict(args)
+    for name, value in args.items():
+        if value is not None and name in params:
+            convert = _BINDS.get(params[name].type or typed(params[name]).type)
+            if convert is not None:
+                bound[name] = convert(value)
+    return bound
+
+
+def offer(what: str, names: Iterable[str]) -> str:
+    """The end of an error message that lists the valid choices."""
+    listed = ", ".join(names)
+    return f"the {what} are {listed}" if listed else f"there are no {what}"
+
+
+def check_range(name: str, value: float, low: float | None, high: float | None, unit: str = "") -> None:
+    if low is not None and value < low:
+        raise BadRequest(f"{name} must be at least {f'{low:.15g} {unit}'.strip()}, not {value!r}")
+    if high is not None and value > high:
+        raise BadRequest(f"{name} must be at most {f'{high:.15g} {unit}'.strip()}, not {value!r}")
+
+
+def _float(spec: ObjectSpec, name: str, param: Param, value: Any) -> float:
+    if type(value) is not float:
+        if isinstance(value, bool) or not isinstance(value, (int, Real)):
+            raise BadRequest(f"{name} must be a number, not {brief(value)}")
+        value = float(value) if abs(value) < 1e308 else math.inf
+    if not math.isfinite(value):
+        raise BadRequest(f"{name} must be finite, not {value}")
+    check_range(name, value, param.low, param.high, param.unit)
+    return value
+
+
+def _int(spec: ObjectSpec, name: str, param: Param, value: Any) -> int:
+    if type(value) is not int:
+        whole = isinstance(value, Integral) or (isinstance(value, float) and value.is_integer())
+        if isinstance(value, bool) or not whole:
+            raise BadRequest(f"{name} must be a whole number, not {brief(value)}")
+        value = int(value)
+    if abs(value) > _INT_MAX:
+        raise BadRequest(f"{name} must fit in 64 bits")
+    check_range(name, value, param.low, param.high, param.unit)
+    return value
+
+
+def _bool(spec: ObjectSpec, name: str, param: Param, value: Any) -> bool:
+    if not isinstance(value, (bool, np.bool_)):
+        raise BadRequest(f"{name} must be true or false, not {brief(value)}")
+    return bool(value)
+
+
+def _str(spec: ObjectSpec, name: str, param: Param, value: Any) -> str:
+    if not isinstance(value, str):
+        raise BadRequest(f"{name} must be text, not {brief(value)}")
+    if len(value) > TEXT_CHARS_MAX:
+        raise BadRequest(f"{name} has {len(value)} characters, and the limit is {TEXT_CHARS_MAX}")
+    if param.choices and value not in param.choices:
+        raise BadRequest(f"{name} cannot be {brief(value)}; {offer('choices', param.choices)}")
+    return value
+
+
+def _field(spec: ObjectSpec, name: str, param: Param, value: Any) -> str:
+    if not isinstance(value, str) or value not in spec.fields:
+        raise BadRequest(f"{spec.name} has no field {brief(value)}; {offer('fields', spec.fields)}")
+    return value
+
+
+def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
+    if isinstance(value, str):
+        if value not in spec.regions:
+            raise BadRequest(f"{spec.name} has no region {brief(value)}; {offer('named regions', spec.regions)}")
+        value = spec.regions[value]
+    wire = box(value) if isinstance(value, (list, tuple)) else Region.parse(value).to_wire()
+    if isinstance(wire, list) and len(wire) > len(spec.domain) > 0:
+        raise BadRequest(f"{spec.name} is 2-D, so {name} must be [x0, y0, x1, y1], not 6 numbers")
+    return wire
+
+
+def _point(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[float]:
+    return coordinates(value, name, (spec.dim,) if spec.domain else (2, 3))
+
+
+def _shape(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[int]:
+    if isinstance(value, np.ndarray) and value.size == 2:
+        value = value.tolist()
+    if not isinstance(value, (list, tuple)) or len(value) != 2:
+        raise BadRequest(f"{name} must be [rows, columns], not {brief(value)}")
+    rows, columns = _int(spec, name, param, value[0]), _int(spec, name, param, value[1])
+    if rows < 1 or columns < 1:
+        raise BadRequest(f"{name} must have at least one row and one column, not {rows} x {columns}")
+    if rows * columns > SAMPLES_MAX:
+        raise BadRequest(f"{name} {rows} x {columns} is over the limit of {SAMPLES_MAX} samples; gather the field instead")
+    return [rows, columns]
+
+
+def check_array(spec: ObjectSpec, name: str, param: Param, value: Any) -> np.ndarray:
+    """A rectangular array of finite numbers within the parameter's range."""
+    if not isinstance(value, np.ndarray):
+        items, inner, dims = 1, value, 0
+        while isinstance(inner, (list, tuple)) and inner and dims <= ARRAY_DIMS_MAX:
+            items, inner, dims = items * len(inner), inner[0], dims + 1
+        if items > ARRAY_ITEMS_MAX:
+            raise BadRequest(f"{name} has {items} numbers, and the limit in a list is {ARRAY_ITEMS_MAX}")
+        try:
+            value = np.array(value, ndmin=1) if isinstance(inner, (int, Real, list, tuple)) else None
+        except ValueError:
+            raise BadRequest(f"{name} must be a rectangular array: its rows differ in length") from None
+    if value is None or value.dtype.kind not in "biuf" or not 1 <= value.ndim <= ARRAY_DIMS_MAX:
+        raise BadRequest(f"{name} must be an array of numbers, with 1 to {ARRAY_DIMS_MAX} dimensions")
+    if value.size:
+        least, greatest = value.min().item(), value.max().item()
+        if not (math.isfinite(least) and math.isfinite(greatest)):
+            at = np.argwhere(~np.isfinite(value))[0].tolist()
+            raise BadRequest(f"{name} must be finite, but {name}{at} is {value[tuple(at)]}")
+        check_range(name, least, param.low, None, param.unit)
+        check_range(name, greatest, None, param.high, param.unit)
+    return value
+
+
+_CHECKS: dict[Any, Callable[[ObjectSpec, str, Param, Any], Any]] = {
+    "float": _float,
+    "int": _int,
+    "bool": _bool,
+    "str": _str,
+    "field": _field,
+    "region": _region,
+    "point": _point,
+    "shape": _shape,
+    "array": check_array,
+}
+_BINDS: dict[Any, Callable[[Any], Any]] = {"region": Region.parse, "point": Point, "array": np.asarray, "shape": tuple}
