@@ -1,0 +1,5 @@
+"""`python -m saltmarsh`."""
+
+from saltmarsh.cli import main
+
+main()

@@ -1,0 +1,191 @@
+"""One rank's timestep loop, from the first boundary to the summary."""
+
+from __future__ import annotations
+
+import sys
+import time
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from dataclasses import asdict, astuple
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TextIO
+
+import numpy as np
+
+from saltmarsh import checkpoint
+from saltmarsh.comm import Communicator
+from saltmarsh.gauges import Gauges
+from saltmarsh.model import Model
+from saltmarsh.options import Options
+from saltmarsh.patches import Memory
+from saltmarsh.quadtree import DOMAIN
+from saltmarsh.regrid import Counts
+
+if TYPE_CHECKING:
+    from saltmarsh.steered import Steered
+
+STOP = 0.0  # a dt that no rank needs, so the wish to stop rides in the reduction that each step has anyway
+
+Summary = dict[str, Any]
+
+
+class Boundary:
+    """What a hook sees of one rank between two steps. Its arrays are valid until the hook returns."""
+
+    domain = DOMAIN
+
+    def __init__(self, model: Model) -> None:
+        patches = model.patches
+        self.model = model
+        self.step, self.time, self.comm = model.step, model.time, model.comm
+        self.cells = model.grid.cells
+        self.revision, self.level, self.row = patches.revision, patches.level, patches.row
+        self.fields = patches.fields
+        self.gauges: Gauges = model.gauges
+        self.breach: Mapping[str, float] = model.breach
+
+    @property
+    def lo(self) -> np.ndarray:
+        """Each patch's first cell (n, 2), x first, in cells of its own level."""
+        return self.model.grid.first_cells(self.model.patches.key, self.model.patches.level)
+
+    @property
+    def hi(self) -> np.ndarray:
+        return self.lo + self.model.grid.patch_size
+
+    @property
+    def speed_max(self) -> np.ndarray:
+        """For each patch, an upper bound on its speed."""
+        return self.model.speed_bounds()[self.model.patches.row]
+
+
+Hook = Callable[[Boundary], bool | None]
+
+
+class _Clock:
+    """Step times, kept apart for steps with steering off and on."""
+
+    def __init__(self, warm_up: int, log: TextIO | None) -> None:
+        self._warm_up = warm_up
+        self._log = log
+        self._seconds, self._steps = [0.0, 0.0], [0, 0]
+        self.restart()
+
+    def restart(self) -> None:
+        self._last = time.perf_counter()
+
+    def tick(self, model: Model, steered: bool) -> None:
+        began, self._last = self._last, time.perf_counter()
+        seconds = self._last - began
+        if self._warm_up:
+            self._warm_up -= 1
+        else:
+            self._seconds[steered] += seconds
+            self._steps[steered] += 1
+        if self._log:
+            self._log.write(f"{model.step} {time.time():.6f} {seconds * 1e3:.4f} {steered:d} {model.moved_fraction}\n")
+
+    def mean_ms(self, *kinds: bool) -> float | None:
+        steps = sum(self._steps[kind] for kind in kinds)
+        return round(sum(self._seconds[kind] for kind in kinds) / steps * 1e3, 4) if steps else None
+
+
+class Simulation:
+    """A model, its steering if it has any, and the loop. All of it is collective."""
+
+    def __init__(self, options: Options, comm: Communicator, hook: Hook | None, interrupted: Callable[[], bool]):
+        self._options = options
+        self._hook = hook
+        self._interrupted = interrupted
+        self._hook_is_done = False
+        self._deadline = float("inf")
+        saved = checkpoint.find(options)
+        self._resumed = saved is not None
+        if options.resume and not saved and comm.rank == 0:
+            print(f"saltmarsh: no checkpoint in {options.checkpoint_dir} yet; starting at step 0", file=sys.stderr)
+        self._steered: Steered | None = None
+        if options.steering:
+            from saltmarsh import steered  # a bare run must not load the steering library
+
+            self._steered = steered.Steered(options, comm, saved.manifest.steering if saved else None)
+        self.model = Model(options, comm, self._steered.memory if self._steered else Memory(), saved)
+        if saved:
+            saved.restore(self.model)
+        if self._steered:
+            self._steered.declare(self.model)
+        self._active = self._steered  # None while --alternate has steering off
+        self._own_memory = Memory()
+
+    def run(self) -> Summary:
+        options, model = self._options, self.model
+        with ExitStack() as stack:
+            log = None
+            if options.step_log and model.comm.rank == 0:
+                log = stack.enter_context(open(options.step_log, "a" if options.resume else "w", buffering=1))
+            # A checkpoint is written after its step's commands, so that boundary is not visited again.
+            going = self._resumed or self._boundary()
+            if options.duration:
+                self._deadline = time.monotonic() + options.duration
+            clock = _Clock(options.warm_up, log)
+            while going and not 0 < options.steps <= model.step:
+                if options.alternate and model.step % options.alternate == 0:
+                    self._switch(model.step // options.alternate % 2 == 0)
+                    clock.restart()
+                model.advance()
+                going = self._boundary()
+                clock.tick(model, self._active is not None)
+        if self._steered:
+            if not self._active:
+                self._switch(True)
+                self._boundary()
+            self._steered.close()
+        return self._summary(clock)
+
+    def _boundary(self) -> bool:
+        """Agree on dt, apply commands and publish. Returns whether to go on, alike on all ranks."""
+        options, model = self._options, self.model
+        stopping = self._hook_is_done or self._interrupted() or time.monotonic() > self._deadline
+        dt = STOP if stopping else model.stable_dt()
+        model.dt = self._active.agree(dt) if self._active else model.least(dt)
+        going = model.dt != STOP
+        if not going:
+            model.dt = model.least(model.stable_dt())
+        if self._active:
+            self._active.apply_and_publish()
+        else:
+            model.gauges.record(model.step)
+        if self._hook and self._hook(Boundary(model)):
+            self._hook_is_done = True
+        if options.checkpoint_dir and model.step and model.step % options.checkpoint_every == 0:
+            checkpoint.save(Path(options.checkpoint_dir), model, self._steered.checkpoint() if self._steered else None)
+        return going
+
+    def _switch(self, on: bool) -> None:
+        """Turn steering on or off. Off means ordinary memory too, as in a bare run."""
+        assert self._steered is not None
+        if on != (self._active is not None):
+            self.model.patches.change_memory(self._steered.memory if on else self._own_memory)
+            self._active = self._steered if on else None
+            self.model.comm.barrier()
+
+    def _summary(self, clock: _Clock) -> Summary:
+        model = self.model
+        high, low = divmod((model.patches.checksum() + model.gauges.checksum()) % 2**64, 2**32)
+        totals = np.array([high, low, len(model.patches), *astuple(model.mesh.counts)])
+        volume = np.array([model.patches.volume()])
+        model.comm.sum(totals)
+        model.comm.sum(volume)
+        high, low, patches, *counts = totals.tolist()
+        summary = {
+            "steps": model.step,
+            "mean_step_ms": clock.mean_ms(False, True),
+            "checksum": f"{(high * 2**32 + low) % 2**64:016x}",
+            "time": model.time,
+            "ranks": model.comm.size,
+            "patches": patches,
+            **asdict(Counts(*counts)),
+            "volume": float(volume[0]),
+        }
+        if self._options.alternate:
+            summary |= {"steered_step_ms": clock.mean_ms(True), "bare_step_ms": clock.mean_ms(False)}
+        return summary
