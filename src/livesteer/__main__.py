@@ -1,0 +1,3 @@
+from livesteer.cli import main
+
+main(prog_name="livesteer")

@@ -1,0 +1,43 @@
+"""The `livesteer` command. Each family of commands is imported only when one of them is asked for."""
+
+from __future__ import annotations
+
+from importlib import import_module
+from importlib.util import find_spec
+from typing import Any
+
+import click
+
+from livesteer.model.errors import SteeringError, UsageError
+
+_FAMILIES = ("demo", "cluster", "client", "bulk")  # modules beside this one, each with a list COMMANDS
+
+
+class _Commands(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return [str(command.name) for family in _FAMILIES for command in _commands_of(family)]
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        commands = (command for family in _FAMILIES for command in _commands_of(family))
+        return next((command for command in commands if command.name == cmd_name), None)
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise
+        except (SteeringError, OSError) as error:
+            failure = click.ClickException(str(error))
+            failure.exit_code = 2 if isinstance(error, UsageError) else 1  # type: ignore[misc]
+            raise failure from error
+
+
+def _commands_of(family: str) -> list[click.Command]:
+    name = f"{__name__}.{family}"
+    return list(import_module(name).COMMANDS) if find_spec(name) else []
+
+
+@click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"], "show_default": True})
+@click.version_option(package_name="livesteer")
+def main() -> None:
+    """Look inside and adjust a parallel simulation while it runs. To try it: livesteer demo"""

@@ -1,0 +1,189 @@
+"""Commands for a real cluster: `init` writes the run's folder, and each role command runs one process from it."""
+
+from __future__ import annotations
+
+import os
+import socket
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from livesteer.cli import launch_options as options
+from livesteer.launch import roles, roster, system
+from livesteer.launch.folder import CONNECTION, issue_owner_token, private_folder, write_cluster, write_connection
+from livesteer.launch.hosts import expand_hosts
+from livesteer.launch.nursery import Job, Nursery
+from livesteer.launch.plan import PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
+from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster, split_address
+from livesteer.model.errors import UsageError
+
+LOOPBACK = "127.0.0.1"
+
+
+@click.command()
+@options.folder
+@click.option("--nodes", metavar="HOSTS", help="The compute nodes, such as 'c[001-128]'. Default: this machine alone.")
+@click.option("--nodes-file", type=options.FILE, help="The same, from a file with a host on each line.")
+@click.option("--gateway-hosts", metavar="HOSTS", help="One host, or three and more. Default: the first node.")
+@click.option("--station-hosts", metavar="HOSTS", help="One for each cell. Default: each cell's first node.")
+@options.cell_size
+@click.option("--port", type=click.IntRange(1, 65_535), default=PORT_DEFAULT, help="The first port on each host.")
+@options.etcd
+@click.option("--https", is_flag=True, help="Clients use TLS; start the gateways with --tls-cert.")
+@click.option("--ca", type=options.FILE, help="The certificate that clients should trust; implies --https.")
+@options.budget
+@options.shared_cores
+@options.shm_dir
+@click.option("--force", is_flag=True, help="Replace the folder's run with a new one. Its log stays on disk.")
+def init(folder: Path, https: bool, ca: Path | None, force: bool, **given: Any) -> None:
+    """Write a new run's folder: addresses, secrets and a first token.
+
+    Put it on a shared file system, or copy it to every machine. With no hosts, all addresses are on loopback.
+    """
+    if (folder / FILE_NAME).exists() and not force:
+        raise UsageError(f"{folder} already holds a run. Start its roles to resume it, or use --force for a new one")
+    cluster = _plan(**given)
+    private_folder(folder)
+    urls = [f"{'https' if https or ca else 'http'}://{place.public}" for place in cluster.gateways]
+    write_connection(folder, urls, issue_owner_token(folder), ca)
+    write_cluster(folder, cluster)
+    click.echo(f"Run {cluster.run_id} is in {folder}. Clients need {CONNECTION} from there. Start:")
+    for kind in ("log", "gateway", "station"):
+        if hosts := _hosts_of(kind, cluster):
+            click.echo(f"  livesteer {kind:7}  on {','.join(hosts)}")
+    click.echo(f"  livesteer agent    on each of the {len(cluster.nodes)} nodes")
+
+
+def _plan(
+    nodes: str | None,
+    nodes_file: Path | None,
+    gateway_hosts: str | None,
+    station_hosts: str | None,
+    cell_size: int,
+    port: int,
+    shm_dir: Path,
+    **rest: Any,
+) -> Cluster:
+    if nodes_file:
+        if nodes is not None:
+            raise UsageError("give --nodes or --nodes-file, not both")
+        try:
+            nodes = nodes_file.read_text("utf-8-sig")
+        except UnicodeDecodeError as error:
+            raise UsageError(f"{nodes_file} is not UTF-8 text; save it as UTF-8") from error
+    names = [socket.gethostname()] if nodes is None else expand_hosts(nodes, distinct=True)
+    hosts = [LOOPBACK] if nodes is None else names
+    gateways = hosts[:1] if gateway_hosts is None else expand_hosts(gateway_hosts)
+    stations = cell_leaders(hosts, cell_size) if station_hosts is None else expand_hosts(station_hosts)
+    return plan_cluster(names, gateways, stations, count_up_from(port), shm_dir=str(shm_dir), **rest)
+
+
+def _hosts_of(kind: str, cluster: Cluster) -> list[str]:
+    addresses = {
+        "gateway": [place.tree for place in cluster.gateways],
+        "station": cluster.stations,
+        "log": [url.rpartition("/")[2] for url in cluster.log.peers],
+    }
+    return [split_address(address)[0] for address in addresses[kind]]
+
+
+def _this_node() -> str:
+    return os.environ.get("LIVESTEER_NODE") or socket.gethostname()
+
+
+def _which(kind: str, cluster: Cluster, index: int | None) -> int:
+    """The one that was asked for, the only one, or the only one on this machine."""
+    hosts = _hosts_of(kind, cluster)
+    if not hosts:
+        raise UsageError("this run has no log members of its own: its log is in SQLite, or in an existing etcd")
+    if index is not None and index >= len(hosts):
+        raise UsageError(f"there is no {kind} {index}: the run has {len(hosts)}, numbered from 0")
+    here = [i for i, host in enumerate(hosts) if len(hosts) == 1 or host in (_this_node(), _this_node().split(".")[0])]
+    if index is None and len(here) != 1:
+        raise UsageError(f"{len(here)} of the run's {len(hosts)} {kind}s are on {_this_node()}; name one with --index")
+    return here[0] if index is None else index
+
+
+def _run(kind: str, index: int, folder: Path, supervise: bool, **given: Any) -> None:
+    role = roles.Role(kind, index, str(folder), **{name: str(value) for name, value in given.items() if value})
+    system.prepare()
+    roles.log_as(f"{role.name} supervisor")
+    roles.preload(kind)
+    if not supervise:
+        roster.enrol(folder, role.process(os.getpid()))
+        return roles.run(role)
+    nursery = Nursery()
+    nursery.start(Job(role.name, role, restart=True))
+    nursery.serve()
+    if nursery.gave_up:
+        raise click.exceptions.Exit(2)
+
+
+def _role_command(function: Callable[..., None]) -> click.Command:
+    supervise = click.option("--supervise", is_flag=True, help="Start it again at once whenever it dies.")
+    return click.command()(options.folder(supervise(function)))
+
+
+_index = click.option("--index", type=click.IntRange(min=0), help="Which one, from 0. Default: the one on this host.")
+_listen = click.option("--listen", metavar="HOST", help="Bind this host instead of the advertised one.")
+_data = click.option("--data", type=options.FOLDER, help="A local disk for the log and uploads. Default: DIR/runs.")
+
+
+@_role_command
+@_index
+@_listen
+@_data
+@click.option("--tls-cert", type=options.FILE, help="Serve clients over TLS, with this PEM certificate chain.")
+@click.option("--tls-key", type=options.FILE, help="Its key, unless that is in the same file.")
+def gateway(folder: Path, index: int | None, **given: Any) -> None:
+    """Serve clients, and log their commands."""
+    if given["tls_key"] and not given["tls_cert"]:
+        raise UsageError("--tls-key needs --tls-cert")
+    _run("gateway", _which("gateway", load_cluster(folder), index), folder, **given)
+
+
+@_role_command
+@_index
+@_listen
+def station(folder: Path, index: int | None, **given: Any) -> None:
+    """Fan requests out to one cell of nodes, and merge their answers."""
+    _run("station", _which("station", load_cluster(folder), index), folder, **given)
+
+
+@_role_command
+@click.option("--node", help="Its name in the run. Default: LIVESTEER_NODE, or the host name.")
+def agent(folder: Path, node: str | None, **given: Any) -> None:
+    """Answer for this node's ranks, from their shared memory."""
+    cluster, node = load_cluster(folder), node or _this_node()
+    cluster.home_station(node)
+    _run("agent", cluster.nodes.index(node), folder, node=node, **given)
+
+
+@_role_command
+@_index
+@_listen
+@_data
+def log(folder: Path, index: int | None, **given: Any) -> None:
+    """Run one etcd member of a replicated log."""
+    _run("log", _which("log", load_cluster(folder), index), folder, **given)
+
+
+@click.command()
+@options.folder
+@click.option("--json", "as_json", is_flag=True, help="Print a JSON list.")
+def ps(folder: Path, as_json: bool) -> None:
+    """List the run's live processes on this machine."""
+    if not folder.is_dir():
+        raise UsageError(f"there is no folder {folder}; name the run's with --dir")
+    processes = roster.live_processes(folder)
+    if as_json:
+        return click.echo(msgspec.json.encode(processes))
+    width = max((len(process.node) for process in processes), default=4)
+    for role, name, node, pid in [("ROLE", "NAME", "NODE", "PID"), *map(msgspec.structs.astuple, processes)]:
+        click.echo(f"{role:8} {name:10} {node:{width}} {pid:>8}")
+
+
+COMMANDS = [init, gateway, station, agent, log, ps]

@@ -1,0 +1,136 @@
+"""`livesteer demo`: a local cluster with Saltmarsh."""
+
+from __future__ import annotations
+
+import json
+import math
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NoReturn
+
+import click
+from click.core import ParameterSource
+
+from livesteer.cli import launch_options as options
+from livesteer.launch import LaunchError, LocalCluster, Pins
+from livesteer.launch.hosts import expand_numbers
+from livesteer.launch.local import load_saved
+from livesteer.launch.placement import Cores
+from livesteer.model.errors import SteeringError
+
+SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+ENDING_S = 15.0  # for the simulation to finish its step and close the run
+EXPORT_S = 10.0
+POLL_S = 0.1
+
+
+class _Interrupted(BaseException):
+    """A signal came while the cluster was starting."""
+
+
+def _cores(ctx: click.Context, param: click.Parameter, text: str | None) -> Cores:
+    if text == "ranks" and param.name != "pin_ranks":
+        return "ranks"
+    return [int(core) for core in expand_numbers(text)] if text else []
+
+
+def _pin(role: str, text: str) -> Any:
+    return click.option(f"--pin-{role}", metavar="CORES", callback=_cores, help=text)
+
+
+@click.command()
+@click.option("--nodes", type=options.COUNT, default=2, help="Local nodes, each with an agent.")
+@click.option("--ranks", type=options.COUNT, default=4, help="Ranks in all.")
+@options.cell_size
+@click.option("--gateways", type=options.COUNT, default=1, help="More than one means a log replicated by etcd.")
+@options.etcd
+@options.folder
+@click.option("--duration", type=options.Number(min=0), metavar="S", help="End this long after queries first work.")
+@click.option("--resume", is_flag=True, help="Carry on with the folder's last run, from Saltmarsh's checkpoint.")
+@options.budget
+@click.option("--mpi", is_flag=True, help="Run the ranks under mpiexec.")
+@_pin("ranks", "One core for each rank, such as 0-15.")
+@_pin("agents", "One core for each agent, or 'ranks' for those of its node's ranks.")
+@_pin("stations", "One core for each station, or 'ranks'.")
+@_pin("gateways", "One core for each gateway, or 'ranks'.")
+@options.shared_cores
+@options.shm_dir
+@click.argument("saltmarsh", nargs=-1, metavar="[-- SALTMARSH OPTIONS]")
+def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_dir: Path, **given: Any) -> None:
+    """Run a flood model and all the steering processes on this machine, until Ctrl-C."""
+    pins = Pins(*(given.pop(f"pin_{role}") for role in ("ranks", "agents", "stations", "gateways")))
+    settings = {"shm_dir": str(shm_dir)} | ({} if shared_cores is None else {"shared_cores": shared_cores})
+    if given["resume"]:
+        given |= _as_last_time(folder, given["saltmarsh"])
+    cluster = LocalCluster(folder, pins=pins, settings=settings, **given)
+    click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes. The first start compiles the kernels.")
+    _on_signals(_interrupt)
+    with suppress(_Interrupted), cluster:
+        signals: list[int] = []
+        _on_signals(lambda number, _: signals.append(number))
+        _announce(cluster)
+        _watch(cluster, math.inf if duration is None else duration, signals)
+        _finish(cluster)
+
+
+def _on_signals(handler: Any) -> None:
+    for number in SIGNALS:
+        if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # nohup keeps its effect
+            signal.signal(number, handler)
+
+
+def _interrupt(*_: object) -> NoReturn:
+    _on_signals(lambda *_: None)
+    raise _Interrupted
+
+
+def _as_last_time(folder: Path, saltmarsh: tuple[str, ...]) -> dict[str, Any]:
+    """Options that aren't given keep the values that the run had. Of Saltmarsh's, the last one given wins."""
+    saved, source = load_saved(folder), click.get_current_context().get_parameter_source
+    last = {
+        "nodes": len(saved.cluster.nodes),
+        "gateways": len(saved.cluster.gateways),
+        "budget": saved.cluster.budget,
+        "ranks": saved.ranks,
+        "cell_size": saved.cell_size,
+    }
+    kept = {name: value for name, value in last.items() if source(name) is ParameterSource.DEFAULT}
+    return kept | {"saltmarsh": [*saved.saltmarsh, *saltmarsh]}
+
+
+def _announce(cluster: LocalCluster) -> None:
+    click.echo(f"Run {cluster.cluster.run_id} is ready. Ctrl-C ends it.")
+    click.echo(f"  Console  {cluster.urls[0]}/#token={cluster.token}")
+    click.echo(f"  Python   livesteer.connect({json.dumps(str(cluster.connection), ensure_ascii=False)})")
+    click.echo(f"  Output   {cluster.logs}")
+
+
+def _watch(cluster: LocalCluster, duration_s: float, signals: list[int]) -> None:
+    deadline, running = time.monotonic() + duration_s, True
+    while not signals and time.monotonic() < deadline:
+        time.sleep(POLL_S)
+        was_running, running = running, cluster.simulation_running()
+        if was_running and not running:
+            try:
+                cluster.wait_simulation()
+                click.echo("Saltmarsh has finished. The steering processes go on serving.")
+            except LaunchError as error:
+                click.echo(f"{error}\nEnd the demo and start it with --resume to carry on.", err=True)
+
+
+def _finish(cluster: LocalCluster) -> None:
+    """Let the run close, so that every acked command has an outcome. Saltmarsh's summary is the last line."""
+    cluster.signal_all(signal.SIGCONT)
+    try:
+        summary = cluster.end_simulation(ENDING_S + 10 * cluster.cluster.silence_s)
+    finally:
+        try:
+            click.echo(f"The command log is {cluster.export_log(EXPORT_S)}")
+        except (SteeringError, TimeoutError) as error:
+            click.echo(f"The command log stays in etcd, which gave no copy: {error or 'no answer'}", err=True)
+    click.echo(json.dumps(summary))
+
+
+COMMANDS = [demo]

@@ -1,0 +1,49 @@
+"""Options that the commands which start processes have in common."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import click
+
+from livesteer.launch.plan import CELL_SIZE_DEFAULT
+
+COUNT = click.IntRange(min=1)
+FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
+FILE = click.Path(exists=True, dir_okay=False, path_type=Path, resolve_path=True)
+
+
+class Number(click.FloatRange):
+    """A range that NaN is not in."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        number = super().convert(value, param, ctx)
+        return number if number == number else self.fail(f"{value} is not a number", param, ctx)
+
+
+def _etcd_urls(ctx: click.Context, param: click.Parameter, text: str | None) -> list[str]:
+    urls = [url.strip().rstrip("/") for url in text.split(",")] if text else []
+    for url in urls:
+        if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).netloc:
+            raise click.BadParameter(f"{url!r} is not a URL such as http://HOST:2379")
+    return urls
+
+
+folder = click.option(
+    "--dir", "-d", "folder", type=FOLDER, default="run", envvar="LIVESTEER_DIR", help="The run's folder."
+)
+cell_size = click.option("--cell-size", type=COUNT, default=CELL_SIZE_DEFAULT, help="Nodes to a station, at most.")
+budget = click.option(
+    "--budget", type=Number(0, 1, min_open=True), default=0.05, help="The share of step time that steering may add."
+)
+etcd = click.option(
+    "--etcd", metavar="URL,...", callback=_etcd_urls, help="Keep the log in this existing etcd, and start none."
+)
+shared_cores = click.option(
+    "--shared-cores/--own-cores",
+    default=None,
+    help="Whether agents take CPU from ranks, and so are held to the budget. By default this is worked out.",
+)
+shm_dir = click.option("--shm-dir", type=FOLDER, default="/dev/shm", help="Each node's shared memory.")

@@ -1,0 +1,63 @@
+"""The run's folder: what every machine shares, and where each process keeps its own data."""
+
+from __future__ import annotations
+
+import os
+import secrets
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from livesteer.model.cluster import FILE_NAME, Cluster
+from livesteer.model.errors import SteeringError
+
+CONNECTION = "connection.json"
+OWNER = "owner"  # the user that connection.json's token belongs to
+
+
+class LaunchError(SteeringError):
+    """A process could not be started, or failed."""
+
+    code = "launch"
+
+
+def private_folder(path: Path) -> Path:
+    """Create a folder, and any missing parents, for this user alone. One that exists is left as it is."""
+    for folder in reversed([path, *path.parents]):
+        if not folder.is_dir():
+            folder.mkdir(0o700, exist_ok=True)
+    return path
+
+
+def write_json(path: Path, content: Any) -> None:
+    """Readers see the old file or the whole new one, and only this user can read either."""
+    with tempfile.NamedTemporaryFile(dir=private_folder(path.parent), prefix=".", delete=False) as file:
+        file.write(msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+    os.replace(file.name, path)
+
+
+def new_identity() -> tuple[str, str]:
+    """A run's id, which sorts by time, and its secret."""
+    return f"{time.strftime('%Y%m%d-%H%M%S')}-{secrets.token_hex(3)}", secrets.token_urlsafe(32)
+
+
+def run_folder(folder: Path, cluster: Cluster, data: Path | None = None) -> Path:
+    """Holds a folder for each process that keeps data. It is named after the run, so no run opens another's log."""
+    return (data or folder / "runs") / cluster.run_id
+
+
+def write_cluster(folder: Path, cluster: Cluster) -> None:
+    write_json(folder / FILE_NAME, cluster)
+
+
+def write_connection(folder: Path, urls: list[str], token: str, ca: Path | None = None) -> None:
+    write_json(folder / CONNECTION, {"gateways": urls, "token": token} | ({"ca": str(ca)} if ca else {}))
+
+
+def issue_owner_token(folder: Path) -> str:
+    from livesteer.front.tokens import issue
+
+    return issue(folder, OWNER, True)

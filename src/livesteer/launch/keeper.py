@@ -1,0 +1,67 @@
+"""The owner's end of a nursery. The nursery is a fresh interpreter, so it inherits no threads and no modules."""
+
+from __future__ import annotations
+
+import socket
+import subprocess
+import sys
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from livesteer.launch.folder import LaunchError
+from livesteer.launch.nursery import Answer, Brief, Child, Order
+
+_PROGRAM = "from livesteer.launch.nursery import main; main()"
+
+
+class Keeper:
+    def __init__(self, kinds: list[str], shm_dir: str, locks: list[int], output: Path) -> None:
+        self._output = output
+        self._turn = threading.Lock()
+        self._control, theirs = socket.socketpair()
+        self._answers = self._control.makefile("rb")
+        brief = msgspec.json.encode(Brief(theirs.fileno(), locks, kinds, shm_dir)).decode()
+        with theirs, output.open("ab") as file:
+            # In its own session, it survives a signal to the owner's whole process group, and cleans up.
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-c", _PROGRAM, brief],
+                stdin=subprocess.DEVNULL,
+                stdout=file,
+                stderr=file,
+                pass_fds=[theirs.fileno(), *locks],
+                start_new_session=True,
+            )
+
+    def ask(self, order: Order) -> dict[str, Child]:
+        line = b""
+        with self._turn, suppress(ConnectionError):
+            self._control.sendall(msgspec.json.encode(order) + b"\n")
+            line = self._answers.readline()
+        if not line:
+            raise LaunchError(f"the supervisor has died, and its processes with it.\n{tail(self._output)}")
+        answer: Answer = msgspec.json.decode(line, type=Answer)
+        if isinstance(answer, str):
+            raise LaunchError(answer)
+        return answer
+
+    def close(self) -> None:
+        """Returns when the nursery and all its descendants have ended."""
+        with suppress(OSError):
+            self._control.shutdown(socket.SHUT_RDWR)  # which reaches it even if we have forked since
+        self._process.wait()
+        self._answers.close()
+        self._control.close()
+
+
+def tail(path: Path, lines: int = 25) -> str:
+    """The end of a process's output, for an error message."""
+    try:
+        with path.open("rb") as file:
+            file.seek(max(0, path.stat().st_size - 16_384))
+            text = file.read().decode(errors="replace")
+    except FileNotFoundError:
+        text = ""
+    return "\n".join([f"The end of {path}:", *text.splitlines()[-lines:]])

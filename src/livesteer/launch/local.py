@@ -1,0 +1,421 @@
+"""A whole cluster on this machine, as real processes on real sockets, for the demo, tests and benchmarks."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import re
+import shutil
+import signal
+import time
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import KW_ONLY, dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from livesteer.launch import roster
+from livesteer.launch.claims import Claims
+from livesteer.launch.folder import (
+    CONNECTION,
+    LaunchError,
+    issue_owner_token,
+    private_folder,
+    run_folder,
+    write_cluster,
+    write_connection,
+    write_json,
+)
+from livesteer.launch.keeper import Keeper, tail
+from livesteer.launch.nursery import Child, End, Job, Look, Start, describe_exit
+from livesteer.launch.placement import Pins, crowd_settings
+from livesteer.launch.plan import CELL_SIZE_DEFAULT, cell_leaders, plan_cluster
+from livesteer.launch.roles import Role
+from livesteer.launch.roster import SIMULATION, Process
+from livesteer.launch.routes import Route, seen_from
+from livesteer.launch.simulation import SALTMARSH, under_mpi
+from livesteer.launch.system import ONE_THREAD, raise_descriptor_limit
+from livesteer.model.cluster import Cluster
+from livesteer.model.errors import SteeringError, UsageError
+
+if TYPE_CHECKING:
+    from livesteer.wire.api import Status
+
+HOST = "127.0.0.1"
+SAVED = "local.json"
+FAILURES_MAX = 3
+
+
+class Saved(Struct):
+    """What resuming needs to know about the last start."""
+
+    cluster: Cluster
+    token: str
+    ranks: int
+    cell_size: int
+    saltmarsh: list[str]
+
+
+def load_saved(folder: Path) -> Saved:
+    try:
+        return msgspec.json.decode((folder / SAVED).read_bytes(), type=Saved)
+    except (OSError, msgspec.DecodeError) as error:
+        raise UsageError(f"{folder} holds no local run to resume: {error}") from error
+
+
+@dataclass
+class LocalCluster:
+    """A context manager that starts the steering processes and a simulation, and ends them all.
+
+    Processes are named gateway0, log0, station0, agent0 (which serves node0), rank0 and simulation. A steering
+    process that dies is started again at once, unless it is held down.
+    """
+
+    folder: Path
+    _: KW_ONLY
+    nodes: int = 2
+    ranks: int = 4
+    cell_size: int = CELL_SIZE_DEFAULT
+    gateways: int = 1  # more than one means a log in etcd
+    etcd: Sequence[str] = ()  # an existing etcd's client URLs
+    saltmarsh: Sequence[str] | None = ()  # its extra options; None starts no simulation
+    command: Sequence[str] | None = None  # another simulation, instead of Saltmarsh
+    mpi: bool = False
+    resume: bool = False  # carry on with the folder's last run, and Saltmarsh from its checkpoint
+    budget: float = 0.05
+    pins: Pins = field(default_factory=Pins)
+    held: Sequence[str] = ()  # not started until released
+    settings: Mapping[str, Any] = field(default_factory=dict)  # fields of Cluster
+    route: Route | None = None
+    wait: bool = True  # whether starting waits until queries work
+
+    def __post_init__(self) -> None:
+        self.folder = Path(self.folder).absolute()
+        self.connection = self.folder / CONNECTION
+        self._claims = Claims()
+        self._jobs: dict[str, Job] = {}
+        self._held = set(self.held)
+        if min(self.nodes, self.ranks, self.cell_size, self.gateways) < 1:
+            raise UsageError("nodes, ranks, cell_size and gateways must each be at least 1")
+
+    def __enter__(self) -> Self:
+        return self.start()
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def start(self) -> Self:
+        try:
+            self._prepare()
+            self._start_steering()
+            if self.command is not None:
+                self.start_command(self.command, ranks=self.ranks if self.mpi else None)
+            elif self.saltmarsh is not None:
+                self.start_saltmarsh(self.saltmarsh, resume=self.resume)
+            if self.wait:
+                self.wait_ready()
+            else:
+                write_connection(self.folder, self.urls, self.token)
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def close(self) -> None:
+        """End every process, and give back the ports and shared memory. The folder stays."""
+        self._claims.close()
+
+    # Starting
+
+    def _prepare(self) -> None:
+        if self.gateways > 1 and not self.etcd and not self.resume:
+            from livesteer.log.member import require_etcd
+
+            require_etcd()
+        raise_descriptor_limit()
+        self._claims.folder(private_folder(self.folder))
+        saved = load_saved(self.folder) if self.resume else None
+        self.cluster = self._plan(saved.cluster if saved else None)
+        self.connection.unlink(missing_ok=True)
+        shutil.rmtree(self.folder / roster.FOLDER, ignore_errors=True)
+        private_folder(self.folder / roster.FOLDER)
+        self.run_folder = run_folder(self.folder, self.cluster)
+        self.logs = private_folder(self.run_folder / "output")
+        self.checkpoints = self.run_folder / "checkpoints"
+        self.token = saved.token if saved else issue_owner_token(self.folder)
+        self.urls = [f"http://{place.public}" for place in self._seen_from("client").gateways]
+        write_cluster(self.folder, self._seen_from("ranks"))
+        options = list(self.saltmarsh or ())
+        write_json(self.folder / SAVED, Saved(self.cluster, self.token, self.ranks, self.cell_size, options))
+
+    def _plan(self, old: Cluster | None) -> Cluster:
+        nodes = [f"node{index}" for index in range(self.nodes)]
+        stations = [HOST] * len(cell_leaders(nodes, self.cell_size))
+        crowd = crowd_settings(self.ranks + self.nodes + len(stations), len(os.sched_getaffinity(0)))
+        settings = {**crowd, "budget": self.budget, **self.settings}
+        if old:
+            if len(old.gateways) != self.gateways:
+                raise UsageError(f"the run has {len(old.gateways)} gateways, and resumes only with as many")
+            members = [*old.log.endpoints, *old.log.peers] if old.log.peers else []
+            for place in old.gateways:
+                members += [place.public, place.tree]
+            for address in members:
+                self._claims.same_port(address.rpartition("/")[2])
+        gateways = [] if old else [HOST] * self.gateways
+        cluster = plan_cluster(nodes, gateways, stations, self._claims.port, self.etcd, **settings)
+        if old:
+            cluster = replace(cluster, run_id=old.run_id, secret=old.secret, gateways=old.gateways, log=old.log)
+        return replace(cluster, shm_dir=str(self._claims.shared_memory(Path(cluster.shm_dir))))
+
+    def _seen_from(self, source: str) -> Cluster:
+        return seen_from(source, self.cluster, self.route) if self.route else self.cluster
+
+    def _start_steering(self) -> None:
+        cluster = self.cluster
+        counts = {"log": len(cluster.log.peers), "gateway": self.gateways, "station": len(cluster.stations)}
+        for kind, count in (counts | {"agent": self.nodes}).items():
+            for index in range(count):
+                self._add_job(Role(kind, index, str(self.folder), cluster.nodes[index] if kind == "agent" else None))
+        for name in self._held:
+            self._job(name)
+        self._light = self._new_keeper([kind for kind, count in counts.items() if count])
+        self._warm = self._new_keeper(["agent"])
+        for name in self._jobs:
+            if name not in self._held:
+                self.release(name)
+
+    def _add_job(self, role: Role) -> None:
+        if self.route:
+            own = self.run_folder / "routes" / role.name
+            write_cluster(own, self._seen_from(role.name))
+            role = replace(role, cluster_folder=str(own))
+        cores = self.pins.cores(role.kind, role.index, self.ranks, self.nodes)
+        self._jobs[role.name] = Job(role.name, role, cores=cores, output=str(self._output(role.name)), restart=True)
+
+    def _new_keeper(self, kinds: list[str]) -> Keeper:
+        keeper = Keeper(kinds, self.cluster.shm_dir, self._claims.locks, self._output("supervisor"))
+        self._claims.callback(keeper.close)
+        return keeper
+
+    # The simulation
+
+    def env(self, node: str = "node0") -> dict[str, str]:
+        """The environment for a rank on `node`."""
+        return {**os.environ, **ONE_THREAD, "LIVESTEER_DIR": str(self.folder), "LIVESTEER_NODE": node}
+
+    def start_saltmarsh(self, options: Sequence[str] = (), ranks: int | None = None, resume: bool = False) -> None:
+        """It runs until it is ended, unless `options` have --steps."""
+        ranks = ranks or self.ranks
+        argv = [*SALTMARSH, "--ranks", str(ranks), "--nodes", str(self.nodes), "--steps", "0"]
+        argv += ["--pid-file", str(self.folder / roster.FOLDER / roster.RANKS)]
+        argv += ["--checkpoint-dir", str(self.checkpoints), *(["--resume"] if resume else [])]
+        argv += ["--pin", ",".join(map(str, self.pins.ranks))] if self.pins.ranks else []
+        self.start_command([*argv, *options], ranks=ranks if self.mpi else None)
+
+    def start_command(
+        self,
+        argv: Sequence[str | Path],
+        name: str = SIMULATION,
+        node: str = "node0",
+        env: Mapping[str, str] | None = None,
+        ranks: int | None = None,
+    ) -> None:
+        """Run a program once: on `node`, or with `ranks` under mpiexec, spread over all nodes."""
+        if self.simulation_running(name):
+            raise LaunchError(f"{name} is still running; end it first")
+        words = under_mpi(list(map(str, argv)), ranks, self.cluster.nodes) if ranks else list(map(str, argv))
+        environment = self.env(node) | dict(env or {})
+        self._jobs[name] = Job(name, None, words, environment, list(self.pins.ranks), str(self._output(name)))
+        if pid := self._light.ask(Start(self._jobs[name]))[name].pid:
+            roster.enrol(self.folder, Process(SIMULATION, name, node, pid))
+
+    def simulation_running(self, name: str = SIMULATION) -> bool:
+        return name in self._jobs and self._child(name).pid is not None
+
+    def wait_simulation(self, timeout_s: float = 300.0, name: str = SIMULATION) -> dict[str, Any]:
+        """Its last line that is a JSON object, or {}. Raises LaunchError, with its output, if it failed."""
+        self._wait(lambda: f"{name} is still running" if self._child(name).pid else None, timeout_s, name)
+        self._check_exit(name)
+        for line in reversed(self.output(name).splitlines()):
+            with suppress(msgspec.DecodeError):
+                return msgspec.json.decode(line, type=dict[str, Any])
+        return {}
+
+    def end_simulation(self, timeout_s: float = 120.0, name: str = SIMULATION) -> dict[str, Any]:
+        # mpiexec takes a signal as an order to abort, so its ranks are told instead.
+        if not (self.mpi and name == SIMULATION and self.signal_all(signal.SIGTERM, "rank")):
+            self.signal(name, signal.SIGTERM)
+        return self.wait_simulation(timeout_s, name)
+
+    def _check_exit(self, name: str) -> None:
+        child = self._child(name)
+        if child.pid is None and child.exit_code:
+            raise LaunchError(f"{name} {describe_exit(child.exit_code)}. {tail(self._output(name))}")
+
+    # Clients
+
+    def connect(self, **options: Any) -> Any:
+        """A blocking client, which the caller closes."""
+        from livesteer.client import connect
+
+        return connect(self.urls, token=self.token, **options)
+
+    def wait_ready(self, timeout_s: float | None = None) -> None:
+        """Until every gateway that is not held down answers, and reaches every rank that it can be expected to.
+        Then write connection.json."""
+        timeout_s = timeout_s or 240.0 + 0.25 * self.ranks
+        for index, url in enumerate(self.urls):
+            if f"gateway{index}" not in self._held:
+                self._wait_for_gateway(f"gateway{index}", url, timeout_s)
+        write_connection(self.folder, self.urls, self.token)
+
+    def _wait_for_gateway(self, name: str, url: str, timeout_s: float) -> None:
+        from livesteer.client import connect
+
+        def obstacle() -> str | None:
+            self.check()
+            try:
+                with connect(url, token=self.token, timeout=max(1.0, self.cluster.silence_s)) as run:
+                    return self._lacking(run.status())
+            except SteeringError as error:
+                return f"{name} does not answer ({error})"
+
+        self._wait(obstacle, timeout_s, name, pause_s=self.cluster.heartbeat_s / 4)
+
+    def _lacking(self, status: Status) -> str | None:
+        if not self.simulation_running() or any(name.startswith(("agent", "station")) for name in self._held):
+            self.check()
+            return None
+        if status.step is None or status.state == "waiting":
+            return "the simulation has published no step"
+        if status.ranks_reachable < status.ranks:
+            return f"only {status.ranks_reachable} of {status.ranks} ranks are reachable"
+        return None
+
+    def check(self) -> None:
+        """Raise LaunchError if the simulation has failed, or a steering process fails each time that it starts."""
+        for name, child in (self._light.ask(Look()) | self._warm.ask(Look())).items():
+            if child.failures >= FAILURES_MAX and name not in self._held and self._jobs[name].restart:
+                raise LaunchError(f"{name} fails each time that it starts. {tail(self._output(name))}")
+        if SIMULATION in self._jobs:
+            self._check_exit(SIMULATION)
+
+    def _wait(self, obstacle: Callable[[], str | None], timeout_s: float, name: str, pause_s: float = 0.01) -> None:
+        deadline = time.monotonic() + timeout_s
+        while reason := obstacle():
+            if time.monotonic() > deadline:
+                raise LaunchError(f"after {timeout_s:.0f} s, {reason}. {tail(self._output(name))}")
+            time.sleep(pause_s)
+
+    # Processes
+
+    def processes(self) -> list[Process]:
+        """The live ones, as `livesteer ps` lists them."""
+        return roster.live_processes(self.folder)
+
+    def names(self, role: str | None = None) -> list[str]:
+        """Steering processes, also while they are down, and live ranks."""
+        names = [name for name, job in self._jobs.items() if job.role and role in (None, job.role.kind)]
+        ranks = self.processes() if role in (None, "rank") else []
+        return names + [process.name for process in ranks if process.role == "rank"]
+
+    def pid(self, name: str) -> int | None:
+        """None while it is down."""
+        if re.fullmatch(r"(rank|log)[0-9]+", name) and not (name in self._jobs and self._jobs[name].argv):
+            return next((process.pid for process in self.processes() if process.name == name), None)
+        return self._child(name).pid
+
+    def data(self, name: str) -> Path:
+        """A gateway's or log member's disk."""
+        return self.run_folder / name
+
+    @property
+    def log_path(self) -> Path:
+        """The log as a SQLite file, for replay. A log in etcd is there only after `export_log`."""
+        from livesteer.log import log_path
+
+        return log_path(self.cluster, self.run_folder if self.cluster.log.endpoints else self.data("gateway0"))
+
+    def export_log(self, timeout_s: float = 60.0) -> Path:
+        """Bring `log_path` up to date and return it. For a log in etcd, most of its members must be running."""
+        from livesteer.log import export_run
+
+        if self.cluster.log.endpoints:
+            with ThreadPoolExecutor(1) as thread:  # the caller may be inside an event loop
+                thread.submit(asyncio.run, asyncio.wait_for(export_run(self.folder, self.log_path), timeout_s)).result()
+        return self.log_path
+
+    def output(self, name: str) -> str:
+        """All that it has printed, over all its starts."""
+        path = self._output(name)
+        return path.read_text(errors="replace") if path.exists() else ""
+
+    def signal(self, name: str, number: int) -> int | None:
+        """Returns the pid that got the signal, if any did."""
+        if pid := self.pid(name):
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return pid
+
+    def signal_all(self, number: int, role: str | None = None) -> int:
+        """Returns how many live processes got the signal."""
+        pids = [process.pid for process in self.processes() if role in (None, process.role)]
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return len(pids)
+
+    def stop(self, name: str) -> None:
+        """Freeze it, with its sockets open."""
+        self.signal(name, signal.SIGSTOP)
+
+    def cont(self, name: str) -> None:
+        self.signal(name, signal.SIGCONT)
+
+    def kill(self, name: str) -> None:
+        """Returns when it is dead. By then a steering process that is not held down is starting again."""
+        self._wait_gone(name, self.signal(name, signal.SIGKILL))
+
+    def hold(self, name: str) -> None:
+        """Kill it and keep it down."""
+        self._held.add(self._job(name).name)
+        self._end(name, signal.SIGKILL)
+
+    def release(self, name: str) -> None:
+        self._held.discard(name)
+        self._keeper(name).ask(Start(self._job(name)))
+
+    def restart(self, name: str) -> None:
+        """End it cleanly and start it again."""
+        self._end(name, signal.SIGTERM)
+        self.release(name)
+
+    def _end(self, name: str, number: int) -> None:
+        pid = self.pid(name)
+        self._keeper(name).ask(End(name, number))
+        self.cont(name)
+        self._wait(lambda: f"{name} is still running" if self._child(name).pid else None, 60.0, name)
+        self._wait(lambda: f"{name} is still running" if pid and roster.started_at(pid) else None, 60.0, name)
+
+    def _wait_gone(self, name: str, pid: int | None) -> None:
+        self._wait(lambda: f"{name} is still running" if pid and self.pid(name) == pid else None, 60.0, name)
+
+    def _job(self, name: str) -> Job:
+        if name not in self._jobs:
+            raise UsageError(f"no process is named {name!r}; names are like gateway0, station0, agent0 and rank0")
+        return self._jobs[name]
+
+    def _keeper(self, name: str) -> Keeper:
+        role = self._job(name).role
+        return self._warm if role and role.kind == "agent" else self._light
+
+    def _child(self, name: str) -> Child:
+        return self._keeper(name).ask(Look(name))[name]
+
+    def _output(self, name: str) -> Path:
+        return self.logs / f"{name}.log"

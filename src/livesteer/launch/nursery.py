@@ -1,0 +1,268 @@
+"""A nursery forks processes from itself, warm, and starts them again when they die.
+
+A child has its imports and compiled kernels from the first moment, and shares their pages with its siblings. So a
+dead agent is back in milliseconds, and a thousand fit on one machine. The nursery has one thread, which makes
+forking safe.
+
+Nothing outlives its owner. The owner holds one end of a socket; when that closes, however the owner died, the
+nursery ends all its descendants and removes their shared memory. If the nursery is killed, the kernel kills its
+children. A child that is only stopped is left alone.
+"""
+
+from __future__ import annotations
+
+import logging
+import os
+import selectors
+import shutil
+import signal
+import socket
+import sys
+import time
+import traceback
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+import psutil
+from msgspec import Struct
+
+from livesteer.launch import roles, roster, system
+from livesteer.model.errors import SteeringError
+
+GRACE_S = 3.0  # from SIGTERM to SIGKILL
+SETTLED_S = 2.0  # a child that fails sooner than this waits before its next start
+PAUSE_S_MAX = 5.0
+EXIT_USAGE = 2  # starting again won't help
+
+logger = logging.getLogger(__name__)
+
+
+class Job(Struct, frozen=True):
+    """A steering role, or any other program."""
+
+    name: str
+    role: roles.Role | None = None
+    argv: list[str] = []
+    env: dict[str, str] = {}
+    cores: list[int] = []
+    output: str | None = None  # a file for both stdout and stderr
+    restart: bool = False
+
+
+class Child(Struct):
+    pid: int | None = None
+    exit_code: int | None = None  # of the last to end; negative for a signal
+    failures: int = 0  # in a row, each soon after its start
+
+
+class Start(Struct, tag=True):
+    job: Job
+
+
+class End(Struct, tag=True):
+    """Signal a child, and don't start it again."""
+
+    name: str
+    number: int
+
+
+class Look(Struct, tag=True):
+    name: str | None = None  # None for all
+
+
+Order = Start | End | Look
+Answer = dict[str, Child] | str  # the children concerned, or what went wrong
+
+
+class Nursery:
+    def __init__(self, control: socket.socket | None = None, private: Sequence[int] = ()) -> None:
+        """`private` are descriptors that children must not keep open."""
+        self.children: dict[str, Child] = {}
+        self.gave_up = False
+        self._control = control
+        self._jobs: dict[str, Job] = {}
+        self._running: dict[int, tuple[str, float]] = {}
+        self._due: dict[str, float] = {}
+        self._ending = False
+        self._unread = b""
+        self._woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        self._private = [*private, self._woken, wake, *([control.fileno()] if control else [])]
+        signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        for number in roles.END_SIGNALS:
+            signal.signal(number, lambda *_: setattr(self, "_ending", True))
+        system.adopt_orphans()
+
+    def serve(self) -> None:
+        """Until a signal or the owner's end; with no owner, also until nothing is left to run."""
+        selector = selectors.PollSelector()  # which has no descriptor for children to inherit
+        selector.register(self._woken, selectors.EVENT_READ)
+        if self._control:
+            selector.register(self._control, selectors.EVENT_READ)
+        try:
+            while not self._ending and (self._control or self._running or self._due):
+                wait_s = max(0.0, min(self._due.values()) - time.monotonic()) if self._due else None
+                ready = [key.fileobj for key, _ in selector.select(wait_s)]
+                if self._woken in ready:
+                    os.read(self._woken, 4096)
+                self._reap()
+                for name in [name for name, due in self._due.items() if due <= time.monotonic()]:
+                    self._start_again(name)
+                if self._control and self._control in ready:
+                    self._take_orders(self._control)
+        finally:
+            self._end_all()
+
+    def start(self, job: Job) -> None:
+        child = self.children.setdefault(job.name, Child())
+        self._jobs[job.name] = job
+        self._due.pop(job.name, None)
+        if child.pid is not None:
+            return
+        parent = os.getpid()
+        # Blocked across the fork, so that a signal meant for the child never runs the nursery's handler there.
+        signal.pthread_sigmask(signal.SIG_BLOCK, roles.END_SIGNALS)
+        try:
+            child.pid = os.fork() or self._become(job, parent)
+        finally:
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, roles.END_SIGNALS)
+        self._running[child.pid] = (job.name, time.monotonic())
+        if job.role:
+            roster.enrol(Path(job.role.folder), job.role.process(child.pid))
+
+    def _start_again(self, name: str) -> None:
+        try:
+            self.start(self._jobs[name])
+        except OSError as error:
+            logger.error("cannot start %s: %s", name, error)
+            self._due[name] = time.monotonic() + PAUSE_S_MAX
+
+    def _become(self, job: Job, parent: int) -> NoReturn:
+        code = 1
+        try:
+            system.die_with(parent)
+            os.setsid()
+            signal.set_wakeup_fd(-1)
+            for number in (signal.SIGCHLD, *roles.END_SIGNALS):
+                signal.signal(number, signal.SIG_DFL)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, roles.END_SIGNALS)
+            for descriptor in self._private:
+                os.close(descriptor)
+            _run(job)
+            code = 0
+        except (SteeringError, OSError) as error:
+            print(f"{job.name}: {error}", file=sys.stderr)
+            code = EXIT_USAGE if isinstance(error, roles.FINAL_ERRORS) else 1
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            with suppress(OSError):
+                sys.stdout.flush()
+                sys.stderr.flush()
+            os._exit(code)
+
+    def _reap(self) -> None:
+        with suppress(ChildProcessError):
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                if ended[0] in self._running:
+                    self._ended(ended[0], os.waitstatus_to_exitcode(ended[1]))
+
+    def _ended(self, pid: int, code: int) -> None:
+        name, started = self._running.pop(pid)
+        with suppress(ProcessLookupError, PermissionError):
+            os.killpg(pid, signal.SIGKILL)  # whatever it left behind
+        child, now = self.children[name], time.monotonic()
+        failed = code not in (0, -signal.SIGKILL, -signal.SIGTERM) and now - started < SETTLED_S
+        child.pid, child.exit_code, child.failures = None, code, child.failures + 1 if failed else 0
+        self.gave_up = code == EXIT_USAGE and not self._control
+        if self._ending or self.gave_up or not self._jobs[name].restart:
+            return
+        pause_s = min(PAUSE_S_MAX, 0.05 * 2 ** min(child.failures, 10)) if failed else 0.0
+        logger.warning("%s %s; starting it again in %.1f s", name, describe_exit(code), pause_s)
+        self._due[name] = now + pause_s
+
+    def _take_orders(self, control: socket.socket) -> None:
+        try:
+            data = control.recv(1 << 16)
+            *lines, self._unread = (self._unread + data).split(b"\n")
+            for line in lines:
+                control.sendall(msgspec.json.encode(self._obey(msgspec.json.decode(line, type=Order))) + b"\n")
+        except ConnectionError:
+            data = b""
+        self._ending |= not data
+
+    def _obey(self, order: Order) -> Answer:
+        if isinstance(order, Start):
+            try:
+                self.start(order.job)
+            except OSError as error:
+                return f"cannot start {order.job.name}: {error}; check `ulimit -u`, kernel.pid_max and free memory"
+        name = order.job.name if isinstance(order, Start) else order.name
+        if name is None:
+            return self.children
+        child = self.children.get(name, Child())
+        if isinstance(order, End) and name in self._jobs:
+            self._jobs[name] = msgspec.structs.replace(self._jobs[name], restart=False)
+            self._due.pop(name, None)
+            if child.pid is not None:
+                os.kill(child.pid, order.number)
+        return {name: child}
+
+    def _end_all(self) -> None:
+        self._ending = True
+        for pid in self._running:
+            os.kill(pid, signal.SIGTERM)
+            os.kill(pid, signal.SIGCONT)
+        deadline = time.monotonic() + GRACE_S
+        while self._running and time.monotonic() < deadline:
+            time.sleep(0.01)
+            self._reap()
+        while descendants := psutil.Process().children(recursive=True):
+            for process in descendants:
+                with suppress(psutil.NoSuchProcess):
+                    process.kill()
+            time.sleep(0.01)
+            self._reap()
+
+
+def _run(job: Job) -> None:
+    if job.output:
+        output = os.open(job.output, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        os.dup2(output, 1)
+        os.dup2(output, 2)
+        os.close(output)
+    if job.cores:
+        os.sched_setaffinity(0, job.cores)
+    if job.role is None:
+        signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+        os.execvpe(job.argv[0], job.argv, job.env)
+    system.name_process(job.name)
+    roles.run(job.role)
+
+
+def describe_exit(code: int) -> str:
+    return f"was ended by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with code {code}"
+
+
+class Brief(Struct):
+    """What an owner tells a new nursery."""
+
+    control: int
+    locks: list[int]
+    kinds: list[str]  # the roles to be warm for
+    shm_dir: str
+
+
+def main() -> None:
+    brief = msgspec.json.decode(sys.argv[1], type=Brief)
+    try:
+        system.prepare()
+        roles.log_as("supervisor")
+        for kind in brief.kinds:
+            roles.preload(kind)
+        Nursery(socket.socket(fileno=brief.control), brief.locks).serve()
+    finally:
+        shutil.rmtree(brief.shm_dir, ignore_errors=True)

@@ -1,0 +1,56 @@
+"""Laying a run out on a list of hosts: the cells, and each process's address."""
+
+from __future__ import annotations
+
+import math
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from livesteer.launch.folder import new_identity
+from livesteer.model.cluster import Cluster, GatewayPlace, LogPlace
+from livesteer.model.errors import UsageError
+
+PORT_DEFAULT = 7400
+CELL_SIZE_DEFAULT = 32
+
+Allocate = Callable[[str], str]  # a host -> a HOST:PORT on it that nothing else in the run has
+
+
+def count_up_from(port: int) -> Allocate:
+    """Each host's ports start at `port`, so a firewall needs one short range."""
+    taken: Counter[str] = Counter()
+
+    def allocate(host: str) -> str:
+        chosen = port + taken[host]
+        taken[host] += 1
+        if chosen > 65_535:
+            raise UsageError(f"{host} needs more ports than there are from {port} up; choose a lower --port")
+        return f"{host}:{chosen}"
+
+    return allocate
+
+
+def cell_leaders(nodes: Sequence[str], cell_size: int) -> list[str]:
+    """The first node of each cell, as `Cluster.home_station` divides them: evenly, `cell_size` at most."""
+    cells = math.ceil(len(nodes) / cell_size)
+    return [nodes[math.ceil(cell * len(nodes) / cells)] for cell in range(cells)]
+
+
+def plan_cluster(
+    nodes: Sequence[str],
+    gateway_hosts: Sequence[str],
+    station_hosts: Sequence[str],
+    allocate: Allocate,
+    etcd: Sequence[str] = (),
+    **settings: Any,
+) -> Cluster:
+    """A new run. With several gateways and no `etcd` of the user's, each gateway's host has a log member too."""
+    gateways = [GatewayPlace(public=allocate(host), tree=allocate(host)) for host in gateway_hosts]
+    members = gateway_hosts if len(gateway_hosts) > 1 and not etcd else []
+    log = LogPlace(
+        endpoints=[*etcd, *(f"https://{allocate(host)}" for host in members)],
+        peers=[f"https://{allocate(host)}" for host in members],
+    )
+    run_id, secret = new_identity()
+    return Cluster(run_id, secret, gateways, [allocate(host) for host in station_hosts], list(nodes), log, **settings)

@@ -1,0 +1,165 @@
+"""Running one steering role in this process, until SIGTERM or SIGINT.
+
+Each role's modules are imported only when it runs, so that stations and gateways never load Numba.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+import signal
+import socket
+import ssl
+from collections.abc import Coroutine
+from contextlib import AsyncExitStack
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+import uvloop
+from msgspec import Struct
+
+from livesteer.launch import roster, system
+from livesteer.launch.folder import private_folder, run_folder
+from livesteer.model.cluster import Cluster, load_cluster, split_address
+from livesteer.model.errors import UsageError
+
+END_SIGNALS = (signal.SIGTERM, signal.SIGINT)
+FINAL_ERRORS = (UsageError,)
+CLOSE_S_MAX = 10.0
+
+_MODULES = {
+    "agent": ["agent", "views"],
+    "station": ["station", "views"],
+    "gateway": ["gateway", "front", "log.opening", "views"],
+    "log": ["log.member"],
+}
+
+logger = logging.getLogger("livesteer")
+
+
+class Role(Struct, frozen=True):
+    kind: str  # gateway, station, agent or log
+    index: int  # among its kind; an agent's is its node's
+    folder: str
+    node: str | None = None  # agents only
+    data: str | None = None
+    listen: str | None = None  # a host to bind instead of the advertised one
+    tls_cert: str | None = None
+    tls_key: str | None = None
+    cluster_folder: str | None = None  # where this process has a cluster.json of its own
+
+    @property
+    def name(self) -> str:
+        return f"{self.kind}{self.index}"
+
+    def process(self, pid: int) -> roster.Process:
+        return roster.Process(self.kind, self.name, self.node or socket.gethostname(), pid)
+
+    def data_folder(self, cluster: Cluster) -> Path:
+        return run_folder(Path(self.folder), cluster, Path(self.data) if self.data else None) / self.name
+
+
+def log_as(name: str) -> None:
+    layout = f"%(asctime)s.%(msecs)03d {name} %(levelname)s %(message)s"
+    logging.basicConfig(format=layout, datefmt="%Y-%m-%d %H:%M:%S", force=True)
+    level = os.environ.get("LIVESTEER_LOG_LEVEL", "INFO").upper()
+    if level not in logging.getLevelNamesMapping():
+        raise UsageError(f"LIVESTEER_LOG_LEVEL is {level!r}; use DEBUG, INFO, WARNING or ERROR")
+    logger.setLevel(level)
+
+
+def preload(kind: str) -> None:
+    """All the slow part of a role's start, which a parent can do once for all its children."""
+    for module in _MODULES[kind]:
+        import_module(f"livesteer.{module}")
+    if kind == "agent":
+        import_module("livesteer.views").warm()
+    system.settle()
+
+
+def run(role: Role) -> None:
+    """Call `preload` first."""
+    os.umask(0o077)
+    log_as(role.name)
+    cluster = load_cluster(role.cluster_folder or role.folder)
+    uvloop.run(_until_signalled(_serve(role, cluster)))
+    logger.info("ended")
+
+
+async def _until_signalled(work: Coroutine[Any, Any, None]) -> None:
+    """A signal also ends a role that is still starting, such as a gateway that waits for its log."""
+    task, signalled = asyncio.create_task(work), asyncio.Event()
+    task.add_done_callback(lambda _: signalled.set())
+    for number in END_SIGNALS:
+        asyncio.get_running_loop().add_signal_handler(number, signalled.set)
+    await signalled.wait()
+    task.cancel()
+    await asyncio.wait([task], timeout=CLOSE_S_MAX)
+    if task.done() and not task.cancelled():
+        task.result()
+
+
+async def _serve(role: Role, cluster: Cluster) -> None:
+    opener = {"agent": _open_agent, "station": _open_station, "gateway": _open_gateway, "log": _open_log}[role.kind]
+    async with AsyncExitStack() as stack:
+        logger.info("run %s: %s", cluster.run_id, await opener(role, cluster, stack))
+        await asyncio.Event().wait()
+
+
+async def _start(part: Any, stack: AsyncExitStack) -> None:
+    await part.start()
+    stack.push_async_callback(part.close)
+
+
+def _bound(role: Role, advertised: str) -> str:
+    return f"{role.listen}:{split_address(advertised)[1]}" if role.listen else advertised
+
+
+async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
+    from livesteer.agent import Agent
+
+    await _start(Agent(cluster, cluster.nodes[role.index], role.listen), stack)
+    return f"serving node {role.node}"
+
+
+async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
+    from livesteer.station import Station
+
+    await _start(Station(cluster, role.index, role.listen), stack)
+    return f"serving agents on {_bound(role, cluster.stations[role.index])}"
+
+
+async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
+    from livesteer.front import Front
+    from livesteer.gateway import Gateway
+    from livesteer.log import open_log
+
+    tls, data = server_tls(role), private_folder(role.data_folder(cluster))
+    log = await open_log(cluster, data, role.index)
+    stack.push_async_callback(log.close)
+    gateway = Gateway(cluster, role.index, log, data, role.listen)
+    await _start(gateway, stack)
+    address = _bound(role, cluster.gateways[role.index].public)
+    await _start(Front(gateway, Path(role.folder), address, tls), stack)
+    return f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}"
+
+
+async def _open_log(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
+    from livesteer.log.member import Member
+
+    data = private_folder(role.data_folder(cluster))
+    await _start(Member(cluster, role.index, data, role.listen), stack)
+    return f"keeping etcd running, with data in {data}"
+
+
+def server_tls(role: Role) -> ssl.SSLContext | None:
+    if role.tls_cert is None:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(role.tls_cert, role.tls_key, password="")
+    except OSError as error:
+        raise UsageError(f"cannot load {role.tls_cert} and its key as unencrypted PEM: {error}") from error
+    return context

@@ -1,0 +1,85 @@
+"""Who is running. Each process has a small file in the run's folder, which counts only while that process lives."""
+
+from __future__ import annotations
+
+import socket
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import psutil
+from msgspec import Struct
+
+from livesteer.launch.folder import write_json
+
+FOLDER = "processes"
+RANKS = "ranks.json"  # written by Saltmarsh
+SIMULATION = "simulation"
+ROLES = ("gateway", "log", "station", "agent", "rank")
+
+
+class Process(Struct, frozen=True):
+    role: str
+    name: str
+    node: str
+    pid: int
+
+
+class _Record(Struct):
+    process: Process
+    host: str
+    started: int | None  # tells the process from a later one with the same pid
+
+
+class _Rank(Struct):
+    rank: int
+    node: str
+    pid: int
+
+
+def enrol(folder: Path, process: Process) -> None:
+    """A folder that can't be written to costs only the listing."""
+    record = _Record(process, socket.gethostname(), started_at(process.pid))
+    with suppress(OSError):
+        write_json(folder / FOLDER / f"{process.name}.process", record)
+
+
+def started_at(pid: int) -> int | None:
+    """Clock ticks since boot, or None if the process is dead."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return None
+    return None if fields[0] in b"ZX" else int(fields[19])
+
+
+def live_processes(folder: Path) -> list[Process]:
+    """Those on this machine, stopped ones included."""
+    found = []
+    for path in (folder / FOLDER).glob("*.process"):
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            record = msgspec.json.decode(path.read_bytes(), type=_Record)
+            started = started_at(record.process.pid) if record.host == socket.gethostname() else None
+            if started is None or started != record.started:
+                continue
+            if record.process.role == "log":
+                found += _live_etcd(record.process)
+            elif record.process.role in ROLES:
+                found.append(record.process)
+            elif record.process.name == SIMULATION:
+                found += _live_ranks(folder, started)
+    return sorted(found, key=lambda process: (ROLES.index(process.role), len(process.name), process.name))
+
+
+def _live_etcd(member: Process) -> list[Process]:
+    """The process that matters is etcd itself, not the one that looks after it."""
+    try:
+        children = psutil.Process(member.pid).children()
+    except psutil.NoSuchProcess:
+        return []
+    return [msgspec.structs.replace(member, pid=child.pid) for child in children if started_at(child.pid)][:1]
+
+
+def _live_ranks(folder: Path, since: int) -> list[Process]:
+    ranks = msgspec.json.decode((folder / FOLDER / RANKS).read_bytes(), type=list[_Rank])
+    return [Process("rank", f"rank{r.rank}", r.node, r.pid) for r in ranks if (started_at(r.pid) or -1) >= since]

@@ -1,0 +1,54 @@
+"""Settings of the operating system, the allocator and the collector for a steering process."""
+
+from __future__ import annotations
+
+import ctypes
+import gc
+import os
+import resource
+import signal
+
+ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"], "1")
+
+_PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_libc = ctypes.CDLL(None)
+
+
+def prepare() -> None:
+    """Call before NumPy is imported: BLAS would start a thread for each core, and they spin on the ranks' cores."""
+    os.environ.update(ONE_THREAD)
+    raise_descriptor_limit()
+    if hasattr(_libc, "mallopt"):
+        # By default glibc gives large blocks back to the kernel at once, so every reply faults its pages in anew.
+        _libc.mallopt(_M_MMAP_THRESHOLD, 8 << 20)
+        _libc.mallopt(_M_TRIM_THRESHOLD, 32 << 20)
+        _libc.mallopt(_M_ARENA_MAX, 2)
+
+
+def raise_descriptor_limit() -> None:
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def settle() -> None:
+    """Call once imports are done. The collector never looks at those objects again, so its pauses stay short and
+    forked processes go on sharing their pages."""
+    gc.freeze()
+    gc.set_threshold(20_000, 10, 10)
+
+
+def die_with(parent: int) -> None:
+    _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+def adopt_orphans() -> None:
+    """Descendants whose parents die become this process's children, so that it can still find and end them."""
+    _libc.prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+
+
+def name_process(name: str) -> None:
+    """The name that top shows."""
+    _libc.prctl(_PR_SET_NAME, name.encode())
