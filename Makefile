@@ -1,0 +1,46 @@
+# From a fresh clone, `make demo` and `make test` install what they need. Linux and Python 3.11 or later.
+PYTHON ?= python3
+VENV ?= .venv
+DEMO ?=
+TESTS ?=
+# Each system test starts about ten processes, so there are fewer workers than cores.
+WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? 2 : cores < 36 ? cores / 3 : 12)))
+
+export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
+
+.PHONY: demo test lint tools warm clean
+
+demo: $(VENV)/.base
+	exec $(VENV)/bin/livesteer demo $(DEMO)
+
+test: $(VENV)/.dev tools warm
+	$(VENV)/bin/python -m pytest -n $(WORKERS) --dist worksteal --durations 10 $(TESTS)
+
+lint: $(VENV)/.dev
+	$(VENV)/bin/ruff check .
+	$(VENV)/bin/ruff format --check .
+	$(VENV)/bin/mypy
+	$(VENV)/bin/lint-imports
+
+tools:
+	.ci/install-tools
+
+# Compile the kernels once, rather than in every test worker at the same time.
+warm: $(VENV)/.dev
+	$(VENV)/bin/python -c "from livesteer import views; views.warm()" & views=$$!; \
+	$(VENV)/bin/saltmarsh --ranks 1 --patches 64 --steps 8 --witness --no-steering && wait $$views
+
+$(VENV)/bin/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Livesteer needs Python 3.11 or later: make PYTHON=python3.11")'
+	$(PYTHON) -m venv $(VENV)
+
+$(VENV)/.base: pyproject.toml | $(VENV)/bin/pip
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check -e .
+	touch $@
+
+$(VENV)/.dev: pyproject.toml | $(VENV)/bin/pip
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check -e '.[dev]'
+	touch $@ $(VENV)/.base
+
+clean:
+	rm -rf $(VENV) .tools build dist

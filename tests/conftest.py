@@ -1,0 +1,42 @@
+"""Fixtures that tests of every area share."""
+
+from __future__ import annotations
+
+import os
+import sysconfig
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from livesteer.launch import LocalCluster
+from livesteer.launch.keeper import tail
+from livesteer.launch.system import ONE_THREAD
+
+ROOT = Path(__file__).parent.parent
+
+os.environ.update(ONE_THREAD)
+os.environ["PATH"] = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path(), str(ROOT / ".tools/bin")])
+for name in ("LIVESTEER_DIR", "LIVESTEER_NODE"):  # a test must never join the developer's own run
+    os.environ.pop(name, None)
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
+    """Starts a LocalCluster with the given options, and ends it with the test.
+
+    What its processes printed is shown if the test fails.
+    """
+    folders: list[Path] = []
+    with ExitStack() as stack:
+
+        def start(folder: Path | None = None, **options: Any) -> LocalCluster:
+            folders.append(folder or tmp_path / f"run{len(folders)}")
+            return stack.enter_context(LocalCluster(folders[-1], **options))
+
+        yield start
+    for folder in set(folders):
+        for output in sorted(folder.glob("runs/*/output/*.log")):
+            print(tail(output))
