@@ -1,0 +1,269 @@
+"""The asyncio client: a run and its objects. The blocking client is a thin cover over this one."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator
+from contextlib import suppress
+from functools import partial
+from importlib import import_module
+from random import Random, SystemRandom
+from typing import Any
+
+import numpy as np
+
+from livesteer.client import arguments
+from livesteer.client.declared import Declared, no_such_object
+from livesteer.client.follow import Follower
+from livesteer.client.pipeline import Order
+from livesteer.client.places import Target, locate
+from livesteer.client.reply import Reply, shortfall
+from livesteer.client.session import Session, seconds
+from livesteer.client.ticket import Ticket
+from livesteer.model.entries import ENTRY_BYTES_MAX, Outcome
+from livesteer.model.errors import BadRequest, Incomplete, Unauthorized, Unavailable
+from livesteer.model.spec import ObjectSpec
+from livesteer.wire import api, codec
+
+TIMEOUT_S = 10.0
+INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # a larger array is stored beside the log
+UPLOAD_BYTES_PER_S = 4 << 20  # the slowest upload that the default timeout allows for
+
+
+class Object(Declared):
+    """A mesh, point set or parameters object. Its declared views and commands are its methods."""
+
+    def __init__(self, run: Run, spec: ObjectSpec) -> None:
+        self.spec, self.session, self._timeout_s = spec, run.session, run.timeout
+
+    async def query(
+        self, view: str, /, *args: Any, timeout: float | None = None, allow_partial: bool = False, **named: Any
+    ) -> Reply:
+        """Ask for a view at the newest finished step."""
+        given = self._view_args(view, args, named)
+        request = api.Query(0, self.spec.name, view, given)
+        answer = await self.session.request(request, seconds(timeout, self._timeout_s))
+        return _whole(Reply(answer, self.spec, view, given), allow_partial)
+
+    def command(self, name: str, /, *args: Any, timeout: float | None = None, **named: Any) -> asyncio.Future[Ticket]:
+        """Send a command. It takes its place in this client's order now; await the result for its ticket."""
+        session, spec = self.session, self.spec
+        given = arguments.named(f"{spec.name}.{name}", self._command_params(name), args, named)
+        param = _bulky(given)
+        array = np.array(given.pop(param)) if param else np.empty(0)
+        data = arguments.encoded(given)  # Decoded below, so that a resend is the same whatever the caller changes.
+        timeout_s = seconds(timeout, self._timeout_s + array.nbytes / UPLOAD_BYTES_PER_S)
+        submit = api.Submit(0, "", 0, 0, spec.name, name, codec.decode(data), spec.incarnation)
+        order = Order(submit, len(data), session.loop.time() + timeout_s, session.loop.create_future())
+        order.ticket = Ticket(order, session, self._timeout_s)
+        session.pipeline.add(order, partial(_bulk().upload, self, param, array, timeout_s) if param else None)
+        return order.acked
+
+    def subscribe(
+        self,
+        view: str,
+        /,
+        *args: Any,
+        every: int = 1,
+        timeout: float | None = None,
+        allow_partial: bool = False,
+        **named: Any,
+    ) -> Subscription:
+        """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
+        given = self._view_args(view, args, named)
+
+        def ask(step_min: int, timeout_s: float) -> Awaitable[api.Reply]:
+            return self.session.request(api.Query(0, self.spec.name, view, given, step_min=step_min), timeout_s)
+
+        def wrap(answer: api.Reply, skipped: int) -> Reply:
+            return _whole(Reply(answer, self.spec, view, given, skipped), allow_partial)
+
+        return Subscription(Follower(ask, every, seconds(timeout, self._timeout_s)), wrap)
+
+    async def gather(self, field: str, **options: Any) -> Any:
+        """Fetch a whole field, all from one step."""
+        return await _bulk().gather(self, field, **_with_region(options))
+
+    def stream(self, field: str, **options: Any) -> AsyncIterator[Any]:
+        """A whole field from one step, in chunks of whole patches."""
+        return _bulk().stream(self, field, **_with_region(options))
+
+    def _view_args(self, view: str, args: tuple[Any, ...], named: dict[str, Any]) -> dict[str, Any]:
+        given = arguments.named(f"{self.spec.name}.{view}", self._view_params(view), args, named)
+        arguments.encoded(given)
+        return given
+
+
+class Subscription:
+    """An asynchronous iterator of replies. It holds nothing at the gateway, and can go on after an error."""
+
+    def __init__(self, follower: Follower, wrap: Callable[[api.Reply, int], Reply]) -> None:
+        self._follower, self._wrap = follower, wrap
+
+    def __aiter__(self) -> Subscription:
+        return self
+
+    async def __anext__(self) -> Reply:
+        update = await self._follower.next()
+        if update is None:
+            raise StopAsyncIteration
+        return self._wrap(*update)
+
+
+class Run:
+    """A connection to one run, through any of its gateways."""
+
+    def __init__(self, session: Session, timeout: float) -> None:
+        self.session, self.timeout = session, timeout
+        self.run_id, self.user, self.can_steer = session.run_id, session.welcome.user, session.welcome.can_steer
+        self.known: dict[str, Object] = {}
+
+    def __getitem__(self, name: str) -> Object:
+        """An object that existed at connection, or at the last `await run.objects()`."""
+        if name not in self.known:
+            raise no_such_object(name, self.known, "; `await run.objects()` looks again")
+        return self.known[name]
+
+    async def objects(self, timeout: float | None = None) -> dict[str, Object]:
+        """The objects that the simulation offers now, by name."""
+        catalogue = await self._ask(api.Describe(0), timeout)
+        old = self.known
+        self.known = {
+            spec.name: old[spec.name] if spec.name in old and old[spec.name].spec == spec else Object(self, spec)
+            for spec in catalogue.objects
+        }
+        return dict(self.known)
+
+    async def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
+        """The run's health. With `nodes`, each agent adds its own figures."""
+        return await self._ask(api.Inspect(0, bool(nodes)), timeout)
+
+    async def history(
+        self, after: int | None = None, limit: int = 100, timeout: float | None = None
+    ) -> list[api.Record]:
+        """Up to `limit` logged commands with their outcomes, oldest first: those after index `after`, or the newest."""
+        limit = _whole_number("limit", limit)
+        records: list[api.Record] = []
+        if after is None:
+            newest = await self._ask(api.History(0, None, min(limit, 100)), timeout)
+            if len(newest.records) >= min(limit, newest.head):
+                return newest.records
+            after = max(0, newest.head - limit)
+        after = _whole_number("after", after)
+        while len(records) < limit:
+            page = await self._ask(api.History(0, after, min(limit - len(records), 1000)), timeout)
+            records += page.records
+            if not page.records or (after := page.records[-1].index) >= page.head:
+                break
+        return records
+
+    async def outcome(self, index: int, timeout: float | None = None) -> Outcome:
+        """Wait for the outcome of anybody's command, by its index in the log."""
+        return (await self._ask(api.Await(0, _whole_number("index", index)), timeout)).outcome
+
+    async def set_budget(self, budget: float, timeout: float | None = None) -> None:
+        """Set the share of step time that steering may add, such as 0.05."""
+        if not self.can_steer:
+            raise Unauthorized(f"{self.user}'s token may only watch; ask for one that may steer")
+        if not isinstance(budget, int | float | np.number):
+            raise BadRequest(f"the budget must be a number such as 0.05, not {budget!r}")
+        await self._ask(api.SetBudget(0, float(budget)), timeout)
+
+    async def close(self) -> None:
+        """Gives commands that are on their way, but not those already in doubt, until their deadlines."""
+        try:
+            await self.session.pipeline.drain()
+        finally:
+            self.session.close()
+
+    async def __aenter__(self) -> Run:
+        return self
+
+    async def __aexit__(self, *exc_info: object) -> None:
+        await self.close()
+
+    def __repr__(self) -> str:
+        return f"<Run {self.run_id}, as {self.user}, who may {'steer' if self.can_steer else 'watch'}>"
+
+    def _ask(self, request: Any, timeout: float | None) -> Awaitable[Any]:
+        return self.session.request(request, seconds(timeout, self.timeout))
+
+
+class connect:
+    """Open a run: `run = await connect(...)`, or `async with connect(...) as run`.
+
+    `target` is a connection file, a run's folder, or the URLs of one or more gateways. `timeout` is the default for
+    every call. With `describe`, connecting also waits, for up to that long, for the simulation's list of objects.
+    `random` picks the gateway and names the client in the log, so two clients must never share a seed.
+    """
+
+    def __init__(
+        self,
+        target: Target = None,
+        token: str | None = None,
+        *,
+        timeout: float | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        describe: bool = True,
+        random: Random | None = None,
+    ) -> None:
+        self._open = partial(open_run, target, token, timeout, ca, describe, random)
+
+    def __await__(self) -> Generator[Any, None, Run]:
+        return self._open().__await__()
+
+    async def __aenter__(self) -> Run:
+        self._run = await self._open()
+        return self._run
+
+    async def __aexit__(self, *exc_info: object) -> None:
+        await self._run.close()
+
+
+async def open_run(
+    target: Target,
+    token: str | None,
+    timeout: float | None,
+    ca: str | os.PathLike[str] | None,
+    describe: bool = False,
+    random: Random | None = None,
+) -> Run:
+    timeout_s = seconds(timeout, TIMEOUT_S)
+    session = Session(*locate(target, token, ca), random or SystemRandom())
+    try:
+        await session.log_in(timeout_s)
+        run = Run(session, timeout_s)
+        if describe:
+            with suppress(Unavailable):  # The run may not have begun. Its status and history can still be read.
+                await run.objects()
+    except BaseException:
+        session.close()
+        raise
+    return run
+
+
+def _whole(reply: Reply, allow_partial: bool) -> Reply:
+    if reply.missing and not allow_partial:
+        raise Incomplete(f"{shortfall(reply)}; allow_partial=True returns what arrived", reply)
+    return reply
+
+
+def _whole_number(name: str, value: Any) -> int:
+    if not isinstance(value, int | np.integer) or not 0 <= value < 1 << 62:
+        raise BadRequest(f"{name} must be a whole number, 0 or more, not {value!r}")
+    return int(value)
+
+
+def _bulky(args: dict[str, Any]) -> str:
+    """The name of the array that has to travel apart from its command, or an empty string."""
+    sizes = {name: value.nbytes for name, value in args.items() if isinstance(value, np.ndarray)}
+    return max(sizes, key=sizes.__getitem__) if sum(sizes.values()) > INLINE_BYTES_MAX else ""
+
+
+def _with_region(options: dict[str, Any]) -> dict[str, Any]:
+    return options | {"region": arguments.region(options["region"])} if "region" in options else options
+
+
+def _bulk() -> Any:
+    return import_module("livesteer.bulk.client")

@@ -1,0 +1,91 @@
+"""Turns what a user passes, in Python or as text, into a request's arguments. The gateway checks their values."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from livesteer.model.errors import BadRequest
+from livesteer.model.region import Region
+from livesteer.model.spec import Param
+from livesteer.wire import codec
+
+ARGS_BYTES_MAX = 4 << 20
+REGION_SUFFIXES = (".json", ".geojson")
+_PLAIN = (str, float, int, tuple, bool, type(None))
+
+
+def named(what: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any]) -> dict[str, Any]:
+    """All arguments by name, as plain values and arrays. Positional ones follow the order of the declaration."""
+    if len(positional) > len(params):
+        raise BadRequest(f"{what} takes at most {len(params)} arguments ({', '.join(params)}), not {len(positional)}")
+    args = dict(zip(params, positional, strict=False))
+    if twice := args.keys() & given.keys():
+        raise BadRequest(f"{what} was given {twice.pop()} twice")
+    args.update(given)
+    for name, value in args.items():
+        kind = params[name].type if name in params else None
+        if kind == "region":
+            args[name] = region(value)
+        elif type(value) not in _PLAIN:
+            args[name] = _plain(name, value, kind == "array")
+    return args
+
+
+def region(value: Any) -> Any:
+    """The wire form of a box, a name, a Region, GeoJSON, a Shapely geometry or the path of a GeoJSON file."""
+    if isinstance(value, os.PathLike) or (isinstance(value, str) and value.lower().endswith(REGION_SUFFIXES)):
+        return Region.load(Path(value).expanduser()).to_wire()
+    if type(value) in _PLAIN:
+        return value
+    if hasattr(value, "to_wire"):
+        return value.to_wire()
+    if isinstance(value, np.ndarray):
+        return value.tolist()
+    return getattr(value, "__geo_interface__", value)
+
+
+def encoded(args: dict[str, Any]) -> bytes:
+    """Refuses what can't be sent, since a gateway would answer that only by dropping the link."""
+    try:
+        data = codec.encode(args)
+    except (TypeError, ValueError, OverflowError, RecursionError) as error:
+        raise BadRequest(f"the arguments cannot be sent: {error}") from None
+    if len(data) > ARGS_BYTES_MAX:
+        raise BadRequest(f"the arguments take {len(data)} bytes, over the limit of {ARGS_BYTES_MAX}")
+    return data
+
+
+def from_text(text: str, param: Param | None = None) -> Any:
+    """A value from a command line or a URL: JSON, or numbers with commas between, or else the text itself."""
+    if param is not None and param.type in ("str", "field"):
+        return text
+    for candidate in (text, f"[{text}]"):
+        try:
+            return msgspec.json.decode(candidate) if text else text
+        except (ValueError, msgspec.DecodeError, RecursionError):
+            continue
+    try:
+        numbers = [float(part) for part in text.split(",")]  # such as .5, +3 and inf, which JSON lacks
+    except ValueError:
+        return {"True": True, "False": False, "None": None}.get(text, text)
+    return numbers if len(numbers) > 1 else numbers[0]
+
+
+def _plain(name: str, value: Any, is_array: bool) -> Any:
+    if np.ma.is_masked(value):
+        raise BadRequest(f"{name} has masked values; fill them first, with .filled(...)")
+    if isinstance(value, np.generic):
+        return value.item()
+    if is_array or hasattr(value, "__array__"):
+        try:
+            array = np.asarray(value)
+        except ValueError as error:
+            raise BadRequest(f"{name} is not an array of numbers: {error}") from None
+        return array if is_array else array.tolist()
+    return value.to_wire() if hasattr(value, "to_wire") else value

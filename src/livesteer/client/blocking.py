@@ -1,0 +1,264 @@
+"""The blocking client: the asyncio one, on a loop in a thread of its own.
+
+So it can be shared between threads, works where a loop is already running, as in Jupyter, and goes on settling
+commands in doubt while the caller does something else.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import threading
+import time
+import weakref
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import suppress
+from inspect import isawaitable
+from queue import SimpleQueue
+from typing import Any
+
+import uvloop
+
+from livesteer.client import aio, ticket
+from livesteer.client.declared import Declared, no_such_object
+from livesteer.client.places import Target
+from livesteer.client.reply import Reply
+from livesteer.model.entries import Outcome
+from livesteer.model.errors import Overloaded, SteeringError, Unavailable, UsageError
+from livesteer.wire import api
+
+CATALOGUE_AGE_S_MAX = 0.5
+REFRESH_S = 1.0
+
+
+class Worker:
+    """The loop's thread. It stops at `stop`, or when the run and all that came from it are garbage."""
+
+    def __init__(self) -> None:
+        self._loop, self._pid = uvloop.new_event_loop(), os.getpid()
+        self._lock = threading.Lock()
+        self.closers: list[Callable[[], None]] = []  # run in the thread as it stops
+        self._thread = threading.Thread(target=_serve, args=(self._loop, self.closers), name="livesteer", daemon=True)
+        self._thread.start()
+        self._stop = weakref.finalize(self, _stop_loop, self._loop, self._pid)
+        self._stop.atexit = False
+
+    @property
+    def running(self) -> bool:
+        return self._stop.alive and os.getpid() == self._pid
+
+    def call(self, function: Callable[..., Any], /, *args: Any, **named: Any) -> Any:
+        """Call a function in the loop's thread, and wait for its result, awaiting it there if need be."""
+        if os.getpid() != self._pid:
+            raise UsageError("this connection belongs to the parent process; connect again after a fork")
+        results: SimpleQueue[asyncio.Task[Any]] = SimpleQueue()
+        tasks: list[asyncio.Task[Any]] = []
+
+        def start() -> None:
+            tasks.append(self._loop.create_task(_result(function, args, named)))
+            tasks[0].add_done_callback(results.put)
+
+        with self._lock:
+            if not self._stop.alive:
+                raise Unavailable("this connection has been closed; connect again")
+            self._loop.call_soon_threadsafe(start)
+        try:
+            task = results.get()
+        except BaseException:  # Ctrl-C
+            with suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(lambda: tasks[0].cancel())
+            raise
+        try:
+            return task.result()
+        except asyncio.CancelledError:
+            raise Unavailable("the connection was closed") from None
+        except SteeringError as error:
+            if isinstance(error.ticket, ticket.Ticket):
+                error.ticket = Ticket(self, error.ticket)
+            raise
+
+    def stop(self) -> None:
+        with self._lock:
+            self._stop()
+        self._thread.join()
+
+
+async def _result(function: Callable[..., Any], args: tuple[Any, ...], named: dict[str, Any]) -> Any:
+    result = function(*args, **named)
+    return await result if isawaitable(result) else result
+
+
+def _stop_loop(loop: asyncio.AbstractEventLoop, pid: int) -> None:
+    if os.getpid() == pid:
+        loop.call_soon_threadsafe(loop.stop)
+
+
+def _serve(loop: asyncio.AbstractEventLoop, closers: list[Callable[[], None]]) -> None:
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        runner.get_loop().run_forever()
+        for close in closers:
+            close()
+        runner.run(asyncio.sleep(0))  # so that callers get the errors from closing, with their tickets
+
+
+class Ticket(ticket.Receipt):
+    def __init__(self, worker: Worker, inner: ticket.Ticket) -> None:
+        super().__init__(inner._order)
+        self._worker, self._inner = worker, inner
+
+    def wait(self, timeout: float | None = None) -> Outcome:
+        """What became of the command. After this, every query by this client shows its effect."""
+        return self._worker.call(self._inner.wait, timeout)
+
+    def settle(self, timeout: float | None = None) -> int:
+        """The index of a command that was in doubt, once it is known. Raises its refusal if it was refused."""
+        return self._worker.call(self._inner.settle, timeout)
+
+    def withdraw(self, timeout: float | None = None) -> bool:
+        """Give up on a command in doubt. True if it will never apply; False if it had been logged after all."""
+        return self._worker.call(self._inner.withdraw, timeout)
+
+
+class Items:
+    """An asynchronous iterator, read from a blocking caller. Anything else that it offers is passed through."""
+
+    def __init__(self, worker: Worker, inner: AsyncIterator[Any]) -> None:
+        self._worker, self._inner = worker, inner
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        try:
+            return self._worker.call(anext, self._inner)
+        except StopAsyncIteration:
+            raise StopIteration from None
+
+    def close(self) -> None:
+        if hasattr(self._inner, "aclose") and self._worker.running:
+            self._worker.call(self._inner.aclose)
+
+    def __enter__(self) -> Items:
+        return self
+
+    def __exit__(self, *exc_info: object) -> None:
+        self.close()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._inner, name)
+
+
+class Object(Declared):
+    """A mesh, point set or parameters object. Its declared views and commands are its methods."""
+
+    def __init__(self, worker: Worker, inner: aio.Object) -> None:
+        self.spec, self._worker, self._inner = inner.spec, worker, inner
+
+    def query(self, view: str, /, *args: Any, **named: Any) -> Reply:
+        """Ask for a view at the newest finished step. Also takes `timeout` and `allow_partial`."""
+        return self._worker.call(self._inner.query, view, *args, **named)
+
+    def command(self, name: str, /, *args: Any, **named: Any) -> Ticket:
+        """Send a command, and return once it is durably logged. Also takes `timeout`."""
+        return Ticket(self._worker, self._worker.call(self._inner.command, name, *args, **named))
+
+    def subscribe(self, view: str, /, *args: Any, **named: Any) -> Items:
+        """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
+        return Items(self._worker, self._worker.call(self._inner.subscribe, view, *args, **named))
+
+    def gather(self, field: str, **options: Any) -> Any:
+        """Fetch a whole field, all from one step."""
+        return self._worker.call(self._inner.gather, field, **options)
+
+    def stream(self, field: str, **options: Any) -> Items:
+        """A whole field from one step, in chunks of whole patches."""
+        return Items(self._worker, self._worker.call(self._inner.stream, field, **options))
+
+
+class Run:
+    """A connection to one run, through any of its gateways. Safe to share between threads."""
+
+    def __init__(self, worker: Worker, inner: aio.Run) -> None:
+        self._worker, self._inner = worker, inner
+        self.run_id, self.user, self.can_steer = inner.run_id, inner.user, inner.can_steer
+        self._known: dict[str, Object] = {}
+        self._listed_at = 0.0
+
+    def __getitem__(self, name: str) -> Object:
+        """The object that has this name now. Commands through it never reach a later object of the same name."""
+        if name not in self._known:
+            self.objects()
+        elif time.monotonic() - self._listed_at > CATALOGUE_AGE_S_MAX:
+            self._listed_at = time.monotonic()
+            with suppress(Unavailable, Overloaded):
+                self.objects(min(REFRESH_S, self._inner.timeout))
+        if (found := self._known.get(name)) is None:
+            raise no_such_object(name, self._known)
+        return found
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.objects())
+
+    def objects(self, timeout: float | None = None) -> dict[str, Object]:
+        """The objects that the simulation offers now, by name."""
+        listed = self._worker.call(self._inner.objects, timeout)
+        self._known = {name: Object(self._worker, inner) for name, inner in listed.items()}
+        self._listed_at = time.monotonic()
+        return dict(self._known)
+
+    def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
+        """The run's health. With `nodes`, each agent adds its own figures."""
+        return self._worker.call(self._inner.status, nodes, timeout)
+
+    def history(self, after: int | None = None, limit: int = 100, timeout: float | None = None) -> list[api.Record]:
+        """Up to `limit` logged commands with their outcomes, oldest first: those after index `after`, or the newest."""
+        return self._worker.call(self._inner.history, after, limit, timeout)
+
+    def outcome(self, index: int, timeout: float | None = None) -> Outcome:
+        """Wait for the outcome of anybody's command, by its index in the log."""
+        return self._worker.call(self._inner.outcome, index, timeout)
+
+    def set_budget(self, budget: float, timeout: float | None = None) -> None:
+        """Set the share of step time that steering may add, such as 0.05."""
+        self._worker.call(self._inner.set_budget, budget, timeout)
+
+    def close(self) -> None:
+        if self._worker.running:
+            try:
+                with suppress(Unavailable):  # Another thread closed it first.
+                    self._worker.call(self._inner.close)
+            finally:
+                self._worker.stop()
+
+    def __enter__(self) -> Run:
+        return self
+
+    def __exit__(self, *exc_info: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return repr(self._inner)
+
+    def _ipython_key_completions_(self) -> list[str]:
+        return list(self._known)
+
+
+def connect(
+    target: Target = None,
+    token: str | None = None,
+    *,
+    timeout: float | None = None,
+    ca: str | os.PathLike[str] | None = None,
+) -> Run:
+    """Open a run. `target` is a connection file, a run's folder, or the URLs of one or more gateways.
+
+    `timeout` is the default for every call, 10 s unless given. `ca` names the certificates to trust for https://.
+    """
+    worker = Worker()
+    try:
+        inner = worker.call(aio.open_run, target, token, timeout, ca)
+    except BaseException:
+        worker.stop()
+        raise
+    worker.closers.append(inner.session.close)
+    return Run(worker, inner)

@@ -1,0 +1,90 @@
+"""Replies in words, and in a notebook."""
+
+from __future__ import annotations
+
+import base64
+import struct
+import zlib
+from typing import Any
+
+import numpy as np
+
+from livesteer.client.declared import html_table
+from livesteer.client.reply import Reply, shortfall
+
+ITEMS_SHOWN_MAX = 8
+PIXELS_MAX = 480
+_RAMP = np.array([(68, 1, 84), (59, 82, 139), (33, 145, 140), (94, 201, 98), (253, 231, 37)])  # viridis
+_MISSING, _NOT_FINITE = (200, 200, 200), (255, 0, 80)
+
+
+def summary(value: Any) -> str:
+    """One line for any result."""
+    if isinstance(value, dict):
+        return "; ".join(f"{key}: {summary(item)}" for key, item in value.items())
+    if isinstance(value, np.ndarray):
+        return summary(value.tolist()) if value.size <= ITEMS_SHOWN_MAX else _array_summary(value)
+    if isinstance(value, list | tuple):
+        more = [f"and {len(value) - ITEMS_SHOWN_MAX} more"] if len(value) > ITEMS_SHOWN_MAX else []
+        return f"[{', '.join([*map(summary, value[:ITEMS_SHOWN_MAX]), *more])}]"
+    return f"{value:.10g}" if isinstance(value, float) else "none" if value is None else str(value)
+
+
+def rows(reply: Reply) -> list[tuple[str, str]]:
+    """The results that are worth a line each."""
+    result = reply.result
+    if isinstance(reply.value, dict):
+        units = result.get("units", {})
+        shown = [(str(key), f"{summary(item)} {units.get(key, '')}".rstrip()) for key, item in reply.value.items()]
+    else:
+        shown = [("value", f"{summary(reply.value)} {result.get('unit', '')}".rstrip())]
+    hidden = ("value", "unit", "units", "mask")
+    shown += [(key, summary(item)) for key, item in result.items() if key not in hidden and item is not None]
+    if reply.skipped:
+        shown.append(("skipped", str(reply.skipped)))
+    return shown if reply.complete else [*shown, ("INCOMPLETE", shortfall(reply))]
+
+
+def to_html(reply: Reply) -> str:
+    html = html_table(reply.title, rows(reply))
+    if "extent" in reply.result and np.ndim(reply.value) == 2 and reply.value.size:
+        picture = base64.b64encode(_png(_colours(reply.value))).decode()
+        style = f"width: {PIXELS_MAX}px; max-width: 100%; max-height: {PIXELS_MAX}px; image-rendering: pixelated"
+        hint = "dark is low, yellow high, grey missing, red not finite"
+        html += f'<img style="{style}; object-fit: contain" alt="{hint}" src="data:image/png;base64,{picture}">'
+    return html
+
+
+def _array_summary(array: np.ndarray) -> str:
+    present = np.ma.compressed(array)
+    finite = present[np.isfinite(present)]
+    parts = [f"{' x '.join(map(str, array.shape))} {array.dtype}"]
+    if finite.size:
+        parts.append(f"{finite.min():.6g} to {finite.max():.6g}")
+    counts = ((present.size - finite.size, "not finite"), (array.size - present.size, "missing"))
+    return ", ".join(parts + [f"{count} {what}" for count, what in counts if count])
+
+
+def _colours(value: np.ndarray) -> np.ndarray:
+    stride = -(-max(value.shape) // PIXELS_MAX)
+    value = value[::-stride, ::stride]  # Row 0 of a window is its lowest.
+    data = np.asarray(value, float)
+    finite = np.isfinite(data)
+    halves = np.where(finite, data, data[finite].min() if finite.any() else 0) / 2  # so that the range can't overflow
+    place = (halves - halves.min()) / (np.ptp(halves) or 1) * (len(_RAMP) - 1)
+    colours = np.stack([np.interp(place, range(len(_RAMP)), channel) for channel in _RAMP.T], -1).astype(np.uint8)
+    colours[~finite] = _NOT_FINITE
+    colours[np.ma.getmaskarray(value)] = _MISSING
+    return colours
+
+
+def _png(colours: np.ndarray) -> bytes:
+    """Written here so that showing a reply needs no imaging library."""
+
+    def chunk(tagged: bytes) -> bytes:
+        return struct.pack(">I", len(tagged) - 4) + tagged + struct.pack(">I", zlib.crc32(tagged))
+
+    height, width, _ = colours.shape
+    lines = np.pad(colours.reshape(height, -1), ((0, 0), (1, 0)))
+    head = b"IHDR" + struct.pack(">IIBBBBB", width, height, 8, 2, 0, 0, 0)
+    return b"\x89PNG\r\n\x1a\n" + chunk(head) + chunk(b"IDAT" + zlib.compress(lines.tobytes())) + chunk(b"IEND")

@@ -1,0 +1,49 @@
+"""A subscription, as a series of long polls. The next is sent only when the subscriber asks, so nothing queues up."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from livesteer.model.errors import BadRequest, Overloaded, Unavailable
+from livesteer.wire import api
+
+POLL_S = 2.0
+
+Ask = Callable[[int, float], Awaitable[api.Reply]]  # (step_min, timeout_s)
+
+
+class Follower:
+    def __init__(self, ask: Ask, every: int, timeout_s: float) -> None:
+        if isinstance(every, bool) or not isinstance(every, int) or not 1 <= every <= 1 << 40:
+            raise BadRequest(f"every must be a whole number of steps, at least 1, not {every!r}")
+        self._ask, self._every, self._timeout_s = ask, every, timeout_s
+        self._last: tuple[int, int] | None = None  # attempt and step
+        self.ended = False
+
+    async def next(self) -> tuple[api.Reply, int] | None:
+        """The next update and the number skipped before it, or None after the run's last step.
+
+        Waits for as long as the run answers, however slow its steps. May be called again after an error.
+        """
+        while not self.ended:
+            try:
+                reply = await self._poll()
+            except Overloaded as error:
+                await asyncio.sleep(error.retry_after)
+                continue
+            self.ended = reply.ended
+            attempt, step = self._last or (None, 0)
+            steps = reply.step - step
+            if reply.attempt != attempt or steps >= self._every or (reply.ended and steps > 0):
+                self._last = reply.attempt, reply.step
+                return reply, max(0, steps // self._every - 1) if reply.attempt == attempt else 0
+        return None
+
+    async def _poll(self) -> api.Reply:
+        if self._last is not None:
+            try:
+                return await self._ask(self._last[1] + self._every, POLL_S)
+            except Unavailable:
+                pass  # Only a plain query can tell a slow step from a lost run, or one that has restarted.
+        return await self._ask(-1, self._timeout_s)

@@ -1,0 +1,209 @@
+"""Chooses the gateway that a client talks to.
+
+A client has at most one link to each gateway, and sends on one of them. It starts at a random gateway, which
+spreads clients evenly. It moves on when the link breaks, or when the gateway has sent nothing, not even the answer
+to a Ping, for SILENCE_S. Moving does not close the old link: answers that arrive on it late still count, and it is
+used again if it recovers. So a gateway that is merely slow costs some repeated requests, and no reconnections.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import ssl
+from collections.abc import Callable
+from functools import partial
+from random import Random
+from typing import Any
+
+from livesteer.client.places import Place
+from livesteer.model.errors import SteeringError, Unauthorized, Unavailable
+from livesteer.wire import api, codec, link
+from livesteer.wire.link import Link
+
+PING_S = 0.1
+SILENCE_S = 0.55
+STAGGER_S = 0.15  # how long one dial has to itself before the next gateway is tried as well
+SHUN_S = 1.0
+REDIAL_S_MIN, REDIAL_S_MAX = 0.02, 0.25
+ABANDON_S_MIN, ABANDON_S_MAX = 4.0, 32.0  # silence after which the path itself is taken for dead
+UNNUMBERED = 0  # the id of logins and pings
+
+_DECODER = codec.decoder(api.Response)
+
+
+class Peer:
+    """What a client knows of one gateway."""
+
+    def __init__(self, place: Place) -> None:
+        self.place = place
+        self.link: Link | None = None
+        self.dial: asyncio.Task[None] | None = None
+        self.ready = False  # logged in
+        self.quiet_s = 0.0
+        self.pinged = False
+        self.bytes_heard = 0
+        self.dialled_at = self.redial_at = self.shunned_until = float("-inf")
+        self.redial_s = REDIAL_S_MIN
+        self.abandon_s = ABANDON_S_MIN
+        self.error: SteeringError | None = None  # why the last link ended
+        self.hopeless = False  # trying again won't change that error
+
+    @property
+    def opening(self) -> bool:
+        return not self.ready and (self.dial is not None or self.link is not None)
+
+
+class Gateways:
+    def __init__(
+        self,
+        places: list[Place],
+        token: str,
+        random: Random,
+        on_response: Callable[[Link, Any], None],
+        on_move: Callable[[], None],
+        on_refusal: Callable[[SteeringError], None],
+    ) -> None:
+        self.peers = [Peer(place) for place in random.sample(places, len(places))]
+        self.link: Link | None = None  # the one to send on
+        self.welcome: api.Session | None = None  # the newest, always of the same run
+        self.dials = self.moves = 0
+        self._token, self._random = token, random
+        self._on_response, self._on_move, self._on_refusal = on_response, on_move, on_refusal
+        self._loop = asyncio.get_running_loop()
+        self._closed = False
+
+    def choose(self) -> None:
+        """Keep the link if it is sound. If not, move to a better one, or start opening one."""
+        now = self._loop.time()
+
+        def doubts(peer: Peer) -> tuple[bool, bool, bool]:
+            return peer.quiet_s >= SILENCE_S, peer.shunned_until > now, peer.link is not self.link
+
+        best = min((peer for peer in self.peers if peer.ready), key=doubts, default=None)
+        if best is None or any(doubts(best)[:2]):
+            self._dial_another(now)
+        chosen = best.link if best else None
+        if chosen is not self.link:
+            self.link = chosen
+            if chosen is not None:
+                self.moves += 1
+                self._on_move()
+
+    def shun(self, failing: Link | None) -> None:
+        """Prefer any other gateway for a while: this one is there, but isn't getting requests answered."""
+        for peer in self.peers:
+            if peer.link is failing:
+                peer.shunned_until = self._loop.time() + SHUN_S
+        self.choose()
+
+    def greet(self) -> None:
+        """Ask for a newer `welcome`."""
+        if self.link is not None:
+            self.link.send(api.Login(UNNUMBERED, self._token))
+
+    def tick(self, waited_s: float) -> None:
+        """Called while requests are unanswered, with the time for which this process has been listening."""
+        for peer in self.peers:
+            if peer.link is not None and peer.link.received_bytes != peer.bytes_heard:
+                peer.bytes_heard, peer.quiet_s, peer.pinged = peer.link.received_bytes, 0.0, False
+            elif peer.opening or peer.pinged or (peer.ready and peer.link is self.link):
+                peer.quiet_s += waited_s
+            if peer.quiet_s >= peer.abandon_s:
+                peer.abandon_s = min(2 * peer.abandon_s, ABANDON_S_MAX)
+                self._end(peer, Unavailable("it is silent"))
+            elif peer.link is not None and peer.ready and peer.quiet_s >= PING_S and not peer.pinged:
+                peer.pinged = True
+                peer.link.send(api.Ping(UNNUMBERED))
+        self.choose()
+
+    def trouble(self) -> str:
+        """What is wrong with each gateway, for an error message."""
+
+        def state(peer: Peer) -> str:
+            if peer.ready:
+                return "it is silent" if peer.quiet_s >= SILENCE_S else "it is up, but has not answered"
+            return str(peer.error or ("it is silent" if peer.opening else "not tried"))
+
+        return "; ".join(f"gateway {peer.place.address}: {state(peer)}" for peer in self.peers)
+
+    def close(self) -> None:
+        self._closed = True
+        for peer in self.peers:
+            self._release(peer)
+        self.link = None
+
+    def _dial_another(self, now: float) -> None:
+        if self._closed or any(peer.opening and now < peer.dialled_at + STAGGER_S for peer in self.peers):
+            return
+        idle = [peer for peer in self.peers if not peer.ready and not peer.opening and peer.redial_at <= now]
+        if idle:
+            peer = min(idle, key=lambda peer: peer.dialled_at)
+            peer.dialled_at = now
+            peer.dial = self._loop.create_task(self._dial(peer))
+            self.dials += 1
+
+    async def _dial(self, peer: Peer) -> None:
+        address, tls = peer.place
+        try:
+            opened = await link.dial(address, _DECODER, partial(self._receive, peer), partial(self._lost, peer), tls)
+        except ssl.SSLCertVerificationError as error:
+            reason = f"its certificate is not trusted ({error.verify_message}); name the one to trust with ca="
+            return self._end(peer, Unavailable(reason), hopeless=True)
+        except ConnectionRefusedError:
+            return self._end(peer, Unavailable("nothing is listening there"))
+        except (OSError, UnicodeError) as error:
+            return self._end(peer, Unavailable(str(error) or type(error).__name__))
+        peer.dial, peer.link = None, opened
+        opened.send(api.Login(UNNUMBERED, self._token))
+        if opened.closed:
+            self._lost(peer, opened)
+
+    def _receive(self, peer: Peer, source: Link, response: Any) -> None:
+        if response.id != UNNUMBERED:
+            self._on_response(source, response)
+        elif isinstance(response, api.Failure):
+            error = response.error()
+            self._end(peer, error, hopeless=isinstance(error, Unauthorized))
+        elif isinstance(response, api.Session):
+            self._logged_in(peer, response)
+        else:
+            peer.quiet_s, peer.pinged = 0.0, False
+
+    def _logged_in(self, peer: Peer, welcome: api.Session) -> None:
+        if self.welcome is not None and welcome.run_id != self.welcome.run_id:
+            reason = f"it serves run {welcome.run_id}, not {self.welcome.run_id}; connect again to follow that run"
+            return self._end(peer, Unavailable(reason), hopeless=True)
+        self.welcome = welcome
+        peer.abandon_s = min(max(ABANDON_S_MIN, 3 * peer.quiet_s), ABANDON_S_MAX)
+        peer.ready, peer.quiet_s, peer.error, peer.hopeless = True, 0.0, None, False
+        self.choose()
+
+    def _lost(self, peer: Peer, source: Link) -> None:
+        if source is peer.link:
+            hint = "" if peer.ready else " at login; check the port, and http:// against https://"
+            self._end(peer, Unavailable(f"it closed the connection{hint}"))
+
+    def _end(self, peer: Peer, error: SteeringError, hopeless: bool = False) -> None:
+        now = self._loop.time()
+        self._release(peer)
+        peer.error, peer.hopeless = error, hopeless
+        if now > peer.dialled_at + 4 * REDIAL_S_MAX:
+            peer.redial_s = REDIAL_S_MIN
+        peer.redial_at = now + peer.redial_s * self._random.uniform(0.5, 1)
+        peer.redial_s = min(2 * peer.redial_s, REDIAL_S_MAX)
+        self.choose()
+        if isinstance(error, Unauthorized):
+            if all(other.error for other in self.peers):
+                self._on_refusal(error)
+        elif all(other.hopeless for other in self.peers):
+            self._on_refusal(Unavailable(self.trouble()))
+
+    def _release(self, peer: Peer) -> None:
+        dial, old = peer.dial, peer.link
+        peer.dial = peer.link = None
+        peer.ready = peer.pinged = False
+        peer.quiet_s, peer.bytes_heard = 0.0, 0
+        if dial is not None and dial is not asyncio.current_task():
+            dial.cancel()
+        if old is not None:
+            old.close()

@@ -1,0 +1,81 @@
+"""Replies as xarray objects. The keys of a result say how it is laid out, so a simulation's own views can use them."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from livesteer.model.errors import UsageError
+
+if TYPE_CHECKING:
+    from livesteer.client.reply import Reply
+
+AXES = "xyz"
+_LAYOUT_KEYS = {"value", "mask", "unit", "units", "extent", "start", "end", "position", "positions", "ids"}
+
+
+def to_xarray(reply: Reply) -> Any:
+    try:
+        import xarray
+    except ImportError:
+        raise UsageError("to_xarray needs xarray: pip install 'livesteer[xarray]'") from None
+    result = reply.result
+    attrs = {
+        key: item for key, item in result.items() if key not in _LAYOUT_KEYS and isinstance(item, int | float | str)
+    }
+    attrs |= {"object": reply.spec.name, "view": reply.view, "attempt": reply.attempt, "complete": int(reply.complete)}
+    when = {"step": reply.step, "time": reply.time}
+    attrs |= when
+    if isinstance(result.get("value"), dict):
+        return xarray.Dataset(_columns(reply), when, attrs)
+    value = np.asarray(np.nan if result.get("value") is None else result["value"])
+    dims, coords = _coordinates(reply, value)
+    if result.get("unit"):
+        attrs["units"] = result["unit"]
+    if "mask" in result and np.shape(result["mask"]) == value.shape:
+        coords["missing"] = (dims, result["mask"])
+    return xarray.DataArray(value, coords | when, dims, reply.args.get("field") or reply.view, attrs)
+
+
+def _coordinates(reply: Reply, value: np.ndarray) -> tuple[list[str], dict[str, Any]]:
+    result = reply.result
+    if "extent" in result and value.ndim == 2:
+        across, up = (axis for axis in AXES if axis != reply.args.get("axis", "z"))
+        x0, y0, x1, y1 = result["extent"]
+        return [up, across], {across: _centres(x0, x1, value.shape[1]), up: _centres(y0, y1, value.shape[0])}
+    if "start" in result and "end" in result and value.ndim == 1:
+        points = np.linspace(result["start"], result["end"], len(value))
+        distance = np.linalg.norm(points - points[0], axis=1)
+        return ["distance"], {"distance": distance} | _positions("distance", points)
+    if "ids" in result and value.ndim:
+        dims = ["id", *(f"dim_{axis}" for axis in range(1, value.ndim))]
+        return dims, {"id": result["ids"]} | _positions("id", result.get("positions", ()))
+    at = result.get("position") if not value.ndim else None
+    return [f"dim_{axis}" for axis in range(value.ndim)], {} if at is None else dict(zip(AXES, at, strict=False))
+
+
+def _centres(low: float, high: float, count: int) -> np.ndarray:
+    return low + (np.arange(count) + 0.5) * ((high - low) / count)
+
+
+def _positions(dim: str, points: Any) -> dict[str, Any]:
+    return {axis: (dim, column) for axis, column in zip(AXES, np.transpose(points), strict=False)}
+
+
+def _columns(reply: Reply) -> dict[str, Any]:
+    arrays = {name: np.asarray(np.nan if item is None else item) for name, item in reply.result["value"].items()}
+    units = {name: field.unit for name, field in reply.spec.fields.items()} if "id" in arrays else {}
+    units |= reply.result.get("units", {})
+    lengths = {len(array) for array in arrays.values() if array.ndim}
+    row = "id" if "id" in arrays else "row"
+    columns = {}
+    for name, array in arrays.items():
+        dims = [f"{name}_{axis}" for axis in range(array.ndim)]
+        if array.ndim and len(lengths) == 1:
+            dims[0] = row
+        if array.ndim == 2 and name in ("position", "lo", "hi"):
+            dims[1] = "axis"
+        label = f"{name}_value" if name in ("step", "time") else name  # the reply's own are coordinates
+        columns[label] = (dims, array, {"units": units[name]} if units.get(name) else {})
+    return columns

@@ -1,0 +1,294 @@
+"""A client's commands: numbered, sent in order, and sent again until the log has answered for each.
+
+A command gets its number when it is first sent, and the log takes number n only after n - 1. So order holds
+whichever gateways the copies pass through, and this file only has to see that every number is settled:
+
+- An Ack or a final Failure settles a command.
+- After any other Failure, or a move to another gateway, the unsettled commands are sent again from the oldest.
+- A command whose deadline passes is in doubt. Its caller gets Unavailable with the ticket, it is still sent until it
+  is settled, and no new command is sent before then.
+- If every copy of the oldest command was turned away at the door, none can reach the log, so it may be refused here.
+  Its number is then never filled, which also dooms all copies of its successors: they start afresh under a new name.
+- The log remembers a bounded number of clients. One that it has forgotten takes a new name too, and carries over
+  only commands that can't have been logged under the old one.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Coroutine
+from typing import TYPE_CHECKING, Any
+
+from livesteer.model.entries import Blob
+from livesteer.model.errors import Overloaded, SteeringError, Unauthorized, Unavailable
+from livesteer.wire import api
+from livesteer.wire.link import Link
+
+if TYPE_CHECKING:
+    from livesteer.client.session import Session
+
+WAITING_MAX = 65536
+WAITING_BYTES_MAX = 256 << 20
+FLIGHT_BYTES_MAX = 8 << 20
+OVERDUE_S = 1.0
+FORGOTTEN = "forgotten"  # the code of a Failure from a log that no longer knows this client
+RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
+
+
+class Order:
+    """One command on its way to the log."""
+
+    def __init__(self, submit: api.Submit, size: int, deadline: float, acked: asyncio.Future[Any]) -> None:
+        self.submit, self.size, self.deadline = submit, size, deadline
+        self.acked = acked  # the caller's: gives the ticket, or raises, by the deadline
+        self.ticket: Any = None
+        self.upload: asyncio.Task[Blob] | None = None  # of an array that must be stored before the command is sent
+        self.settled = asyncio.Event()
+        self.index: int | None = None
+        self.refusal: SteeringError | None = None
+        self.setback: SteeringError | None = None  # the last Failure that was not final
+        self.live_copies = 0  # sent, and not known to have been turned away
+        self.ids: list[int] = []  # of the copies that may yet be answered, oldest first
+        self.link: Link | None = None  # owes the answer to the newest copy; None if it is to be sent again
+
+
+class Pipeline:
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._waiting: deque[Order] = deque()  # not numbered yet
+        self._flight: deque[Order] = deque()  # from the oldest that is unsettled
+        self._copies: dict[int, Order] = {}
+        self._waiting_bytes = self._flight_bytes = 0
+        self._name, self._born, self._seq = "", 0, 0
+        self._acked = 0
+        self._outdated: api.Session | None = None  # a welcome whose position is too old for a new name
+        self._retry_at: float | None = None  # set after a setback, until the oldest command is settled
+        self._retry_s = RETRY_S_MIN
+        self._progress_at = 0.0
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._waiting or self._flight)
+
+    def add(self, order: Order, upload: Callable[[], Coroutine[Any, Any, Blob]] | None = None) -> None:
+        session = self._session
+        session.check_open()
+        if not session.welcome.can_steer:
+            raise Unauthorized(f"{session.welcome.user}'s token may only watch; ask for one that may steer")
+        if len(self._waiting) >= WAITING_MAX or self._waiting_bytes + order.size > WAITING_BYTES_MAX:
+            raise Overloaded(f"this client already has {len(self._waiting)} commands queued; wait for some of them")
+        if upload is not None:
+            order.upload = session.loop.create_task(upload())
+            order.upload.add_done_callback(lambda _: self.pump())
+        self._waiting.append(order)
+        self._waiting_bytes += order.size
+        self.pump()
+        session.watch()
+
+    async def drain(self) -> None:
+        """Wait until every command so far is acked, refused or past its deadline."""
+        if unanswered := [order.acked for order in (*self._flight, *self._waiting) if not order.acked.done()]:
+            await asyncio.wait(unanswered)
+
+    def withdraw(self, order: Order) -> None:
+        """Ask the log to refuse a command in doubt, unless it already has it."""
+        if not order.settled.is_set():
+            order.submit.void, order.link = True, None
+            order.setback = Unavailable("the command was withdrawn before it was logged, and will never apply")
+            self.rewind()
+
+    def pump(self) -> None:
+        """Number and send the waiting commands that may go now."""
+        link, flight = self._session.gateways.link, self._flight
+        while self._waiting:
+            order = self._waiting[0]
+            if not order.acked.done():
+                blocked = self._retry_at is not None or (flight and flight[0].acked.done())
+                blocked = blocked or self._session.gateways.welcome is self._outdated
+                full = len(flight) >= api.PIPELINE_MAX or self._flight_bytes > FLIGHT_BYTES_MAX
+                if link is None or blocked or full or (order.upload and not order.upload.done()):
+                    return
+            self._waiting_bytes -= self._waiting.popleft().size
+            if order.acked.done():
+                self._settle(order, Unavailable("the command was given up before it was sent"))
+            elif order.upload and (error := order.upload.exception()):
+                self._settle(order, error if isinstance(error, SteeringError) else Unavailable(repr(error)))
+            elif link is not None:
+                order.submit.blob = order.upload.result() if order.upload else None
+                self._launch(order, link)
+
+    def rewind(self) -> None:
+        """Send, oldest first, the unsettled commands that the present gateway doesn't owe an answer to."""
+        link = self._session.gateways.link
+        if link is None:
+            return
+        self._retry_at, self._progress_at = None, self._session.loop.time()
+        for order in self._flight:
+            if order.link is not link and not order.settled.is_set():
+                self._send(order, link)
+        self.pump()
+
+    def receive(self, link: Link, response: Any) -> None:
+        order = self._copies.pop(response.id, None)
+        if order is None:
+            return
+        newest = order.ids[-1] == response.id
+        order.ids.remove(response.id)
+        if isinstance(response, api.Ack):
+            self._acked = max(self._acked, response.index)
+            self._settle(order, response.index)
+        elif response.final:
+            self._settle(order, order.setback if order.submit.void and order.setback else response.error())
+        else:
+            error = response.error()
+            order.live_copies -= response.code == FORGOTTEN or not isinstance(error, Unavailable)
+            if response.code == FORGOTTEN and order is self._flight[0]:
+                self._forgotten(error)
+            elif newest and order.link is link:
+                self._set_back(order, link, error)
+        self._advance()
+
+    def tick(self, now: float) -> None:
+        gateways = self._session.gateways
+        for order in (*self._flight, *self._waiting):
+            if now >= order.deadline and not order.acked.done():
+                self._expire(order, order.setback or Unavailable(f"no answer in time ({gateways.trouble()})"))
+        self._advance()
+        if gateways.welcome is self._outdated:
+            gateways.greet()
+        if not self._flight or gateways.link is None:
+            return
+        oldest = self._flight[0]
+        if oldest.link is None and now >= (self._retry_at or 0):
+            self._progress_at = now
+            self._send(oldest, gateways.link)
+        elif oldest.link is not None and now > self._progress_at + OVERDUE_S:
+            self._progress_at = now
+            gateways.shun(oldest.link)
+
+    def abandon(self, error: SteeringError) -> None:
+        """No gateway will take this client's commands any more."""
+        orders = [order for order in (*self._flight, *self._waiting) if not order.settled.is_set()]
+        self._flight.clear()
+        self._waiting.clear()
+        self._waiting_bytes = self._flight_bytes = 0
+        self._name, self._retry_at = "", None
+        for order in orders:
+            if order.live_copies:
+                self._settle(order, _doubt(order, f"{error}; look for it in the history"))
+            else:
+                self._settle(order, type(error)(str(error)))
+
+    def _launch(self, order: Order, link: Link) -> None:
+        session, submit = self._session, order.submit
+        if not self._name:
+            self._name, self._born, self._seq = session.random.randbytes(12).hex(), session.welcome.position, 0
+        if not self._flight:
+            self._progress_at = session.loop.time()
+        self._seq += 1
+        submit.client, submit.born, submit.seq = self._name, self._born, self._seq
+        self._flight.append(order)
+        self._flight_bytes += order.size
+        self._send(order, link)
+
+    def _send(self, order: Order, link: Link) -> None:
+        submit = order.submit
+        submit.id, submit.acked = next(self._session.ids), self._acked
+        if len(order.ids) > len(self._session.places):
+            del self._copies[order.ids.pop(0)]
+        order.ids.append(submit.id)
+        order.live_copies += 1
+        order.link = link
+        self._copies[submit.id] = order
+        link.send(submit)
+
+    def _set_back(self, order: Order, link: Link, error: SteeringError) -> None:
+        order.link = None
+        if not order.submit.void:
+            order.setback = error
+        if order is not self._flight[0]:
+            return
+        wait_s = max(self._retry_s, getattr(error, "retry_after", 0.0))
+        self._retry_at = self._session.loop.time() + wait_s
+        self._retry_s = min(2 * self._retry_s, RETRY_S_MAX)
+        if isinstance(error, Unavailable):
+            self._session.gateways.shun(link)
+        elif isinstance(error, Overloaded) and self._retry_at < order.deadline:
+            pass
+        elif not order.live_copies:
+            self._refuse_oldest(order.setback or error)
+        elif not isinstance(error, Overloaded):
+            order.submit.void = True
+
+    def _expire(self, order: Order, error: SteeringError) -> None:
+        if not order.submit.seq:
+            self._settle(order, Unavailable(f"the command was not sent, and will never apply: {error}"))
+        elif order is self._flight[0] and not order.live_copies:
+            self._refuse_oldest(error)
+        else:
+            order.acked.set_exception(_doubt(order, f"{error}; error.ticket.wait() finds out"))
+
+    def _refuse_oldest(self, error: SteeringError) -> None:
+        self._settle(self._flight[0], error)
+        self._rename()
+
+    def _forgotten(self, error: SteeringError) -> None:
+        if self._flight[0].live_copies:
+            for order in self._flight:
+                self._settle(order, _doubt(order, str(error)))
+        self._outdated = self._session.welcome
+        self._rename()
+        self._session.gateways.greet()
+
+    def _rename(self) -> None:
+        """Put the unsettled commands, none of which can ever be logged as numbered, back at the head of the queue."""
+        for order in reversed(self._flight):
+            if order.settled.is_set():
+                continue
+            self._forget_copies(order)
+            order.submit.seq, order.live_copies, order.link = 0, 0, None
+            self._waiting.appendleft(order)
+            self._waiting_bytes += order.size
+        self._flight.clear()
+        self._name, self._retry_at, self._flight_bytes = "", None, 0
+
+    def _advance(self) -> None:
+        flight, moved = self._flight, False
+        while flight and flight[0].settled.is_set():
+            self._flight_bytes -= flight.popleft().size
+            moved = True
+        if moved:
+            self._retry_s, self._progress_at = RETRY_S_MIN, self._session.loop.time()
+            if self._retry_at is not None or (flight and flight[0].link is None):
+                self._retry_at = None
+                return self.rewind()
+        self.pump()
+
+    def _settle(self, order: Order, answer: int | SteeringError) -> None:
+        if order.settled.is_set():
+            return
+        self._forget_copies(order)
+        order.settled.set()
+        order.submit.args = {}
+        if order.upload:
+            order.upload.cancel()
+        if isinstance(answer, int):
+            order.index = answer
+            if not order.acked.done():
+                order.acked.set_result(order.ticket)
+        else:
+            order.refusal = answer
+            if not order.acked.done():
+                order.acked.set_exception(answer)
+
+    def _forget_copies(self, order: Order) -> None:
+        for id in order.ids:
+            del self._copies[id]
+        order.ids.clear()
+
+
+def _doubt(order: Order, reason: str) -> Unavailable:
+    error = Unavailable(f"it is not known whether {order.submit.command} was logged, so don't send it again: {reason}")
+    error.ticket = order.ticket
+    return error

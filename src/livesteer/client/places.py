@@ -1,0 +1,95 @@
+"""Where a run's gateways are, and the token for them, from whatever the user gave `connect`."""
+
+from __future__ import annotations
+
+import json
+import os
+import ssl
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import parse_qs, urlsplit
+
+import msgspec
+
+from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
+
+FILE_NAME = "connection.json"
+TOKEN_CHARS_MAX = 256
+
+Target = str | os.PathLike[str] | Sequence[str] | Mapping[str, Any] | None
+
+
+class Place(NamedTuple):
+    address: str  # HOST:PORT
+    tls: ssl.SSLContext | None
+
+
+class Connection(msgspec.Struct):
+    gateways: list[str]
+    token: str | None = None
+    ca: str | None = None  # certificates to trust, relative to the file
+
+
+def locate(target: Target, token: str | None, ca: str | os.PathLike[str] | None) -> tuple[list[Place], str]:
+    """The token is the one given, else the one in the file or the URL's fragment, else $LIVESTEER_TOKEN."""
+    connection = _load(target)
+    if not connection.gateways:
+        raise BadRequest("no gateway is listed; give at least one URL such as http://127.0.0.1:8700")
+    places = [_place(url, ca or connection.ca) for url in connection.gateways]
+    in_url = parse_qs(urlsplit(connection.gateways[0]).fragment).get("token", [""])[0]
+    token = (token or connection.token or in_url or os.environ.get("LIVESTEER_TOKEN", "")).strip()
+    if not token:
+        raise Unauthorized(f"there is no token; use a {FILE_NAME}, pass token=, or set LIVESTEER_TOKEN")
+    if len(token) > TOKEN_CHARS_MAX or not token.isascii():
+        raise Unauthorized("that is not a token; `livesteer token add` makes one")
+    return places, token
+
+
+def _load(target: Target) -> Connection:
+    if target is None:
+        target = os.environ.get("LIVESTEER_CONNECTION") or os.environ.get("LIVESTEER_DIR") or "run"
+    if isinstance(target, str) and "://" in target:
+        return Connection(target.split(","))
+    if isinstance(target, Mapping):
+        return _convert(target, "the connection")
+    if not isinstance(target, str | os.PathLike):
+        return _convert({"gateways": target}, "the list of gateways")
+    path = Path(target).expanduser()
+    if path.is_dir() or (not path.exists() and not path.suffix):
+        path /= FILE_NAME
+    if not path.exists():
+        raise Unavailable(f"{path} does not exist; name a run's folder, its {FILE_NAME} or a gateway's http:// URL")
+    try:
+        stored = json.loads(path.read_bytes())
+    except (OSError, ValueError, RecursionError) as error:
+        raise BadRequest(f"cannot read {path} as JSON: {error}") from error
+    connection = _convert(stored, str(path))
+    connection.ca = connection.ca and str(path.parent / connection.ca)
+    return connection
+
+
+def _convert(value: Any, what: str) -> Connection:
+    try:
+        return msgspec.convert(value, Connection)
+    except msgspec.ValidationError as error:
+        raise BadRequest(
+            f'{what} should be like {{"gateways": ["http://HOST:PORT"], "token": "..."}}: {error}'
+        ) from None
+
+
+def _place(url: str, ca: str | os.PathLike[str] | None) -> Place:
+    try:
+        parts = urlsplit(url.strip())
+        host, port = parts.hostname, parts.port or {"http": 80, "https": 443}.get(parts.scheme)
+    except ValueError:
+        host = None
+    if not host or parts.scheme not in ("http", "https"):
+        raise BadRequest(
+            f"{url.partition('#')[0]!r} is not a gateway's URL; write http://HOST:PORT or https://HOST:PORT"
+        )
+    try:
+        tls = ssl.create_default_context(cafile=ca) if parts.scheme == "https" else None
+    except OSError as error:
+        raise BadRequest(f"cannot load the certificates in {ca}: {error}") from error
+    return Place(f"[{host}]:{port}" if ":" in host else f"{host}:{port}", tls)

@@ -1,0 +1,198 @@
+"""A client's requests, carried through failovers until each has an answer or its deadline has passed.
+
+Everything here runs on one event loop, and uses only that loop's clock, `wire.link.dial` and the `random` that it
+is given. One timer serves all deadlines, and runs only while something is unanswered.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from itertools import count
+from numbers import Real
+from random import Random
+from typing import Any
+
+from livesteer.client.gateways import Gateways
+from livesteer.client.pipeline import Pipeline
+from livesteer.client.places import Place
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+from livesteer.wire import api
+from livesteer.wire.link import Link
+
+TICK_S = 0.05
+MARGIN_S = 0.1  # a gateway is asked to answer this much before the deadline, so that what it has arrives in time
+OVERDUE_S_MIN = 1.0
+RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
+CALLS_MAX = 16384
+
+
+def seconds(timeout: Any, default_s: float) -> float:
+    """A user's timeout. None stands for the default, and infinity is allowed."""
+    if timeout is None:
+        return default_s
+    if not isinstance(timeout, Real) or not float(timeout) > 0:
+        raise BadRequest(f"timeout must be a number of seconds above 0, not {timeout!r}")
+    return float(timeout)
+
+
+class Call:
+    """A request that is safe to repeat. With no message, it only waits for a login."""
+
+    __slots__ = ("deadline", "error", "future", "links", "message", "overdue_at", "retry_at", "retry_s", "timeout_s")
+
+    def __init__(self, message: Any, future: asyncio.Future[Any], now: float, timeout_s: float) -> None:
+        self.message, self.future, self.timeout_s = message, future, timeout_s
+        self.deadline = self.overdue_at = now + timeout_s
+        self.links: list[Link] = []  # those that owe an answer
+        self.retry_at, self.retry_s = now, RETRY_S_MIN
+        self.error: SteeringError | None = None
+
+
+class Session:
+    def __init__(self, places: list[Place], token: str, random: Random) -> None:
+        self.places, self.token, self.random = places, token, random
+        self.loop = asyncio.get_running_loop()
+        self.seen = api.Seen()
+        self.ids = count(1)
+        self.closed = False
+        self.gateways = Gateways(places, token, random, self._receive, self._moved, self._fail_all)
+        self.pipeline = Pipeline(self)
+        self._calls: dict[int, Call] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._ticked_at = 0.0
+
+    @property
+    def welcome(self) -> api.Session:
+        assert self.gateways.welcome is not None, "log_in comes first"
+        return self.gateways.welcome
+
+    @property
+    def run_id(self) -> str:
+        return self.welcome.run_id
+
+    async def log_in(self, timeout_s: float) -> None:
+        await self.request(None, timeout_s)
+
+    def request(self, message: Any, timeout_s: float) -> asyncio.Future[Any]:
+        """Send anything but a Submit. The message's id, timeout and Seen are filled in, and a Failure is raised."""
+        self.check_open()
+        if len(self._calls) >= CALLS_MAX:
+            raise Overloaded(f"this client already has {CALLS_MAX} requests unanswered; wait for some of them")
+        now, id = self.loop.time(), next(self.ids)
+        call = self._calls[id] = Call(message, self.loop.create_future(), now, timeout_s)
+        self._send(id, call, now)
+        self.watch()
+        return call.future
+
+    def note(self, attempt: int, step: int, index: int) -> None:
+        """Remember what a reply showed, so that no gateway shows this client anything older."""
+        seen = self.seen
+        attempt, step = max((attempt, step), (seen.attempt, seen.step))
+        self.seen = api.Seen(attempt, step, max(index, seen.index))
+
+    def check_open(self) -> None:
+        if self.closed:
+            raise Unavailable("this connection has been closed; connect again")
+
+    def watch(self) -> None:
+        """Something is unanswered: keep time, and have a link."""
+        if self._timer is None:
+            self._ticked_at = self.loop.time()
+            self._timer = self.loop.call_later(TICK_S, self._tick)
+        if self.gateways.link is None:
+            self.gateways.choose()
+
+    def close(self) -> None:
+        self.closed = True
+        if self._timer is not None:
+            self._timer.cancel()
+        self.gateways.close()
+        self._fail_all(Unavailable("the connection was closed"))
+
+    def _send(self, id: int, call: Call, now: float) -> None:
+        link, message = self.gateways.link, call.message
+        if link is None or link in call.links:
+            return
+        if message is None:
+            return self._finish(id, None)
+        message.id = id
+        left_s = call.deadline - now
+        if hasattr(message, "timeout_s"):
+            message.timeout_s = max(1e-3, min(left_s - min(MARGIN_S, left_s / 10), api.TIMEOUT_S_MAX))
+        is_query = type(message) is api.Query
+        if is_query:
+            message.seen = self.seen
+        if not (is_query and message.step_min >= 0):
+            call.overdue_at = now + max(OVERDUE_S_MIN, min(call.timeout_s, api.TIMEOUT_S_MAX) / 3)
+        call.links.append(link)
+        link.send(message)
+
+    def _receive(self, link: Link, response: Any) -> None:
+        call = self._calls.get(response.id)
+        if call is None:
+            return self.pipeline.receive(link, response)
+        kind = type(response)
+        if kind is api.Failure:
+            return self._failed(link, response.id, call, response.error())
+        if kind is api.Reply:
+            self.note(response.attempt, response.step, response.index)
+        elif kind is api.Done and response.outcome.step is not None and response.outcome.status != "skipped":
+            self.note(0, -1, response.outcome.index)
+        self._finish(response.id, response)
+
+    def _failed(self, link: Link, id: int, call: Call, error: SteeringError) -> None:
+        now = self.loop.time()
+        call.links = [other for other in call.links if other is not link and not other.closed]
+        if isinstance(error, Overloaded) and call.links and self.gateways.link in call.links:
+            call.error = error  # from a gateway that has been left; the present one may yet answer
+        elif not isinstance(error, Unavailable) or call.deadline - now < MARGIN_S + TICK_S:
+            self._finish(id, error)
+        else:
+            call.error, call.retry_at = error, now + call.retry_s
+            call.retry_s = min(2 * call.retry_s, RETRY_S_MAX)
+            if link is self.gateways.link:
+                self.gateways.shun(link)
+
+    def _finish(self, id: int, answer: Any) -> None:
+        future = self._calls.pop(id).future
+        if future.done():
+            return
+        if isinstance(answer, SteeringError):
+            future.set_exception(answer)
+        else:
+            future.set_result(answer)
+
+    def _moved(self) -> None:
+        now = self.loop.time()
+        self.pipeline.rewind()
+        for id, call in list(self._calls.items()):
+            self._send(id, call, now)
+
+    def _fail_all(self, error: SteeringError) -> None:
+        for id in list(self._calls):
+            self._finish(id, type(error)(str(error)))
+        self.pipeline.abandon(error)
+
+    def _tick(self) -> None:
+        self._timer = None
+        if not self._calls and not self.pipeline.busy:
+            return
+        now = self.loop.time()
+        # A tick that comes late means that this process was held up, which says nothing about the gateway.
+        waited_s = min(now - self._ticked_at, 2 * TICK_S)
+        self.watch()
+        self.gateways.tick(waited_s)
+        self.pipeline.tick(now)
+        overdue = False
+        for id, call in list(self._calls.items()):
+            if call.future.done():
+                del self._calls[id]
+            elif now >= call.deadline:
+                late = Unavailable(f"no answer in {call.timeout_s:g} s ({self.gateways.trouble()})")
+                self._finish(id, call.error or late)
+            elif now >= call.overdue_at:
+                overdue, call.overdue_at = True, call.deadline
+            elif now >= call.retry_at:
+                self._send(id, call, now)
+        if overdue:
+            self.gateways.shun(self.gateways.link)

@@ -1,0 +1,84 @@
+"""A command's receipt."""
+
+from __future__ import annotations
+
+import asyncio
+
+from livesteer.client.pipeline import Order
+from livesteer.client.session import Session, seconds
+from livesteer.model.entries import Outcome
+from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.wire import api
+
+
+class Receipt:
+    """What is known of a command without waiting."""
+
+    def __init__(self, order: Order) -> None:
+        self._order = order
+
+    @property
+    def index(self) -> int | None:
+        """The command's place in the log. None while it is in doubt, and if it was refused."""
+        return self._order.index
+
+    @property
+    def client(self) -> str:
+        return self._order.submit.client
+
+    @property
+    def seq(self) -> int:
+        return self._order.submit.seq
+
+    def __repr__(self) -> str:
+        order = self._order
+        state = f"logged as {order.index}" if order.index else order.refusal or "in doubt"
+        return f"<Ticket for {order.submit.object}.{order.submit.command}: {state}>"
+
+
+class Ticket(Receipt):
+    def __init__(self, order: Order, session: Session, timeout_s: float) -> None:
+        super().__init__(order)
+        self._session, self._timeout_s = session, timeout_s
+
+    async def settle(self, timeout: float | None = None) -> int:
+        """The index of a command that was in doubt, once it is known. Raises its refusal if it was refused."""
+        order = self._order
+        try:
+            async with asyncio.timeout(min(seconds(timeout, self._timeout_s), 1e9)):
+                await order.settled.wait()
+        except TimeoutError:
+            raise self._unknown(f"it is still not known whether it was logged ({order.setback})") from None
+        if order.index is None:
+            raise order.refusal or AssertionError
+        return order.index
+
+    async def wait(self, timeout: float | None = None) -> Outcome:
+        """What became of the command: its `status`, its `step` and the number of `pieces` that it touched.
+
+        After this, every query by this client shows the command's effect.
+        """
+        clock, timeout_s = self._session.loop.time, seconds(timeout, self._timeout_s)
+        deadline = clock() + timeout_s
+        index = self.index or await self.settle(timeout_s)
+        try:
+            done = await self._session.request(api.Await(0, index), max(deadline - clock(), 1e-3))
+        except Unavailable as error:
+            raise self._unknown(f"it is logged as {index}, but is not known to be applied yet: {error}") from None
+        return done.outcome
+
+    async def withdraw(self, timeout: float | None = None) -> bool:
+        """Give up on a command in doubt. True if it will never apply; False if it had been logged after all."""
+        timeout = seconds(timeout, self._timeout_s)
+        self._session.pipeline.withdraw(self._order)
+        try:
+            await self.settle(timeout)
+        except SteeringError as error:
+            if error.ticket is not None:
+                raise
+        return self.index is None
+
+    def _unknown(self, reason: str) -> Unavailable:
+        error = Unavailable(f"{self._order.submit.object}.{self._order.submit.command}: {reason}")
+        error.ticket = self
+        return error

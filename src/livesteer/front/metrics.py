@@ -1,0 +1,70 @@
+"""A gateway's status and counters, in Prometheus's text format."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from typing import TYPE_CHECKING, Any
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from livesteer.wire import api
+
+if TYPE_CHECKING:
+    from livesteer.front.server import Front
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+RUN_STATES = ("waiting", "running", "stalled", "ended")
+NODE_STATES = ("ok", "silent", "lost", "never seen")
+
+
+def render(front: Front) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_Figures(front))
+    ProcessCollector(registry=registry)
+    return generate_latest(registry)
+
+
+class _Figures(Collector):
+    def __init__(self, front: Front) -> None:
+        self._front = front
+
+    def collect(self) -> Iterator[Metric]:
+        status: api.Status = self._front.gateway.status()
+        doors = self._front.doors
+        for name, doc, value in (
+            ("attempt", "How often the ranks have been started", status.attempt),
+            ("step", "The newest step that all ranks have published", status.step),
+            ("model_time", "That step's time, in the model's units", status.time),
+            ("step_seconds", "The time that a step takes", status.step_s),
+            ("overhead_ratio", "The share of step time that steering takes", status.overhead),
+            ("budget_ratio", "The share of step time that steering may take", status.budget),
+            ("ranks", "Ranks in the run", status.ranks),
+            ("ranks_reachable", "Ranks that this gateway can reach", status.ranks_reachable),
+            ("commands_logged", "The index of the newest logged command", status.logged),
+            ("commands_applied", "The index of the newest applied command", status.applied),
+            ("problems", "Problems that `livesteer status` lists", len(status.problems)),
+            ("connections", "Open connections on the public port", len(doors.open)),
+        ):
+            if value is not None:
+                yield GaugeMetricFamily(f"livesteer_{name}", doc, value)
+        states = {state: int(state == status.state) for state in RUN_STATES}
+        nodes = dict.fromkeys(NODE_STATES, 0) | Counter(node.state for node in status.nodes)
+        gauge, counter = GaugeMetricFamily, CounterMetricFamily
+        yield _family(gauge, "run_info", "The run that this gateway serves", "run_id", {status.run_id: 1})
+        yield _family(gauge, "state", "1 for the run's present state", "state", states)
+        yield _family(gauge, "nodes", "Nodes in each state", "state", nodes)
+        yield _family(gauge, "stations", "Stations in each state", "state", Counter(status.stations.values()))
+        yield _family(gauge, "holding_up", "Nodes that hold up the step", "node", Counter(status.holding_up))
+        yield _family(gauge, "pieces", "Pieces of each object", "object", status.pieces)
+        yield _family(counter, "gateway_events", "What the gateway has done", "event", self._front.gateway.counters)
+        yield _family(counter, "port_events", "What the public port has seen", "event", doors.counters)
+
+
+def _family(kind: Any, name: str, doc: str, label: str, values: Mapping[str, float]) -> Metric:
+    family = kind(f"livesteer_{name}", doc, labels=[label])
+    for key, value in sorted(values.items()):
+        family.add_metric([key], value)
+    return family

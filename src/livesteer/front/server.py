@@ -1,0 +1,108 @@
+"""The public port. A connection's first four bytes say whether it is a native link, a bulk transfer or HTTP."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable
+from importlib import import_module
+from importlib.util import find_spec
+from pathlib import Path
+from typing import Any
+
+from aiohttp import web
+
+from livesteer.front import http
+from livesteer.front.conversation import Native
+from livesteer.front.doors import Door, Doors, Limits
+from livesteer.model.cluster import split_address
+from livesteer.model.errors import Unavailable
+from livesteer.wire import api, link
+
+BACKLOG = 2048
+IDLE_S = 75.0  # for an HTTP connection between requests
+
+# aiohttp quotes a malformed request in its log, and the line that it quotes may hold a token.
+_UNHEARD = logging.Logger("livesteer.front.aiohttp", logging.CRITICAL + 1)
+
+
+class Front:
+    """Other parts may add to `magics`, and to `app`'s routes, before `start` listens."""
+
+    def __init__(
+        self,
+        gateway: Any,
+        folder: str | Path,
+        address: str,
+        tls: ssl.SSLContext | None = None,
+        limits: Limits | None = None,
+    ) -> None:
+        self.gateway, self.folder, self.address, self.tls = gateway, Path(folder), address, tls
+        self.limits = limits or Limits()
+        self.magics: dict[bytes, Callable[[], asyncio.Protocol]] = {}
+        self.app = http.make_app(self)
+        self._runner = web.AppRunner(
+            self.app,
+            access_log=None,
+            logger=_UNHEARD,
+            handler_cancellation=True,
+            keepalive_timeout=IDLE_S,
+            shutdown_timeout=0.5,
+            auto_decompress=False,
+        )
+        self._bulk: Any = None
+        self._server: asyncio.Server | None = None
+
+    async def start(self) -> None:
+        loop = asyncio.get_running_loop()
+        self.doors = Doors(self.folder, self.limits, self._choose, _caller_type(self.gateway))
+        if find_spec("livesteer.bulk") and find_spec("livesteer.bulk.service"):
+            self._bulk = import_module("livesteer.bulk.service").install(self)
+        await self._runner.setup()
+        host, port = split_address(self.address)
+        secure: dict[str, Any] = {"ssl": self.tls, "ssl_handshake_timeout": self.limits.login_s} if self.tls else {}
+        self._server = await loop.create_server(lambda: Door(self.doors), host, port, backlog=BACKLOG, **secure)
+        if port == 0:
+            self.address = f"{self.address.rpartition(':')[0]}:{self._server.sockets[0].getsockname()[1]}"
+        self._sweep()
+
+    async def close(self) -> None:
+        if self._server is not None:
+            self._server.close()
+            self._server = None
+            self._sweeper.cancel()
+            for door in list(self.doors.open.values()):
+                door.drop()
+        if self._bulk is not None:
+            bulk, self._bulk = self._bulk, None
+            await bulk.close()
+        await self._runner.cleanup()
+
+    def door(self, transport: asyncio.BaseTransport | None) -> Door:
+        if transport not in self.doors.open:
+            raise Unavailable("the connection has closed")
+        return self.doors.open[transport]
+
+    def admit(self, transport: asyncio.BaseTransport | None, token: str) -> Any:
+        """The Caller for a token, or Unauthorized. A connection that isn't admitted soon after opening is dropped."""
+        return self.doors.admit(self.door(transport), token)
+
+    def welcome(self, id: int, caller: Any) -> api.Session:
+        return api.Session(id, self.gateway.cluster.run_id, caller.user, caller.can_steer, self.gateway.log.position)
+
+    def _choose(self, door: Door, magic: bytes) -> asyncio.Protocol:
+        if magic == link.MAGIC:
+            return Native(self, door).link
+        if magic in self.magics:
+            return self.magics[magic]()
+        assert self._runner.server is not None
+        return self._runner.server()
+
+    def _sweep(self) -> None:
+        self._sweeper = asyncio.get_running_loop().call_later(self.limits.sweep_s, self._sweep)
+        self.doors.sweep()
+
+
+def _caller_type(gateway: Any) -> Any:
+    return getattr(gateway, "Caller", None) or import_module("livesteer.gateway").Caller

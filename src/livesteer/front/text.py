@@ -1,0 +1,111 @@
+"""Messages as JSON, for HTTP, browsers and `--json`.
+
+Every field is written, defaults too. JSON has no NaN or infinity, and null would hide which it was, so they
+become the strings "NaN", "Infinity" and "-Infinity", which Python's float() and JavaScript's Number() both read.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+import struct
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from livesteer.wire import api
+
+ALIGNMENT = 8
+SLICE_ITEMS = 8192  # about half a millisecond of encoding
+
+
+def plain(value: Any, on_array: Callable[[np.ndarray], Any]) -> Any:
+    """Dicts, lists and scalars that JSON can hold, with each array replaced by what `on_array` makes of it."""
+    if isinstance(value, float):
+        return float(value) if math.isfinite(value) else _spell(value)
+    if isinstance(value, dict):
+        return {key: plain(item, on_array) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [plain(item, on_array) for item in value]
+    if isinstance(value, msgspec.Struct):
+        tag = {"type": type(value).__name__} if isinstance(value, api.Message) else {}
+        return tag | plain(msgspec.structs.asdict(value), on_array)
+    if isinstance(value, np.ndarray | np.generic):
+        return on_array(np.asarray(value)) if value.ndim else plain(value.item(), on_array)
+    return value
+
+
+def to_json(value: Any) -> bytes:
+    return msgspec.json.encode(plain(value, _lists))
+
+
+async def to_json_gently(value: Any) -> bytes:
+    """The same, but other requests get their turn between slices of a large array."""
+    large: list[tuple[np.ndarray, bytearray]] = []
+
+    def defer(array: np.ndarray) -> Any:
+        if array.size <= SLICE_ITEMS // 8:
+            return _lists(array)
+        large.append((array, bytearray()))
+        return _Later(large[-1][1])
+
+    outline = plain(value, defer)
+    for array, text in large:
+        for piece in _slices(array):
+            text += piece
+            if len(piece) > 1:
+                await asyncio.sleep(0)
+    return msgspec.json.encode(outline, enc_hook=lambda later: msgspec.Raw(later.text))
+
+
+def to_frame(value: Any, float32: bool = False) -> tuple[bytes, bool]:
+    """A WebSocket message, and whether it is binary: a length, JSON that points to the arrays, then their bytes."""
+    buffers: list[Any] = []
+    size = 0
+
+    def place(array: np.ndarray) -> Any:
+        nonlocal size
+        dtype = np.dtype("f4") if array.dtype == "f2" or (float32 and array.dtype == "f8") else array.dtype
+        with np.errstate(over="ignore"):
+            array = np.ascontiguousarray(array, dtype.newbyteorder("<"))
+        offset, padding = size, -array.nbytes % ALIGNMENT
+        buffers.extend([array.reshape(-1).view(np.uint8), bytes(padding)])
+        size += array.nbytes + padding
+        return {"$array": dtype.name, "shape": array.shape, "offset": offset}
+
+    head = msgspec.json.encode(plain(value, place))
+    if not buffers:
+        return head, False
+    head += b" " * (-(4 + len(head)) % ALIGNMENT)
+    return b"".join([struct.pack("<I", len(head)), head, *buffers]), True
+
+
+class _Later:
+    def __init__(self, text: bytearray) -> None:
+        self.text = text
+
+
+def _spell(number: float) -> str:
+    return "NaN" if math.isnan(number) else "Infinity" if number > 0 else "-Infinity"
+
+
+def _lists(array: np.ndarray) -> Any:
+    if array.dtype.kind != "f" or np.isfinite(array).all():
+        return array.tolist()
+    items = array.astype(object)
+    for found, number in ((np.isnan, math.nan), (np.isposinf, math.inf), (np.isneginf, -math.inf)):
+        items[found(array)] = _spell(number)
+    return items.tolist()
+
+
+def _slices(array: np.ndarray) -> Iterator[bytes]:
+    rows = SLICE_ITEMS * len(array) // array.size
+    for start in range(0, len(array), rows or 1):
+        yield b"," if start else b"["
+        if rows:
+            yield msgspec.json.encode(_lists(array[start : start + rows]))[1:-1]
+        else:
+            yield from _slices(array[start])
+    yield b"]"
