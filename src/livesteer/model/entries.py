@@ -76,6 +76,7 @@ class Progress(Struct, frozen=True):
     skipped: list[int] = []
     incarnations: dict[str, int] = {}
     values: dict[str, dict[str, Any]] = {}  # of parameters objects, by key
+    rejected: list[int] = []  # those of the recent entries whose checks failed
     format: int = 1
 
 

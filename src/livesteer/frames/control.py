@@ -1,0 +1,90 @@
+"""The layout of a rank's file: a control block, then a sparse arena of buffers.
+
+The rank writes everything except the pins. Each word is eight aligned bytes, so it is never seen half written.
+"""
+
+from __future__ import annotations
+
+import mmap
+from typing import Any, get_args
+
+import numpy as np
+from msgspec import Raw, Struct
+
+from livesteer.model.entries import BACKLOG_MAX, Fate
+
+ARENA_BYTES = 1 << 38  # address space only: pages are allocated buffer by buffer
+SLOTS = 1024
+FRAME_RING = 4
+OUTCOME_RING = 2 * BACKLOG_MAX
+ERROR_RING, ERROR_BYTES = 32, 256
+FATES: tuple[Fate, ...] = get_args(Fate)
+
+# Integer words.
+SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)
+# Float words.
+CREDIT_S, COUNTED_AT, AGENT_CPU_SEEN_S, STEP_S, OVERHEAD, SHARE = range(16, 22)
+
+_OUTCOME = np.dtype([("hash", "<i8"), ("step", "<i8"), ("pieces", "<i4"), ("fate", "<i4")])
+_SIZES = [256, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]
+CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536
+
+
+class Ref(Struct, frozen=True, array_like=True):
+    """An array in the arena. It is valid while its slot's generation is unchanged."""
+
+    slot: int
+    generation: int
+    offset: int
+    dtype: str
+    shape: tuple[int, ...]
+    strides: tuple[int, ...] | None = None
+
+
+class Share(Struct, array_like=True):
+    """One object's data in a frame. A field is one array, or the flat array and starts of packed patches."""
+
+    fields: dict[str, tuple[Ref, ...]] = {}
+    bounds: dict[str, tuple[Any, Any]] = {}
+    values: dict[str, Any] = {}
+
+
+class Head(Struct, array_like=True):
+    """A frame's header. `shares` is a dict of Share by key, left encoded until a query needs it."""
+
+    step: int
+    time: float
+    index: int
+    catalogue: Ref  # a list of encoded ObjectSpecs
+    tables: dict[str, tuple[Ref, ...]]
+    shares: Raw
+
+
+class Control:
+    def __init__(self, fd: int) -> None:
+        memory = memoryview(mmap.mmap(fd, CONTROL_BYTES))
+        ends = np.cumsum(_SIZES).tolist()
+        words, frames, generations, pins, outcomes, errors = (
+            memory[end - size : end] for size, end in zip(_SIZES, ends, strict=True)
+        )
+        self.ints = words.cast("q")
+        self.floats = words.cast("d")
+        self.frames = frames.cast("q")  # per frame: serial, slot, generation, offset, length
+        self.generations = generations.cast("q")
+        self.pins = pins.cast("d")  # by slot: keep the buffer until this monotonic time
+        self.outcomes = np.frombuffer(outcomes, _OUTCOME)  # by index, modulo the ring
+        self._errors = errors
+
+    def write_error(self, index: int, text: str) -> None:
+        start = index % ERROR_RING * ERROR_BYTES
+        self._errors[start : start + ERROR_BYTES] = f"{index} {text}".encode()[:ERROR_BYTES].ljust(ERROR_BYTES)
+
+    def read_error(self, index: int) -> str:
+        start = index % ERROR_RING * ERROR_BYTES
+        written, _, text = bytes(self._errors[start : start + ERROR_BYTES]).decode(errors="ignore").partition(" ")
+        return text.rstrip() if written == str(index) else ""
+
+
+def short_hash(digest: bytes) -> int:
+    """48 bits of a hash, which a float64 holds exactly."""
+    return int.from_bytes(digest[:6], "little")

@@ -1,0 +1,61 @@
+"""A node's private folder in shared memory. Whoever leaves last removes it."""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import os
+import shutil
+import time
+from pathlib import Path
+
+_ABANDONED_S = 10.0
+
+
+class NodeFolder:
+    """Every user holds a shared lock on the folder, which the kernel drops however the process ends."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        path.mkdir(mode=0o700, exist_ok=True)
+        self._fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+        try:
+            fcntl.flock(self._fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            status = os.fstat(self._fd)
+            if status.st_uid != os.geteuid() or status.st_mode & 0o077:
+                raise PermissionError(f"{path} is not private to this user")
+            with contextlib.suppress(FileExistsError):
+                os.mkfifo(path / "doorbell", 0o600)
+            # Open for both, so that neither opening nor writing depends on the other side being there.
+            self.doorbell = os.open(path / "doorbell", os.O_RDWR | os.O_NONBLOCK)
+        except OSError:
+            os.close(self._fd)
+            raise
+
+    def ring(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.write(self.doorbell, b"!")
+
+    def leave(self) -> None:
+        os.close(self.doorbell)
+        os.close(self._fd)
+        _remove_if_unused(self.path)
+
+
+def sweep(shm_dir: str, run_id: str) -> None:
+    """Remove what killed runs left behind."""
+    for path in Path(shm_dir).glob("livesteer-*-*"):
+        with contextlib.suppress(OSError):
+            if not path.name.startswith(f"livesteer-{run_id}-") and time.time() - path.stat().st_mtime > _ABANDONED_S:
+                _remove_if_unused(path)
+
+
+def _remove_if_unused(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+        try:
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if (path / "doorbell").is_fifo():
+                shutil.rmtree(path)
+        finally:
+            os.close(fd)

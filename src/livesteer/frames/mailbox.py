@@ -1,0 +1,86 @@
+"""The agent's file: a few words for the ranks to read, and the entries that it has staged.
+
+Entries are appended, each after its length. When room runs out the agent starts a new epoch and writes from the
+beginning. A rank may therefore read torn bytes; it checks each entry's hash, and tries again at the next step.
+"""
+
+from __future__ import annotations
+
+import mmap
+import os
+import struct
+from pathlib import Path
+
+from livesteer.frames.fence import fence
+from livesteer.model.entries import Entry
+
+STAGE_BYTES = 8 << 20
+_HEAD_BYTES = 4096
+_RECORD = struct.Struct("<Iq16s")
+
+# Integer words.
+EPOCH, END, STAGED, ARMED = range(4)
+# Float words.
+WATCHED_UNTIL, AGENT_CPU_S, RANKS_PER_CORE, BUDGET = range(8, 12)
+
+
+class Mailbox:
+    """Either side may come first, and creates it."""
+
+    def __init__(self, folder: Path) -> None:
+        self._fd = os.open(folder / "mailbox", os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            os.ftruncate(self._fd, _HEAD_BYTES + STAGE_BYTES)
+            os.posix_fallocate(self._fd, 0, _HEAD_BYTES)
+            words = memoryview(mmap.mmap(self._fd, _HEAD_BYTES))
+        except OSError:
+            os.close(self._fd)
+            raise
+        self.ints, self.floats = words.cast("q"), words.cast("d")
+        self._epoch = self._cursor = 0
+
+    def close(self) -> None:
+        os.close(self._fd)
+
+    def restart(self) -> None:
+        """For the agent: forget what is staged."""
+        self.ints[STAGED] = self.ints[END] = 0
+        self.ints[EPOCH] += 1
+        fence()
+
+    def append(self, entries: list[Entry]) -> bool:
+        """For the agent: stage entries, unless there is no room for them."""
+        data = b"".join(_RECORD.pack(len(entry.body), entry.index, entry.hash) + entry.body for entry in entries)
+        end = self.ints[END]
+        try:
+            if end + len(data) > STAGE_BYTES or os.pwrite(self._fd, data, _HEAD_BYTES + end) < len(data):
+                return False
+        except OSError:
+            return False
+        fence()
+        self.ints[END] = end + len(data)
+        self.ints[STAGED] = entries[-1].index
+        return True
+
+    def read(self, bytes_max: int) -> list[Entry]:
+        """For a rank: the unchecked entries that follow those it last read."""
+        if self._epoch != self.ints[EPOCH]:
+            self._epoch, self._cursor = self.ints[EPOCH], 0
+        size = min(self.ints[END] - self._cursor, bytes_max)
+        if size <= 0:
+            self.rewind()
+            return []
+        fence()
+        data = os.pread(self._fd, size, _HEAD_BYTES + self._cursor)
+        entries, at = [], 0
+        while at + _RECORD.size <= len(data):
+            length, index, digest = _RECORD.unpack_from(data, at)
+            if at + _RECORD.size + length > len(data):
+                break
+            at += _RECORD.size + length
+            entries.append(Entry(index, data[at - length : at], digest))
+        self._cursor = self._cursor + at if entries else 0
+        return entries
+
+    def rewind(self) -> None:
+        self._cursor = 0

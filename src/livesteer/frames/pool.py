@@ -1,0 +1,157 @@
+"""The rank's side of its arena: buffers that are lent to the solver or hold copies.
+
+A buffer is reused only when the solver and the kept frames have all let go of it. Reuse bumps its generation
+before any byte changes, so an agent that is still reading finds out afterwards. Pages are allocated before they
+are handed out, so full shared memory is an OSError here and never a SIGBUS in the solver.
+"""
+
+from __future__ import annotations
+
+import errno
+import mmap
+import os
+from collections import defaultdict
+from time import monotonic
+
+import numpy as np
+
+from livesteer.frames.control import ARENA_BYTES, CONTROL_BYTES, SLOTS, Control, Ref
+from livesteer.frames.fence import fence
+
+PINNED_MAX = 6  # of one size; beyond this a pin is overruled, and its reader finds the buffer gone
+_IDLE_S, _IDLE_FRAMES = 10.0, 32
+
+
+class Buffer:
+    __slots__ = ("committed", "exposed", "freed", "generation", "holds", "lent", "offset", "slot", "span")
+
+    def __init__(self, slot: int, offset: int, span: int) -> None:
+        self.slot, self.offset, self.span = slot, offset, span
+        self.committed = self.generation = self.holds = 0
+        self.exposed = False  # some frame has named this generation
+        self.freed = (0.0, 0)
+        self.lent: np.ndarray | None = None
+
+
+class Pool:
+    def __init__(self, fd: int, control: Control) -> None:
+        self._fd = fd
+        self._control = control
+        self._memory = mmap.mmap(fd, ARENA_BYTES)
+        self._memory.madvise(mmap.MADV_DONTDUMP)
+        self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
+        self._lent: dict[int, Buffer] = {}
+        self._slots = self._frames = 0
+        self._end = CONTROL_BYTES
+
+    def take(self, size: int) -> Buffer:
+        """A buffer with one hold. Its address range is generous, so that it can grow in place after a regrid."""
+        span = 1 << ((max(size, 65536) - 1).bit_length() + 1 & ~1)
+        free = self._free[span]
+        buffer = self._choose(free, size) or self._carve(span)
+        if buffer.committed < size:
+            wanted = min(span, -(-(size + size // 32) // mmap.PAGESIZE) * mmap.PAGESIZE)
+            os.posix_fallocate(self._fd, buffer.offset + buffer.committed, wanted - buffer.committed)
+            buffer.committed = wanted
+        free.remove(buffer)
+        self._renew(buffer)
+        buffer.holds = 1
+        return buffer
+
+    def drop(self, buffer: Buffer) -> None:
+        buffer.holds -= 1
+        if not buffer.holds:
+            buffer.freed = (monotonic(), self._frames)
+            self._free[buffer.span].append(buffer)
+
+    def store(self, arrays: list[np.ndarray]) -> tuple[Buffer, tuple[Ref, ...]]:
+        """Copy arrays into one new buffer."""
+        buffer = self.take(sum(array.nbytes + 64 for array in arrays))
+        offset, refs = buffer.offset, []
+        for array in arrays:
+            # Keeping the order of Fortran arrays makes their copy a plain memcpy too.
+            strides = array.strides if array.flags.f_contiguous and array.size else None
+            np.ndarray(array.shape, array.dtype, self._memory, offset, strides)[...] = array
+            refs.append(Ref(buffer.slot, buffer.generation, offset, array.dtype.str, array.shape, strides))
+            offset += -(-array.nbytes // 64) * 64
+        return buffer, tuple(refs)
+
+    def store_bytes(self, data: bytes) -> tuple[Buffer, Ref]:
+        buffer = self.take(len(data))
+        self._memory[buffer.offset : buffer.offset + len(data)] = data
+        return buffer, Ref(buffer.slot, buffer.generation, buffer.offset, "u1", (len(data),))
+
+    def lend(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+        size = dtype.itemsize
+        for extent in shape:
+            size *= extent
+        buffer = self.take(size)
+        buffer.lent = np.ndarray(shape, dtype, self._memory, buffer.offset)
+        self._lent[id(buffer.lent)] = buffer
+        return buffer.lent
+
+    def find(self, array: np.ndarray) -> Buffer | None:
+        """The buffer behind a lent array, or behind a view of one."""
+        return self._lent.get(id(array)) or self._lent.get(id(array.base))
+
+    def give_back(self, array: np.ndarray) -> None:
+        if buffer := self.find(array):
+            del self._lent[id(buffer.lent)]
+            buffer.lent = None
+            self.drop(buffer)
+
+    def refer(self, buffer: Buffer, array: np.ndarray) -> Ref:
+        """Name a lent array, or a view of one, without copying it."""
+        assert buffer.lent is not None
+        offset = buffer.offset
+        if array is not buffer.lent and array.size:
+            offset += array.ctypes.data - buffer.lent.ctypes.data
+        return Ref(buffer.slot, buffer.generation, offset, array.dtype.str, array.shape, array.strides)
+
+    def same_view(self, old: Buffer, view: np.ndarray, fresh: np.ndarray) -> np.ndarray:
+        """The view of the lent array `fresh` that `view` is of `old`."""
+        if view is old.lent:
+            return fresh
+        return np.ndarray(view.shape, view.dtype, fresh, self.refer(old, view).offset - old.offset, view.strides)
+
+    def trim(self) -> None:
+        """Count a frame, and now and then return the pages of buffers that have lain idle."""
+        self._frames += 1
+        if self._frames % _IDLE_FRAMES:
+            return
+        now = monotonic()
+        for free in self._free.values():
+            for buffer in free:
+                idle = buffer.freed[0] < now - _IDLE_S and buffer.freed[1] < self._frames - _IDLE_FRAMES
+                if idle and buffer.committed and self._control.pins[buffer.slot] < now:
+                    self._renew(buffer)
+                    self._memory.madvise(mmap.MADV_REMOVE, buffer.offset, buffer.committed)
+                    buffer.committed = 0
+
+    def _choose(self, free: list[Buffer], size: int) -> Buffer | None:
+        """The latest freed that is large enough, so that surplus buffers go idle; or else the largest."""
+        pins, pinned, best = self._control.pins, 0, None
+        for buffer in reversed(free):
+            if pins[buffer.slot] and pinned < PINNED_MAX and pins[buffer.slot] > monotonic():
+                pinned += 1
+            elif buffer.committed >= size:
+                return buffer
+            elif best is None or buffer.committed > best.committed:
+                best = buffer
+        return best
+
+    def _carve(self, span: int) -> Buffer:
+        if self._slots == SLOTS or self._end + span > ARENA_BYTES:
+            raise OSError(errno.ENOSPC, "too many lent arrays are held; release those that are done with")
+        buffer = Buffer(self._slots, self._end, span)
+        self._slots += 1
+        self._end += span
+        self._free[span].append(buffer)
+        return buffer
+
+    def _renew(self, buffer: Buffer) -> None:
+        buffer.generation += 1
+        buffer.exposed = False
+        self._control.generations[buffer.slot] = buffer.generation
+        self._control.pins[buffer.slot] = 0.0
+        fence()

@@ -1,0 +1,106 @@
+"""Runs entries' handlers, in log order, and keeps the history that a checkpoint needs."""
+
+from __future__ import annotations
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from livesteer.frames.writer import FrameWriter
+from livesteer.model import params
+from livesteer.model.entries import BACKLOG_MAX, Command, Fate, Outcome, Progress, Script
+from livesteer.model.errors import UsageError
+from livesteer.rank.comm import Communicator
+from livesteer.rank.ledger import Ledger
+from livesteer.rank.objects import Steerable
+from livesteer.rank.payloads import Payloads
+from livesteer.wire import codec
+
+logger = logging.getLogger(__name__)
+
+
+class Applier:
+    def __init__(self, progress: Progress, comm: Communicator, writer: FrameWriter | None) -> None:
+        self.payloads = Payloads(writer.folder.path if writer else None)
+        self.ledger = Ledger(progress.index, progress.hash, self.payloads.hold)
+        self.targets: dict[str, Steerable] = {}  # by key
+        fates: dict[int, Fate] = dict.fromkeys(progress.rejected, "rejected")
+        fates.update(dict.fromkeys(progress.skipped, "skipped"))
+        self.recent = deque((Outcome(at, step, fates.get(at, "applied")) for at, step in progress.recent), BACKLOG_MAX)
+        self.skipped = set(progress.skipped)
+        self.due: deque[int] = deque()  # the saved steps of the first pending entries
+        self._skip: set[int] = set()
+        self._comm, self._writer = comm, writer
+
+    def load(self, script: Script, read_blob: Callable[[Any], bytes]) -> None:
+        """Collective: hold entries that rank 0 read from the log, in place of any that were staged."""
+        self.ledger.forget_after(self.ledger.applied)
+        commands = map(codec.decoder(Command).decode, (entry.body for entry in script.entries))
+        self.payloads.share([command.blob for command in commands if command.blob], self._comm, read_blob)
+        if not self.ledger.take(script.entries):
+            raise UsageError("the log does not continue from this checkpoint; they come from different runs")
+        self.due = deque(script.steps)
+        self._skip = set(script.skipped)
+
+    def is_due(self, step: int) -> bool:
+        """Whether the next entry's saved step is this one."""
+        if self.due and self.due[0] < step:
+            raise UsageError(
+                f"command {self.ledger.applied + 1} was applied at step {self.due[0]}, which this attempt has passed; "
+                "after resuming, call apply with the checkpoint's step before advancing"
+            )
+        return bool(self.due) and self.due[0] == step
+
+    def apply_next(self, step: int) -> tuple[str, ...]:
+        """Apply one entry, and return its effects. Collective if the command has a check."""
+        entry, command = self.ledger.pop()
+        if self.due:
+            self.due.popleft()
+        payload = {command.blob.param: self.payloads.take(command.blob)} if command.blob else {}
+        fate: Fate
+        if entry.index in self._skip:
+            self.skipped.add(entry.index)
+            fate, pieces, error = "skipped", 0, ""
+        else:
+            fate, pieces, error = self._run(command, payload)
+        refused = fate in ("skipped", "rejected")
+        self.recent.append(Outcome(entry.index, step, fate if refused else "applied"))
+        if self._writer:
+            self._writer.record(entry, step, fate, pieces, error)
+        return () if refused else ("applied", *command.effects)
+
+    def _run(self, command: Command, payload: dict[str, Any]) -> tuple[Fate, int, str]:
+        target = self.targets.get(command.key)
+        arguments, error = {}, ""
+        if target:
+            try:
+                arguments = params.bind(target.spec, target.spec.commands[command.name].params, command.args) | payload
+                if check := target.handlers[command.name].check:
+                    check(target, **arguments)
+            except Exception as failure:
+                error = _describe(failure)
+        if command.checked:
+            passed = np.array([float(not error)])
+            self._comm.minimum(passed)
+            if not passed[0]:
+                return "rejected", 0, error
+        if not target:
+            return "deleted", 0, ""
+        if error:
+            return "failed", 0, error
+        try:
+            pieces = target.handlers[command.name].apply(target, **arguments)
+            if pieces != 0:
+                target.touched()
+            return "applied", int(pieces or 0), ""
+        except Exception as failure:
+            logger.exception("the handler of %s.%s raised", target.spec.name, command.name)
+            target.touched()
+            return "failed", 0, _describe(failure)
+
+
+def _describe(failure: Exception) -> str:
+    return f"{type(failure).__name__}: {failure}"

@@ -1,0 +1,81 @@
+"""How much steering a step can afford.
+
+Every input comes from a ballot, so all ranks keep the same accounts and make the same choices. Each step waits
+for its slowest rank, so the cost that counts is the greatest anywhere. An account may go into debt for work that
+can't be split; nothing more is then spent until steps have paid it back. Commands and frames have accounts of their
+own, and agents on shared cores get what the two leave of the total, so no kind of work can starve another.
+"""
+
+from __future__ import annotations
+
+FRAME_INTERVAL_S = 0.04
+_UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
+# Fractions of the budget. The rest is slack for costs that no clock in a rank sees, such as cache misses.
+_TOTAL, _COMMANDS, _FRAMES = 0.76, 0.35, 0.3
+_SMOOTHING_S = 3.0
+
+
+class Account:
+    def __init__(self, fraction: float, burst_s: float) -> None:
+        self.fraction, self._burst_s = fraction, burst_s
+        self.credit_s = 0.0
+
+    def settle(self, budget: float, elapsed_s: float, spent_s: float) -> None:
+        share = self.fraction * budget
+        self.credit_s = min(self.credit_s + share * elapsed_s - spent_s, share * self._burst_s)
+
+
+class Budget:
+    def __init__(self, budget: float) -> None:
+        self.budget = budget
+        self.total, self.commands, self.frames = Account(_TOTAL, 0.5), Account(_COMMANDS, 2.0), Account(_FRAMES, 1.0)
+        self.step_s = 0.0
+        self._recent_s = self._recent_spent_s = 0.0
+        self._command_s = 1e-3
+        self._frame_s = self._since_step_s = 0.0
+        self._since_frame_s = float("inf")
+        self._commands_unpaid = 0
+        self._watched = False
+
+    @property
+    def overhead(self) -> float:
+        return self._recent_spent_s / max(self._recent_s - self._recent_spent_s, 1e-9)
+
+    def settle(self, elapsed_s: float, total_s: float, commands_s: float, frames_s: float, watched: bool) -> None:
+        self.total.settle(self.budget, elapsed_s, total_s)
+        self.commands.settle(self.budget, elapsed_s, commands_s)
+        self.frames.settle(self.budget, elapsed_s, frames_s)
+        if self._commands_unpaid and commands_s:
+            self._command_s += (commands_s / self._commands_unpaid - self._command_s) / 4
+            self._commands_unpaid = 0
+        if frames_s:
+            self._frame_s += (frames_s - self._frame_s) / 4
+        fading = _SMOOTHING_S / (_SMOOTHING_S + elapsed_s)
+        self._recent_s = self._recent_s * fading + elapsed_s
+        self._recent_spent_s = self._recent_spent_s * fading + total_s
+        self._since_frame_s += elapsed_s
+        self._since_step_s += elapsed_s
+        self._watched = watched
+
+    def count_steps(self, steps: int) -> None:
+        step_s, self._since_step_s = self._since_step_s / steps, 0.0
+        self.step_s += (step_s - self.step_s) / 8 if self.step_s else step_s
+
+    def commands_affordable(self) -> int:
+        credit_s = self.commands.credit_s
+        return 0 if credit_s < 0 else 1 + int(credit_s / max(self._command_s, 1e-6))
+
+    def count_commands(self, count: int) -> None:
+        self._commands_unpaid += count
+
+    def frame_due(self, news: bool) -> bool:
+        """Whether to keep this step. `news` means that commands have applied since the last frame."""
+        interval_s = FRAME_INTERVAL_S
+        if not self._watched:
+            interval_s = min(max(interval_s, self._frame_s / _UNWATCHED_SHARE), _UNWATCHED_INTERVAL_S)
+        if news:
+            interval_s = FRAME_INTERVAL_S / 2
+        if self._since_frame_s < interval_s or self.frames.credit_s < 0:
+            return False
+        self._since_frame_s = 0.0
+        return True

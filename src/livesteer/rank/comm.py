@@ -1,0 +1,62 @@
+"""The little that the library needs from the simulation's communicator."""
+
+from __future__ import annotations
+
+from typing import Any, Protocol
+
+import numpy as np
+
+
+class Communicator(Protocol):
+    """One may also offer `start_minimum(values)`, returning a request with MPI's `Test` and `Wait`."""
+
+    @property
+    def rank(self) -> int: ...
+
+    @property
+    def size(self) -> int: ...
+
+    def minimum(self, values: np.ndarray) -> Any:
+        """Replace each float64 with its minimum over all ranks."""
+
+    def broadcast(self, data: bytes | None, root: int) -> bytes: ...
+
+
+class Alone:
+    rank, size = 0, 1
+
+    def minimum(self, values: np.ndarray) -> None:
+        pass
+
+    def broadcast(self, data: bytes | None, root: int) -> bytes:
+        return data or b""
+
+
+class Mpi:
+    """Works on a duplicate, so that its messages never meet the solver's."""
+
+    def __init__(self, comm: Any) -> None:
+        from mpi4py import MPI
+
+        self._comm = comm.Dup()
+        self._in_place, self._min = MPI.IN_PLACE, MPI.MIN
+        self.rank, self.size = comm.Get_rank(), comm.Get_size()
+
+    def minimum(self, values: np.ndarray) -> None:
+        self._comm.Allreduce(self._in_place, values, self._min)
+
+    def start_minimum(self, values: np.ndarray) -> Any:
+        return self._comm.Iallreduce(self._in_place, values, self._min)
+
+    def broadcast(self, data: bytes | None, root: int) -> bytes:
+        size = np.array([len(data or b"")])
+        self._comm.Bcast(size, root)
+        buffer = bytearray(data or b"") if self.rank == root else bytearray(int(size[0]))
+        self._comm.Bcast(buffer, root)
+        return bytes(buffer)
+
+
+def adapt(comm: Any) -> Communicator:
+    if comm is None:
+        return Alone()
+    return Mpi(comm) if hasattr(comm, "Allreduce") else comm

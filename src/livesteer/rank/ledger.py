@@ -1,0 +1,81 @@
+"""The entries that one rank holds in its own memory, where no steering process can take them away."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable, Iterable
+from itertools import islice
+from typing import NamedTuple
+
+from livesteer.frames.control import short_hash
+from livesteer.model.entries import BACKLOG_MAX, Blob, Command, Entry, chain
+from livesteer.wire import codec
+
+HELD_BYTES_MAX = 32 << 20
+_decode_command = codec.decoder(Command).decode
+
+
+class Held(NamedTuple):
+    entry: Entry
+    command: Command
+
+
+class Ledger:
+    """`pending` runs from `applied + 1` to `have` with no gap, and each entry's hash has been checked."""
+
+    def __init__(self, index: int, digest: bytes, hold_blob: Callable[[Blob], bool]) -> None:
+        self.applied = self.have = index
+        self.applied_hash = self._have_hash = digest
+        self.have_short = short_hash(digest)
+        self.pending: deque[Held] = deque()
+        self._hold_blob = hold_blob
+        self._bytes = 0
+
+    @property
+    def full(self) -> bool:
+        return len(self.pending) >= BACKLOG_MAX or self._bytes >= HELD_BYTES_MAX
+
+    def take(self, entries: Iterable[Entry]) -> bool:
+        """Hold the entries that continue the chain. False if one doesn't, or its blob isn't here."""
+        for entry in entries:
+            if entry.index <= self.have:
+                continue
+            if entry.index != self.have + 1 or chain(self._have_hash, entry.body) != entry.hash:
+                return False
+            command = _decode_command(entry.body)
+            if command.blob and not self._hold_blob(command.blob):
+                return False
+            self.pending.append(Held(entry, command))
+            self._bytes += len(entry.body)
+            self._reach(entry.index, entry.hash)
+        return True
+
+    def short_hash_at(self, index: int) -> int:
+        if index == self.have:
+            return self.have_short
+        return short_hash(
+            self.pending[index - self.applied - 1].entry.hash if index > self.applied else self.applied_hash
+        )
+
+    def after(self, index: int, bytes_max: int) -> list[Entry]:
+        entries: list[Entry] = []
+        for held in islice(self.pending, index - self.applied, None):
+            if bytes_max <= 0:
+                break
+            entries.append(held.entry)
+            bytes_max -= len(held.entry.body)
+        return entries
+
+    def pop(self) -> Held:
+        held = self.pending.popleft()
+        self._bytes -= len(held.entry.body)
+        self.applied, self.applied_hash = held.entry.index, held.entry.hash
+        return held
+
+    def forget_after(self, index: int) -> None:
+        while self.applied + len(self.pending) > index:
+            self._bytes -= len(self.pending.pop().entry.body)
+        self._reach(index, self.pending[-1].entry.hash if self.pending else self.applied_hash)
+
+    def _reach(self, index: int, digest: bytes) -> None:
+        self.have, self._have_hash, self.have_short = index, digest, short_hash(digest)

@@ -1,0 +1,224 @@
+"""The objects that a simulation declares: meshes, point sets and parameters."""
+
+from __future__ import annotations
+
+import inspect
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.commands import stock_commands
+from livesteer.model import params
+from livesteer.model.errors import UsageError
+from livesteer.model.parts import Layout, MeshPart, ParametersPart, PointsPart, Rows
+from livesteer.model.spec import CommandSpec, ObjectSpec
+from livesteer.views import describe, stock_views
+
+if TYPE_CHECKING:
+    from livesteer.rank.publisher import Publisher
+
+
+class Handler(NamedTuple):
+    apply: Callable[..., int | None]
+    check: Callable[..., Any] | None = None
+
+
+class Steerable:
+    """What all kinds of object share: their own commands and views."""
+
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+        stock = stock_commands(spec)
+        self.spec = replace(spec, views=stock_views(spec.kind), commands={name: it[0] for name, it in stock.items()})
+        self.key = spec.key
+        self.handlers = {name: Handler(it[1]) for name, it in stock.items()}
+        self._rank, self._publisher = rank, publisher
+
+    def command(
+        self,
+        handler: Callable[..., int | None] | None = None,
+        *,
+        name: str | None = None,
+        effects: Sequence[str] = (),
+        check: Callable[..., Any] | None = None,
+    ) -> Any:
+        """Declare a command, as a decorator. Its parameters are those of the handler, after the target.
+
+        The handler runs on every rank that has the object, and may return how many pieces it touched there.
+        `check` takes the same arguments and runs first; if it raises on any rank, no rank applies the command.
+        """
+
+        def declare(handler: Callable[..., int | None]) -> Callable[..., int | None]:
+            doc = inspect.getdoc(handler) or ""
+            command = CommandSpec(params.declare(handler), tuple(effects), checked=check is not None, doc=doc)
+            self.handlers[name or handler.__name__] = Handler(handler, check)
+            self._redeclare(commands={**self.spec.commands, name or handler.__name__: command})
+            return handler
+
+        return declare if handler is None else declare(handler)
+
+    def view(self, name: str, path: str) -> None:
+        """Declare a view by the import path of a `livesteer.View` subclass, which agents and gateways import."""
+        self._redeclare(views={**self.spec.views, name: describe(path)})
+
+    def touched(self) -> None:
+        """A command has changed something here."""
+
+    def _redeclare(self, **changes: Any) -> None:
+        self.spec = replace(self.spec, **changes)
+        self._publisher.redeclare()
+
+
+class Fielded(Steerable):
+    """An object with fields, bound as `object[name] = array`."""
+
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+        super().__init__(spec, rank, publisher)
+        self.stored = {name: field for name, field in spec.fields.items() if not field.derive}
+        self.arrays: dict[str, Any] = {}
+        self.unchanged: set[str] = set()  # static fields whose last copy still stands
+        self.bounds: dict[str, tuple[np.ndarray | None, np.ndarray | None]] = {}
+
+    def __getitem__(self, field: str) -> Any:
+        return self.arrays[field]
+
+    def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray]) -> None:
+        if field not in self.stored:
+            raise UsageError(f"{self.spec.name} stores no field {field!r}; it has {', '.join(self.stored)}")
+        self.arrays[field] = array
+        self.unchanged.discard(field)
+
+    def edit(self, field: str, rows: Any = None) -> Any:
+        """The field's array, made safe to write to. A lent array that has been published is replaced by a copy."""
+        self._publisher.withdraw(self, field)
+        self.unchanged.discard(field)
+        self.touched()
+        return self.arrays[field]
+
+    def touched(self) -> None:
+        self.bounds = {}
+
+    def columns(self) -> list[np.ndarray]:
+        raise NotImplementedError
+
+    def table(self) -> Layout | Rows:
+        raise NotImplementedError
+
+    def check(self, field: str) -> None:
+        """Raise UsageError unless the field's array fits the table."""
+        raise NotImplementedError
+
+    def _misfit(self, field: str, problem: str) -> UsageError:
+        return UsageError(f"{self.spec.name}[{field!r}] on rank {self._rank} {problem}")
+
+
+class Mesh(Fielded):
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+        super().__init__(spec, rank, publisher)
+        self.set_layout([], [], [])
+
+    def set_layout(self, level: Any, lo: Any, hi: Any, row: Any = None) -> None:
+        """Say which patches this rank owns now: x first, in cells of each patch's level, `hi` exclusive.
+
+        `row` says where each patch lies in the fields' arrays; by default they are in the same order.
+        """
+        level = np.array(level, np.int64).reshape(-1)
+        count, dim = len(level), self.spec.dim
+        try:
+            lo, hi = (np.array(corner, np.int64, order="C").reshape(count, dim) for corner in (lo, hi))
+            row = np.arange(count) if row is None else np.array(row, np.int64).reshape(count)
+        except ValueError as error:
+            raise UsageError(f"{self.spec.name} needs a level, a row and two {dim}-D corners a patch") from error
+        self.layout = Layout(level, lo, hi, row)
+        self._extent: tuple[int, tuple[int, ...] | None] | None = None
+        self.unchanged.clear()
+        self.bounds = {}
+
+    def set_bounds(self, field: str, high: np.ndarray | None = None, low: np.ndarray | None = None) -> None:
+        """Hand over bounds of a field, by row, that the solver has anyway. They hold for the next publish only."""
+        self.bounds[field] = (low, high)
+
+    def part(self) -> MeshPart:
+        return MeshPart(self._rank, self.layout, self.arrays, self.bounds)
+
+    def table(self) -> Layout:
+        return self.layout
+
+    def columns(self) -> list[np.ndarray]:
+        return [self.layout.level, self.layout.lo, self.layout.hi, self.layout.row]
+
+    def check(self, field: str) -> None:
+        array, layout = self.arrays[field], self.layout
+        if not len(layout.row):
+            return
+        if self._extent is None:
+            sizes = layout.hi - layout.lo
+            shape = tuple((sizes[0, ::-1] + 2 * self.spec.ghosts).tolist()) if (sizes == sizes[0]).all() else None
+            self._extent = (int(layout.row.max()) + 1, shape)
+        rows, shape = self._extent
+        if len(array) < rows:
+            raise self._misfit(field, f"has {len(array)} rows, and the layout needs {rows}")
+        if isinstance(array, np.ndarray) and array.shape[1:] != shape:
+            raise self._misfit(
+                field, f"has patches of shape {array.shape[1:]}, and the layout needs {shape or 'a list'}"
+            )
+
+    def interiors(self, field: str) -> list[np.ndarray]:
+        """Each patch of a listed field, without ghosts."""
+        ghosts, layout = self.spec.ghosts, self.layout
+        inside = (slice(ghosts, -ghosts or None),) * self.spec.dim
+        patches = [self.arrays[field][row][inside] for row in layout.row.tolist()]
+        if [list(patch.shape) for patch in patches] != (layout.hi - layout.lo)[:, ::-1].tolist():
+            raise self._misfit(field, "has a patch whose shape is not its box plus ghosts, with x last")
+        return patches
+
+
+class Points(Fielded):
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+        super().__init__(spec, rank, publisher)
+        self.set_rows([], [])
+
+    def set_rows(self, ids: Any, positions: Any, ghost: Any = None) -> None:
+        """Say which points this rank holds now. `ghost` marks copies of points that other ranks own."""
+        ids = np.array(ids, np.int64).reshape(-1)
+        try:
+            positions = np.array(positions, np.float64, order="C").reshape(len(ids), self.spec.dim)
+            ghost = np.zeros(len(ids), bool) if ghost is None else np.array(ghost, bool).reshape(len(ids))
+        except ValueError as error:
+            raise UsageError(f"{self.spec.name} needs an id, a position and a ghost flag for each point") from error
+        self.rows = Rows(ids, positions, ghost)
+        self.unchanged.clear()
+
+    def part(self) -> PointsPart:
+        return PointsPart(self._rank, self.rows, self.arrays)
+
+    def table(self) -> Rows:
+        return self.rows
+
+    def columns(self) -> list[np.ndarray]:
+        return [self.rows.ids, self.rows.positions, self.rows.ghost]
+
+    def check(self, field: str) -> None:
+        array = self.arrays[field]
+        if not isinstance(array, np.ndarray) or len(array) != len(self.rows.ids):
+            raise self._misfit(field, f"must be an array with a row for each of the {len(self.rows.ids)} points")
+
+
+class Parameters(Steerable):
+    """Values that are the same on all ranks: `parameters[name]`."""
+
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+        super().__init__(spec, rank, publisher)
+        self.values = {name: param.default for name, param in spec.params.items()}
+
+    def __getitem__(self, name: str) -> Any:
+        return self.values[name]
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        if name not in self.values:
+            raise UsageError(f"{self.spec.name} has no parameter {name!r}; it has {', '.join(self.values)}")
+        self.values[name] = value
+
+    def part(self) -> ParametersPart:
+        return ParametersPart(self._rank, self.values)

@@ -1,0 +1,82 @@
+"""Rank 0's dealings with the log, before the first step and after the last. Each waits for a bounded time."""
+
+from __future__ import annotations
+
+import os
+import secrets
+from pathlib import Path
+from time import monotonic, sleep
+from typing import Any
+
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Outcome, Progress, Script
+from livesteer.model.errors import Unavailable, UsageError
+from livesteer.wire import codec, link, tree
+
+RESUME_S, CLOSE_S = 60.0, 4.0
+_verdicts = codec.decoder(tree.Verdict)
+
+
+class Office:
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self.cluster, self.folder = cluster, folder
+        self._turn = 0
+
+    def begin(self, progress: Progress | None, skip: list[int]) -> tuple[int, Script]:
+        """This attempt's number, and the entries that it must apply at their saved steps."""
+        if progress is None and not skip and self._claim_first_attempt():
+            return 1, Script(self.cluster.run_id)
+        attempt = self._call(tree.Begin(secrets.token_hex(8), progress, skip), RESUME_S, patient=True).number
+        return attempt, self._fetch(progress.index if progress else 0, None, RESUME_S)
+
+    def seal(self, attempt: int, applied: int) -> Script:
+        """Close the log to new commands, and get those that are acked and still to apply."""
+        return self._fetch(applied, self._call(tree.Seal(attempt), CLOSE_S).number, CLOSE_S)
+
+    def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
+        self._call(tree.Finish(attempt, outcomes), CLOSE_S)
+
+    def _claim_first_attempt(self) -> bool:
+        """The first attempt has nothing to replay, so it needs no gateway."""
+        try:
+            os.close(os.open(self.folder / f"started-{self.cluster.run_id}", os.O_CREAT | os.O_EXCL, 0o600))
+        except FileExistsError:
+            return False
+        folder = os.open(self.folder, os.O_RDONLY)
+        os.fsync(folder)
+        os.close(folder)
+        return True
+
+    def _fetch(self, after: int, last: int | None, timeout_s: float) -> Script:
+        """Entries up to `last`, or up to the last whose step is saved."""
+        script = Script(self.cluster.run_id)
+        while True:
+            page = self._call(tree.Fetch(after + len(script.entries)), timeout_s, patient=last is None)
+            wanted = max((page.saved if last is None else last) - after, 0)
+            script.entries.extend(page.script.entries[: wanted - len(script.entries)])
+            script.steps.extend(page.script.steps[: wanted - len(script.steps)])
+            script.skipped[:] = page.script.skipped
+            if len(script.entries) >= wanted:
+                return script
+
+    def _call(self, request: tree.Message, timeout_s: float, patient: bool = False) -> Any:
+        """Try the gateways in turn. Unless `patient`, give up early if nothing listens at any of them."""
+        gateways, started, refusals = self.cluster.gateways, monotonic(), 0
+        reason = "no time"
+        while (left_s := started + timeout_s - monotonic()) > 0:
+            address = gateways[self._turn % len(gateways)].tree
+            try:
+                messages = [tree.Hello(self.cluster.secret, ""), request]
+                verdict = link.exchange(address, messages, _verdicts, min(left_s, timeout_s / min(len(gateways), 2)))
+                if not isinstance(verdict, tree.Denied):
+                    return verdict
+                if verdict.final:
+                    raise UsageError(verdict.reason)
+                reason = verdict.reason
+            except OSError as error:
+                reason, refusals = f"{address}: {error}", refusals + isinstance(error, ConnectionRefusedError)
+                if not patient and refusals >= len(gateways) and monotonic() - started > 1.0:
+                    break
+            self._turn += 1
+            sleep(0.05)
+        raise Unavailable(f"no gateway of this run answered ({reason}); start one, so that the log can be read")

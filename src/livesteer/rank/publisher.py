@@ -1,0 +1,179 @@
+"""Turns a rank's objects into a frame: lent arrays by reference, all others by copy, tables only when they change."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec import Raw
+
+from livesteer.frames.control import Head, Ref, Share
+from livesteer.frames.pool import Buffer
+from livesteer.frames.writer import FrameWriter
+from livesteer.model.errors import UsageError
+from livesteer.rank.objects import Fielded, Mesh, Parameters, Steerable
+from livesteer.wire import codec
+
+logger = logging.getLogger(__name__)
+
+
+class Copy(NamedTuple):
+    """A copy that later frames can use again."""
+
+    source: Any
+    buffer: Buffer
+    refs: tuple[Ref, ...]
+
+
+class Publisher:
+    """With no writer there is no shared memory, and nothing to do."""
+
+    def __init__(self, writer: FrameWriter | None) -> None:
+        self._writer = writer
+        self._copies: dict[tuple[str, str], Copy] = {}
+        self._sentinel: tuple[str, str, Buffer, int, np.ndarray, bytes] | None = None
+        self._warned = False
+
+    def empty(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+        if self._writer:
+            try:
+                return self._writer.pool.lend(shape, dtype)
+            except OSError as error:
+                self._warn(error)
+        return np.empty(shape, dtype)
+
+    def release(self, array: np.ndarray) -> None:
+        if self._writer:
+            self._writer.pool.give_back(array)
+
+    def withdraw(self, owner: Fielded, field: str) -> None:
+        """If a frame names the field's lent array, rebind every field that lives in it to a copy."""
+        array = owner.arrays[field]
+        if not self._writer or not isinstance(array, np.ndarray):
+            return
+        pool = self._writer.pool
+        buffer = pool.find(array)
+        if buffer is None or buffer.lent is None or not buffer.exposed:
+            return
+        fresh = self.empty(buffer.lent.shape, buffer.lent.dtype)
+        fresh[...] = buffer.lent
+        for name, view in owner.arrays.items():
+            if isinstance(view, np.ndarray) and pool.find(view) is buffer:
+                owner.arrays[name] = pool.same_view(buffer, view, fresh)
+        pool.give_back(array)
+
+    def redeclare(self) -> None:
+        self._forget(("", ""))
+
+    def forget(self, key: str) -> None:
+        for name in [name for name in self._copies if name[0] in (key, "")]:
+            self._forget(name)
+
+    def close(self) -> None:
+        self._writer = None
+        self._copies.clear()
+
+    def publish(self, serial: int, step: int, time: float, index: int, objects: Iterable[Steerable]) -> None:
+        if not self._writer:
+            return
+        self._check_sentinel()
+        buffers: list[Buffer] = []
+        head, objects = None, list(objects)
+        try:
+            if ("", "") not in self._copies:
+                buffer, ref = self._writer.pool.store_bytes(codec.encode([codec.encode(it.spec) for it in objects]))
+                self._copies["", ""] = Copy(None, buffer, (ref,))
+            catalogue = self._use(self._copies["", ""], buffers)[0]
+            tables: dict[str, tuple[Ref, ...]] = {}
+            shares = {}
+            for it in objects:
+                if isinstance(it, Fielded):
+                    tables[it.key] = self._table(it, buffers)
+                    shares[it.key] = Share(self._fields(it, serial, buffers), it.bounds)
+                elif isinstance(it, Parameters):
+                    tables[it.key], shares[it.key] = (), Share(values=it.values)
+            head = Head(step, time, index, catalogue, tables, Raw(codec.encode(shares)))
+        except OSError as error:
+            self._warn(error)
+        self._writer.publish(serial, head, buffers)
+
+    def _table(self, owner: Fielded, buffers: list[Buffer]) -> tuple[Ref, ...]:
+        name, table = (owner.key, ""), owner.table()
+        if name not in self._copies or self._copies[name].source is not table:
+            self._copy(name, table, owner.columns())
+        return self._use(self._copies[name], buffers)
+
+    def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer]) -> dict[str, tuple[Ref, ...]]:
+        assert self._writer
+        pool, fields = self._writer.pool, {}
+        for turn, (field, declared) in enumerate(owner.stored.items(), serial):
+            array, name = owner.arrays.get(field), (owner.key, field)
+            if array is None:
+                if len(owner.columns()[0]):
+                    raise UsageError(f"{owner.spec.name}[{field!r}] must be bound to an array before it is published")
+                continue
+            if field in owner.unchanged:
+                fields[field] = self._use(self._copies[name], buffers)
+                continue
+            owner.check(field)
+            stacked = isinstance(array, np.ndarray)
+            if stacked and (buffer := pool.find(array)):
+                self._forget(name)
+                fields[field] = self._use(Copy(None, buffer, (pool.refer(buffer, array),)), buffers)
+                if isinstance(owner, Mesh) and not turn % len(owner.stored) and len(owner.layout.row):
+                    self._post_sentinel(owner, field, buffer)
+                continue
+            self._copy(name, None, [array] if stacked else _packed(owner, field))
+            fields[field] = self._use(self._copies[name], buffers)
+            if declared.static:
+                owner.unchanged.add(field)
+            else:
+                self._forget(name)
+        return fields
+
+    def _post_sentinel(self, mesh: Mesh, field: str, buffer: Buffer) -> None:
+        """Remember one line of cells, to catch a solver that writes to what it has published."""
+        ghosts, array = mesh.spec.ghosts, mesh.arrays[field]
+        middle = tuple(extent // 2 for extent in array.shape[1:-1])
+        line = array[(mesh.layout.row[0], *middle, slice(ghosts, -ghosts or None))]
+        self._sentinel = (mesh.spec.name, field, buffer, buffer.generation, line, line.tobytes())
+
+    def _check_sentinel(self) -> None:
+        if self._sentinel:
+            (name, field, buffer, generation, line, before), self._sentinel = self._sentinel, None
+            if buffer.generation == generation and line.tobytes() != before:
+                raise UsageError(
+                    f"{name}[{field!r}] was written to after it was published; "
+                    f"write to a new array from steering.empty, or call {name}.edit first"
+                )
+
+    def _copy(self, name: tuple[str, str], source: Any, arrays: list[np.ndarray]) -> None:
+        assert self._writer
+        self._forget(name)
+        self._copies[name] = Copy(source, *self._writer.pool.store(arrays))
+
+    def _forget(self, name: tuple[str, str]) -> None:
+        if self._writer and (copy := self._copies.pop(name, None)):
+            self._writer.pool.drop(copy.buffer)
+
+    @staticmethod
+    def _use(copy: Copy, buffers: list[Buffer]) -> tuple[Ref, ...]:
+        copy.buffer.holds += 1
+        copy.buffer.exposed = True
+        buffers.append(copy.buffer)
+        return copy.refs
+
+    def _warn(self, error: OSError) -> None:
+        if not self._warned:
+            self._warned = True
+            logger.warning("no room in shared memory (%s); the simulation goes on, but may not be visible", error)
+
+
+def _packed(mesh: Fielded, field: str) -> list[np.ndarray]:
+    assert isinstance(mesh, Mesh)
+    patches = mesh.interiors(field)
+    starts = np.cumsum([0, *(patch.size for patch in patches)])
+    flat = np.concatenate(patches, axis=None) if patches else np.empty(0, mesh.stored[field].dtype)
+    return [flat, starts[:-1]]

@@ -1,0 +1,307 @@
+"""What a simulation calls: `attach`, then `agree`, `apply` and `publish` at each boundary, then `close`."""
+
+from __future__ import annotations
+
+import logging
+import os
+import socket
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from pathlib import Path
+from time import thread_time
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.frames import control
+from livesteer.frames.folder import sweep
+from livesteer.frames.writer import FrameWriter
+from livesteer.model import params
+from livesteer.model.entries import Progress, Script, genesis
+from livesteer.model.errors import SteeringError, UsageError
+from livesteer.model.spec import Field, ObjectSpec, Param
+from livesteer.rank.applier import Applier
+from livesteer.rank.comm import Communicator, adapt
+from livesteer.rank.declare import spatial_spec
+from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
+from livesteer.rank.opening import Opening, Source, open_run
+from livesteer.rank.publisher import Publisher
+from livesteer.rank.voter import Voter
+from livesteer.wire import codec
+
+logger = logging.getLogger(__name__)
+_Object = TypeVar("_Object", bound=Steerable)
+_NOTHING: frozenset[str] = frozenset()
+
+
+def attach(
+    comm: Any = None,
+    *,
+    resume: bytes | None = None,
+    replay: str | Path | None = None,
+    skip: Iterable[int] = (),
+    folder: str | Path | None = None,
+    node: str | None = None,
+) -> Steering:
+    """Make this simulation steerable. Collective over `comm`: an mpi4py communicator, or None for one process.
+
+    `folder` holds the run's cluster.json, and defaults to $LIVESTEER_DIR; with neither, the run is not steered.
+    `node` defaults to $LIVESTEER_NODE, then to the host's name. No steering process has to be running, unless the
+    run has been started before: then a gateway must answer, so that its commands can be applied again.
+    `resume` is what `checkpoint` returned. `replay` is a log file, to apply with no steering network.
+    `skip` names commands, by index, to leave behind. Only rank 0's `resume`, `replay`, `skip` and `folder` count.
+    """
+    ranks = adapt(comm)
+    source = Source(folder or os.environ.get("LIVESTEER_DIR"), replay) if ranks.rank == 0 else Source(None, None)
+    opening = open_run(ranks, source, resume, list(skip))
+    return Steering(ranks, opening, source, node or os.environ.get("LIVESTEER_NODE") or socket.gethostname())
+
+
+class Steering:
+    """`step` is the last boundary, and `index` the last command applied, or the one being applied."""
+
+    def __init__(self, comm: Communicator, opening: Opening, source: Source, node: str) -> None:
+        run_id = opening.script.run_id
+        self._progress = progress = opening.progress or Progress(run_id, -1, 0, genesis(run_id))
+        self.step, self.attempt = progress.step, opening.attempt
+        self._comm, self._source, self._run_id = comm, source, run_id
+        self._writer = self._open_writer(opening, node)
+        self._publisher = Publisher(self._writer)
+        self._applier = Applier(progress, comm, self._writer)
+        self._applier.load(opening.script, source.read_blob)
+        self._ledger = self._applier.ledger
+        self._voter = Voter(self._ledger, comm, self._writer, opening.budget)
+        self._objects: dict[str, Steerable] = {}
+        self._incarnations = dict(progress.incarnations)
+        self._reactions: dict[str, Callable[[], Any]] = {}
+        self._time = 0.0
+        self._counted_step = self.step
+        self._shown = self._announced = self._ledger.applied
+        self._begun = self._agreed = self._counted = self._closed = False
+        if self._writer:
+            self._writer.appear(self._ledger.have, self._ledger.applied)
+
+    def __enter__(self) -> Steering:
+        return self
+
+    def __exit__(self, kind: type | None, *_: object) -> None:
+        if kind is None:  # closing is collective, and the other ranks may not have failed
+            self.close()
+
+    @property
+    def index(self) -> int:
+        return self._ledger.applied
+
+    def mesh(
+        self,
+        name: str,
+        *,
+        domain: Sequence[float],
+        cells: Sequence[int],
+        fields: Mapping[str, str | Field],
+        levels: int = 1,
+        ratio: int = 2,
+        ghosts: int = 0,
+        nested: bool = False,
+        regions: Mapping[str, Any] | None = None,
+    ) -> Mesh:
+        """Declare a mesh of boxes. `domain` is the low corner then the high one, and `cells` spans it at level 0."""
+        spec = spatial_spec(
+            name, "mesh", domain, fields, regions, cells=cells, levels=levels, ratio=ratio, ghosts=ghosts, nested=nested
+        )
+        return self._declare(Mesh, spec)
+
+    def points(
+        self,
+        name: str,
+        *,
+        domain: Sequence[float],
+        fields: Mapping[str, str | Field],
+        regions: Mapping[str, Any] | None = None,
+    ) -> Points:
+        """Declare a set of points, such as gauges or the centroids of triangles."""
+        return self._declare(Points, spatial_spec(name, "points", domain, fields, regions))
+
+    def parameters(self, name: str, /, effects: Sequence[str] = (), **declared: Param) -> Parameters:
+        """Declare values that clients may set. After a resume they start from the checkpoint's."""
+        typed = {key: params.typed(param) for key, param in declared.items()}
+        made = self._declare(Parameters, ObjectSpec(name, "parameters", params=typed, effects=tuple(effects)))
+        made.values.update(self._progress.values.get(made.key, {}))
+        return made
+
+    def delete(self, name: str) -> None:
+        """Delete an object. Call it on every rank, even those that never had the object."""
+        self._incarnations[name] = self._incarnations.get(name, 0) + 1
+        if gone := self._objects.pop(name, None):
+            del self._applier.targets[gone.key]
+            self._publisher.forget(gone.key)
+
+    def react(self, effect: str, reaction: Callable[[], Any]) -> None:
+        """Run `reaction` on all ranks straight after a command with this effect. It ends that step's commands."""
+        self._reactions[effect] = reaction
+
+    def empty(self, shape: int | Sequence[int], dtype: Any = np.float64) -> np.ndarray:
+        """Borrow an array that can be published with no copy. Once it is published, its interiors must not change."""
+        return self._publisher.empty(tuple(map(int, shape)) if np.iterable(shape) else (int(shape),), np.dtype(dtype))  # type: ignore[arg-type]
+
+    def release(self, array: np.ndarray) -> None:
+        """Give back a borrowed array. It is reused only when no kept frame names it."""
+        self._publisher.release(array)
+
+    def agree(self, value: float) -> float:
+        """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
+        voter = self._voter
+        voter.finish()
+        started = thread_time()
+        votes = voter.cast(value, self.step)
+        cast_s = thread_time() - started
+        self._comm.minimum(votes)
+        self._agreed = True
+        value = voter.count()
+        voter.spent_s += 2 * cast_s  # counting costs about as much as casting
+        return value
+
+    def apply(self, step: int) -> frozenset[str]:
+        """Apply the commands that all ranks hold, and return their effects. Collective.
+
+        Call it once a step, when the step is accepted and can't be rolled back. The answer is the same on all
+        ranks, and includes "applied" if any command ran.
+        """
+        if self._closed or step < self.step or (step == self.step and self._begun):
+            raise UsageError(
+                "apply was called after close"
+                if self._closed
+                else f"apply({step}) follows step {self.step}; call it once a step, outside any rollback"
+            )
+        resuming = step == self.step  # the checkpoint has this step's commands, except those that closed the run
+        self.step, self._begun = step, True
+        voter = self._voter
+        self._counted, self._agreed = self._agreed or voter.vote_alone(step), False
+        if self._counted:
+            voter.budget.count_steps(max(step - self._counted_step, 1))
+            self._counted_step = step
+        if not self._ledger.pending:
+            return _NOTHING
+        limit = voter.budget.commands_affordable() if self._counted and not resuming else 0
+        return self._apply_batch(min(voter.ballot.frontier, self._ledger.applied + limit), closing=False)
+
+    def publish(self, step: int, time: float) -> None:
+        """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
+        if step != self.step or not self._begun:
+            raise UsageError(f"publish({step}) must follow apply({step})")
+        self._time = time
+        applied = self._ledger.applied
+        if self._counted and self._voter.budget.frame_due(applied != self._shown):
+            self._keep_frame()
+        elif self._writer and applied != self._announced:
+            self._writer.announce(applied)
+        self._announced, self._counted = applied, False
+        for it in self._objects.values():
+            it.touched()
+
+    def checkpoint(self) -> bytes:
+        """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
+        ledger, applier = self._ledger, self._applier
+        values = {it.key: it.values for it in self._objects.values() if isinstance(it, Parameters)}
+        recent = [(outcome.index, outcome.step or 0) for outcome in applier.recent]
+        rejected = [outcome.index for outcome in applier.recent if outcome.status == "rejected"]
+        return codec.encode(
+            Progress(
+                self._run_id,
+                self.step,
+                ledger.applied,
+                ledger.applied_hash,
+                recent,
+                sorted(applier.skipped),
+                self._incarnations,
+                values,
+                rejected=rejected,
+            )
+        )
+
+    def close(self) -> None:
+        """End the run: apply at the last step what has been acked, and show it. Collective.
+
+        It waits a few seconds at most for a gateway. Without one, the commands that remain are not applied.
+        """
+        if self._closed:
+            return
+        self._closed = True
+        self._voter.finish()
+        sealed = self.attempt > 0 and self._begun and self._apply_remaining()
+        if self._begun and self.attempt:
+            self._keep_frame()
+            self._comm.minimum(np.zeros(1))
+        if writer := self._writer:
+            writer.ints[control.PROVED], writer.ints[control.ENDED] = self._voter.published, 1
+            writer.announce(self._ledger.applied)
+        if sealed:
+            self._source.finish(self.attempt, list(self._applier.recent))
+        self._publisher.close()
+        if writer:
+            writer.close()
+
+    def _apply_batch(self, last: int, closing: bool) -> frozenset[str]:
+        applier, ledger, voter = self._applier, self._ledger, self._voter
+        effects: set[str] = set()
+        first, spent_s = ledger.applied, 0.0
+        while applier.is_due(self.step) or (not applier.due and ledger.applied < last):
+            started = thread_time()
+            caused = applier.apply_next(self.step)
+            spent_s += thread_time() - started
+            effects.update(caused)
+            for effect in caused:
+                if effect in self._reactions:
+                    self._reactions[effect]()
+                    last = last if closing else 0
+        voter.budget.count_commands(ledger.applied - first)
+        voter.spent_s += spent_s
+        voter.commands_s += spent_s
+        return frozenset(effects)
+
+    def _apply_remaining(self) -> bool:
+        data = None
+        if self._comm.rank == 0:
+            try:
+                data = codec.encode(self._source.seal(self.attempt, self._ledger.applied))
+            except SteeringError as error:
+                logger.warning("closing without the log: %s", error)
+                data = codec.encode(None)
+        script = msgspec.msgpack.decode(self._comm.broadcast(data, 0), type=Script | None)
+        if script is None:
+            return False
+        self._applier.load(script, self._source.read_blob)
+        self._apply_batch(self._ledger.have, closing=True)
+        return True
+
+    def _keep_frame(self) -> None:
+        voter, started = self._voter, thread_time()
+        voter.published += 1
+        self._shown = self._ledger.applied
+        self._publisher.publish(voter.published, int(self.step), float(self._time), self._shown, self._objects.values())
+        if self._writer:
+            self._writer.announce(self._shown)
+        spent_s = thread_time() - started
+        voter.spent_s += spent_s
+        if voter.published > 3:  # the first frames pay for their pages, once
+            voter.frames_s += spent_s
+
+    def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
+        if spec.name in self._objects:
+            raise UsageError(f"an object named {spec.name!r} exists already; delete it first")
+        spec = replace(spec, incarnation=self._incarnations.get(spec.name, 0))
+        made = self._objects[spec.name] = self._applier.targets[spec.key] = kind(spec, self._comm.rank, self._publisher)
+        self._publisher.redeclare()
+        return made
+
+    def _open_writer(self, opening: Opening, node: str) -> FrameWriter | None:
+        if not opening.cluster:
+            return None
+        if self._comm.rank == 0:
+            sweep(opening.cluster.shm_dir, self._run_id)
+        try:
+            return FrameWriter(opening.cluster.node_dir(node), opening.attempt, self._comm.rank, self._comm.size)
+        except OSError as error:
+            logger.warning("rank %d can't use shared memory (%s), so clients won't see it", self._comm.rank, error)
+            return None

@@ -1,0 +1,183 @@
+"""Messages inside the cluster. Children dial their parents: agents a station, stations every gateway.
+
+Sets of ranks and of cover tiles are packed by `model.bits`. Frames are numbered by `serial`, from 1 in each
+attempt and alike on all ranks.
+"""
+
+from __future__ import annotations
+
+from enum import IntEnum
+
+from msgspec import Raw, Struct
+
+from livesteer.model.entries import Entry, Outcome, Progress, Script
+
+
+class Message(Struct, tag=True, array_like=True):
+    pass
+
+
+class Hello(Message):
+    secret: str
+    name: str  # a node, a station, or empty for rank 0
+
+
+class Beat(Message):
+    """Sent on a link that has been idle, so that silence means trouble."""
+
+
+class Member(Struct, frozen=True, array_like=True):
+    node: str
+    ranks: bytes
+    bulk: str = ""  # where the agent serves bulk data
+    state: str = "ok"  # the agent's: ok, silent or lost
+    stall: str = ""  # its ranks', while no step finishes: stopped, dead, working or waiting
+    covers: dict[str, bytes] = {}  # what it last held, unless it is ok
+
+
+class Roster(Message):
+    """Who is below, and what they declare. Sent when it changes."""
+
+    attempt: int
+    size: int
+    members: list[Member]
+    objects: list[bytes]  # encoded ObjectSpecs
+
+
+class Mark(Struct, frozen=True, array_like=True):
+    serial: int
+    step: int
+    time: float
+    index: int
+
+
+class Summary(Struct, frozen=True, array_like=True):
+    """All that a parent learns of a frame. Its size doesn't depend on the patches."""
+
+    mark: Mark
+    ranks: bytes
+    covers: dict[str, bytes]
+    counts: dict[str, int]
+
+
+class Vitals(Struct, frozen=True, array_like=True):
+    proved: int = 0  # a ballot has shown that all ranks published this serial
+    applied: int = 0  # by every rank below that can be heard
+    held: int = 0  # the highest index known to be anywhere in the tree
+    ended: bool = False
+    forked: bool = False  # ranks were staged different entries for one index
+    shared: bool = False  # some agent takes CPU from ranks
+    step_s: float = 0.0
+    overhead: float = 0.0
+
+
+class Report(Message):
+    attempt: int
+    summaries: list[Summary]
+    vitals: Vitals
+
+
+class Ask(Struct, array_like=True):
+    id: int
+    attempt: int
+    serial: int  # 0 for a question about the node, not a frame
+    key: str
+    view: str
+    args: Raw
+    cover: bytes | None
+    needed: int | None
+    timeout_s: float
+    cost_s: float = 0.0
+    pin: bool = False  # keep the frame while answering: it was lost the last time
+
+
+class Asks(Message):
+    asks: list[Ask]
+
+
+class More(IntEnum):
+    """What may still follow a part."""
+
+    NOTHING = 0
+    FROM_SILENT = 1
+    EXPECTED = 2
+
+
+class Part(Struct, array_like=True):
+    id: int
+    ranks: bytes  # that have answered, or were ruled out for this frame
+    partials: list[Raw] = []
+    area: int = 0
+    found: bool = False  # one of them has the object
+    more: More = More.NOTHING
+    lost: bool = False  # a frame was gone before it could be read
+    error: str = ""
+    cost_s: float = 0.0
+
+
+class Parts(Message):
+    parts: list[Part]
+    pause_s: float = 0.0  # how long the budget needs before more work is sent
+
+
+class Want(Message):
+    """Answered by Entries, as soon as there are any after this index."""
+
+    after: int
+
+
+class Entries(Message):
+    after: int
+    entries: list[Entry]
+
+
+class Settings(Message):
+    budget: float
+
+
+class Begin(Message):
+    """From rank 0. Answered by Granted with the attempt's number."""
+
+    nonce: str
+    progress: Progress | None
+    skip: list[int]
+
+
+class Seal(Message):
+    """From rank 0. Answered by Granted with the last index."""
+
+    attempt: int
+
+
+class Fetch(Message):
+    """From rank 0. Answered by Page."""
+
+    after: int
+
+
+class Finish(Message):
+    """From rank 0, with what it knows of the last entries. Answered by Granted once their steps are saved."""
+
+    attempt: int
+    outcomes: list[Outcome]
+
+
+class Granted(Message):
+    number: int
+
+
+class Page(Message):
+    """Entries from the log; `script.steps` covers those whose steps are saved."""
+
+    script: Script
+    saved: int
+
+
+class Denied(Message):
+    reason: str
+    final: bool
+
+
+Upward = Hello | Beat | Roster | Report | Parts | Want | Begin | Seal | Fetch | Finish
+Downward = Beat | Asks | Entries | Settings
+Verdict = Granted | Page | Denied
