@@ -1,0 +1,1 @@
+"""Load, checks and benchmarks for Livesteer. `python -m bench --help` lists them."""

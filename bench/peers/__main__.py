@@ -1,0 +1,36 @@
+"""One process of a peer: `python -m bench.peers SYSTEM FOLDER ROLE ARGUMENT`. The benchmark starts these itself."""
+
+import asyncio
+import gc
+import json
+import os
+import sys
+from pathlib import Path
+
+import uvloop
+
+import saltmarsh
+from bench.peers.inband import InbandServer, Rank
+from bench.peers.sst import SstRank, SstServer
+from livesteer import views
+
+
+async def serve(kind: type[InbandServer], folder: Path) -> None:
+    while not (folder / "ranks").exists():
+        await asyncio.sleep(0.02)
+    server = await kind.open(folder / "ranks")
+    await server.prepare(folder)
+    await server.listen(folder / "connection.json")
+    gc.freeze()
+    await server.follow_ranks()
+
+
+if __name__ == "__main__":
+    system, folder, role, argument = sys.argv[1], Path(sys.argv[2]), sys.argv[3], json.loads(sys.argv[4])
+    rank, server = {"in-band": (Rank, InbandServer), "sst": (SstRank, SstServer)}[system]
+    views.warm()
+    if role == "ranks":
+        saltmarsh.launch(saltmarsh.Options(**argument | {"pin": tuple(argument["pin"])}), rank(folder))
+    else:
+        os.sched_setaffinity(0, argument)
+        uvloop.run(serve(server, folder))

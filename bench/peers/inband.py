@@ -1,0 +1,175 @@
+"""The in-band pattern of VisIt's libsim and Catalyst Live: the ranks answer, at the boundary.
+
+At each boundary rank 0 polls for requests and broadcasts them. Every rank applies the commands and evaluates the
+queries that touch it, with Livesteer's own kernels and the solver's speed bounds. Rank 0 gathers the partial answers
+and hands them to a sending thread, undecoded. A server on a spare core holds the clients' sockets, and does all
+checking, merging and encoding, so that none of that costs step time.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import queue
+import socket
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import psutil
+from livesteer.model.pieces import make_pieces
+
+from bench.peers.marsh import Marsh, declare, repeat_commands
+from bench.peers.server import Job, Server, Steer, running
+from bench.setting import Served, Setting
+from livesteer.model.view import load_view
+from livesteer.wire import codec
+from livesteer.wire.link import LENGTH, frame
+
+BATCHES_UNSENT_MAX = 64
+POLL_BYTES_MAX = 1 << 20
+_WORK = codec.decoder(Job | Steer)
+
+
+class Channel:
+    """Rank 0's end of its link to the server."""
+
+    def __init__(self, folder: Path) -> None:
+        self._stop = folder / "stop"
+        with socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(str(folder / "ranks.new"))
+            listener.listen()
+            (folder / "ranks.new").rename(folder / "ranks")
+            self._socket, _ = listener.accept()
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8 << 20)
+        self._unread = b""
+        self._unsent: queue.Queue[list[bytes]] = queue.Queue(BATCHES_UNSENT_MAX)
+        self.send = self._unsent.put
+        self.stopped = self._stop.exists
+        threading.Thread(target=self._send_all, daemon=True).start()
+
+    def poll(self) -> bytes:
+        """The whole messages that have arrived."""
+        with suppress(BlockingIOError):
+            self._unread += self._socket.recv(POLL_BYTES_MAX, socket.MSG_DONTWAIT)
+        whole = sum(4 + len(body) for body in messages(self._unread))
+        taken, self._unread = self._unread[:whole], self._unread[whole:]
+        return taken
+
+    def _send_all(self) -> None:
+        # The solver may hold the interpreter's lock for a while, so a batch is one call and needs it only once.
+        while True:
+            parts = self._unsent.get()
+            pieces = [piece for part in parts for piece in (LENGTH.pack(len(part)), part)]
+            self._socket.sendall(b"".join([LENGTH.pack(sum(map(len, pieces))), *pieces]))
+
+
+def messages(data: bytes) -> Iterator[memoryview]:
+    view, at = memoryview(data), 0
+    while at + 4 <= len(view) and (end := at + 4 + LENGTH.unpack_from(view, at)[0]) <= len(view):
+        yield view[at + 4 : end]
+        at = end
+
+
+class Rank:
+    """The hook that runs in every rank."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.index = folder, 0
+        self.marsh: Any = None
+        self._channel: Channel | None = None
+        self._pieces: Any = None
+
+    def __call__(self, boundary: Any) -> bool:
+        if self.marsh is None:
+            self.begin(boundary)
+        comm, channel = boundary.comm, self._channel
+        work = [_WORK.decode(body) for body in messages(comm.broadcast(channel and channel.poll(), 0))]
+        self.marsh.update(boundary)
+        for steer in (item for item in work if isinstance(item, Steer)):
+            self.marsh.apply(steer.object, steer.name, steer.args)
+            self.index = steer.index
+        jobs = [item for item in work if isinstance(item, Job)]
+        gathered = comm.gather(codec.encode(self._evaluate(boundary, jobs))) if jobs else []
+        self.publish(boundary)
+        if channel:
+            head = codec.encode([boundary.step, boundary.time, self.index, [job.id for job in jobs]])
+            channel.send([head, *gathered])
+        return bool(channel and channel.stopped())
+
+    def begin(self, boundary: Any) -> None:
+        self.marsh = Marsh(boundary)
+        if boundary.comm.rank == 0:
+            self._channel = Channel(self.folder)
+            self._channel.send([codec.encode([list(boundary.domain), list(boundary.cells), boundary.comm.size])])
+
+    def publish(self, boundary: Any) -> None:
+        """In band, no data leaves the ranks."""
+
+    def _evaluate(self, boundary: Any, jobs: list[Job]) -> list[Any]:
+        pieces = make_pieces(self.marsh.spec, [self.marsh.part()], boundary.step, boundary.time, self._pieces)
+        self._pieces, held = pieces, pieces.cover()
+        touches = (job.cover is None or int.from_bytes(job.cover, "little") & held for job in jobs)
+        return [
+            load_view(job.view).answer(pieces, job.args)[0] if here else None
+            for job, here in zip(jobs, touches, strict=True)
+        ]
+
+
+class InbandServer(Server):
+    """Sends all work to rank 0."""
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, greeting: list[Any]) -> None:
+        domain, cells, ranks = greeting
+        super().__init__(declare(domain, cells), ranks)
+        self._reader, self._writer, self._index = reader, writer, 0
+
+    @classmethod
+    async def open(cls, path: Path) -> Any:
+        reader, writer = await asyncio.open_unix_connection(path, limit=64 << 20)
+        return cls(reader, writer, (await cls._read(reader))[0])
+
+    @staticmethod
+    async def _read(reader: asyncio.StreamReader) -> list[Any]:
+        (size,) = LENGTH.unpack(await reader.readexactly(4))
+        return [codec.decode(body) for body in messages(await reader.readexactly(size))]
+
+    async def prepare(self, folder: Path) -> None:
+        """Called before clients are let in."""
+
+    def reached(self, step: int) -> None:
+        """Called when rank 0 has passed a boundary."""
+
+    def dispatch(self, work: Job | Steer) -> None:
+        self._writer.write(frame(work))
+
+    async def follow_ranks(self) -> None:
+        with suppress(asyncio.IncompleteReadError, ConnectionError):
+            while True:
+                (step, model_time, index, ids), *by_rank = await self._read(self._reader)
+                self.reached(step)
+                for applied in range(self._index + 1, index + 1):
+                    self.applied(applied, step)
+                self._index = index
+                for id, *partials in zip(ids, *by_rank, strict=True):
+                    self.answered(id, [one for one in partials if one is not None], step, model_time, index)
+
+
+@contextmanager
+def peer_system(name: str, setting: Setting, solver: dict[str, Any], folder: Path) -> Iterator[Served]:
+    """The server may use every core that Livesteer's agents, station and gateways would have had to themselves."""
+    cores = setting.cores()
+    spare = cores["gateways"] + cores["stations"] + (cores["agents"] if setting.placement == "spare" else [])
+    options = solver | {"steering": False, "steps": 0}
+    start = [sys.executable, "-m", "bench.peers", name, str(folder)]
+    commands = [[*start, "ranks", json.dumps(options, default=str)], [*start, "server", json.dumps(spare)]]
+    with running(commands, folder) as (simulation, server):
+        pids = {"rank": [child.pid for child in psutil.Process(simulation).children()], "server": [server]}
+        yield Served(folder / "connection.json", pids, {"steering": False}, repeat_commands)
+
+
+inband_system = partial(peer_system, "in-band")

@@ -1,0 +1,84 @@
+"""Saltmarsh as a peer sees it from inside a rank: its declarations, its patches, and the commands of the load."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from bench.record import Record
+from livesteer import commands, views
+from livesteer.model.parts import Layout, MeshPart
+from livesteer.model.region import Region
+from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
+from saltmarsh import Boundary
+
+FIELDS = ("level", "u", "v", "inflow")
+
+
+def declare(domain: Any, cells: Any) -> list[ObjectSpec]:
+    """`water` and `breach`, with as much of each as the load uses."""
+    fields = {name: Field() for name in FIELDS} | {"speed": Field(derive="saltmarsh.views:speed", inputs=("u", "v"))}
+    water = ObjectSpec("water", "mesh", domain=tuple(domain), cells=tuple(cells), levels=5, fields=fields)
+    breach = ObjectSpec("breach", "parameters", params={"inflow": Param(0.0, type="float")})
+    refine = CommandSpec({"region": Param(type="region"), "hold_steps": Param(type="int")})
+
+    def complete(spec: ObjectSpec, **own: CommandSpec) -> ObjectSpec:
+        stock = {name: declared for name, (declared, _) in commands.stock_commands(spec).items()}
+        return replace(spec, views=views.stock_views(spec.kind), commands=stock | own)
+
+    return [complete(water, refine=refine), complete(breach)]
+
+
+class Marsh:
+    """One rank's `water`. It is also the target that Livesteer's stock commands expect."""
+
+    def __init__(self, boundary: Any) -> None:
+        self.spec = declare(boundary.domain, boundary.cells)[0]
+        self._handlers = {name: handler for name, (_, handler) in commands.stock_commands(self.spec).items()}
+        self._revision = None
+        self.update(boundary)
+
+    def update(self, boundary: Any) -> None:
+        self._boundary = boundary
+        if boundary.revision != self._revision:
+            columns = (boundary.level, boundary.lo, boundary.hi, boundary.row)
+            self._revision, self.layout = boundary.revision, Layout(*(np.array(one, np.int64) for one in columns))
+
+    def part(self) -> MeshPart:
+        boundary = self._boundary
+        bounds = {"speed": (None, boundary.model.speed_bounds())}
+        return MeshPart(boundary.comm.rank, self.layout, {name: boundary.fields[name] for name in FIELDS}, bounds)
+
+    def edit(self, field: str, rows: Any) -> np.ndarray:
+        return self._boundary.fields[field]
+
+    def apply(self, target: str, name: str, args: dict[str, Any]) -> None:
+        """Collective."""
+        if target == "breach":
+            self._boundary.breach["inflow"] = args["inflow"]
+        elif name == "refine":
+            self._boundary.model.refine(Region.parse(args["region"]), 1, args["hold_steps"])
+            self.update(Boundary(self._boundary.model))
+        else:
+            self._handlers[name](self, **args | {"region": Region.parse(args["region"])})
+
+
+def repeat_commands(record: Record) -> Callable[[Any], None]:
+    """A hook for Saltmarsh that applies a peer's commands at the steps that its history gives."""
+    by_step = defaultdict(list)
+    for entry in record.logged:
+        by_step[entry.step].append(entry)
+    marsh: Marsh | None = None
+
+    def hook(boundary: Any) -> None:
+        nonlocal marsh
+        marsh = marsh or Marsh(boundary)
+        marsh.update(boundary)
+        for entry in by_step.get(boundary.step, ()):
+            marsh.apply(entry.object, entry.name, entry.args)
+
+    return hook
