@@ -92,9 +92,7 @@ def _declare_one(parameter: inspect.Parameter, hint: Any) -> Param:
 
 def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]) -> dict[str, Any]:
     """Every parameter's value in wire form, defaults included. A region defaults to the whole domain."""
-    for name in args:
-        if name not in params:
-            raise BadRequest(f"there is no parameter {brief(name)}; {offer('parameters', params)}")
+    check_names(params, args)
     checked = {}
     for name, param in params.items():
         if param.type is None:
@@ -108,6 +106,19 @@ def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]
                 value = spec.domain
         checked[name] = None if value is None else _CHECKS[param.type](spec, name, param, value)
     return checked
+
+
+def check_names(params: Mapping[str, Param], args: Mapping[str, Any]) -> None:
+    for name in args:
+        if name not in params:
+            raise BadRequest(f"there is no parameter {brief(name)}; {offer('parameters', params)}")
+
+
+def check_ids(ids: np.ndarray) -> np.ndarray:
+    """A checked array, as the ids of points."""
+    if ids.ndim != 1 or (ids.size and (ids.dtype.kind not in "iu" or ids.max() > _INT_MAX)):
+        raise BadRequest("ids must be a list of whole numbers that fit in 64 bits")
+    return ids.astype(np.int64)
 
 
 def bind(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]) -> dict[str, Any]:

@@ -1,0 +1,141 @@
+"""The stock commands, and the check that every command passes before it is logged."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.commands import handlers
+from livesteer.model import params
+from livesteer.model.entries import Blob
+from livesteer.model.errors import BadRequest
+from livesteer.model.region import brief
+from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
+
+Handler = Callable[..., int]
+
+_FIELD = Param(type="field", required=True)
+_VALUE = Param(type="float", required=True, doc="In the field's unit.")
+_VALUES = Param(type="array", required=True, doc="In the field's unit.")
+_REGION = Param(type="region", doc="The whole domain by default.")
+_IDS = Param(type="array", nullable=True, doc="Only the points with these ids.")
+_BY_CELL = {"field": _FIELD, "value": _VALUE, "region": _REGION}
+_BY_POINT = {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS}
+
+_STOCK: dict[str, dict[str, tuple[dict[str, Param], Handler]]] = {
+    "mesh": {
+        "set": (_BY_CELL, handlers.set_cells),
+        "add": (_BY_CELL, handlers.add_to_cells),
+        "scatter": ({"field": _FIELD, "values": _VALUES, "region": _REGION}, handlers.scatter_cells),
+    },
+    "points": {
+        "set": (_BY_POINT, handlers.set_points),
+        "add": (_BY_POINT, handlers.add_to_points),
+        "scatter": ({"field": _FIELD, "values": _VALUES, "ids": replace(_IDS, required=True, nullable=False)}, handlers.scatter_points),
+    },
+}
+
+
+def stock_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
+    if spec.kind == "parameters":
+        optional = {name: replace(params.typed(param), required=False) for name, param in spec.params.items()}
+        stock: dict[str, tuple[dict[str, Param], Handler]] = {"set": (optional, handlers.set_parameters)}
+    else:
+        stock = _STOCK[spec.kind] if any(map(_is_writable, spec.fields.values())) else {}
+    return {
+        name: (CommandSpec(declared, spec.effects, stock=True, doc=handler.__doc__ or ""), handler)
+        for name, (declared, handler) in stock.items()
+    }
+
+
+def prepare(
+    spec: ObjectSpec, name: str, args: dict[str, Any], blob: Blob | None = None
+) -> tuple[dict[str, Any], tuple[str, ...]]:
+    """A command's arguments in wire form, and its effects. Raises BadRequest, so that handlers need not."""
+    command = spec.commands.get(name)
+    if command is None:
+        raise BadRequest(f"{spec.name} has no command {brief(name)}; {params.offer('commands', spec.commands)}")
+    declared = command.params
+    if blob is not None:
+        _check_blob_header(name, declared, args, blob)
+        declared = {key: param for key, param in declared.items() if key != blob.param}
+    if command.stock and spec.kind == "parameters":
+        return _new_values(spec, declared, args), command.effects
+    checked = params.check(spec, declared, args)
+    if not command.stock:
+        return checked, command.effects
+    field = spec.fields[checked["field"]]
+    if not _is_writable(field):
+        writable = [key for key, other in spec.fields.items() if _is_writable(other)]
+        raise BadRequest(f"{checked['field']} cannot be written; {params.offer('writable fields', writable)}")
+    if checked.get("ids") is not None:
+        checked["ids"] = params.check_ids(checked["ids"])
+    if name == "scatter":
+        _check_scatter(spec, checked, checked["values"].shape if blob is None else blob.shape)
+    if blob is None:
+        _check_values(name, checked["field"], field, np.asarray(checked["values" if name == "scatter" else "value"]))
+    return checked, tuple(dict.fromkeys((*command.effects, *field.effects)))
+
+
+def check_blob(spec: ObjectSpec, name: str, args: dict[str, Any], array: np.ndarray) -> None:
+    """Check the array that `prepare` knew only as a blob, given the arguments that it returned."""
+    command = spec.commands[name]
+    for key, param in command.params.items():
+        if param.type == "array" and key not in args:
+            params.check_array(spec, key, param, array)
+    if command.stock and name == "scatter":
+        _check_values(name, args["field"], spec.fields[args["field"]], array)
+
+
+def _is_writable(field: Field) -> bool:
+    return field.writable and field.derive is None
+
+
+def _check_blob_header(name: str, declared: dict[str, Param], args: dict[str, Any], blob: Blob) -> None:
+    if blob.param not in declared or declared[blob.param].type != "array":
+        raise BadRequest(f"{name} has no array parameter {brief(blob.param)}")
+    if blob.param in args:
+        raise BadRequest(f"{blob.param} is given twice: as an argument and as an upload")
+    try:
+        numeric = np.dtype(blob.dtype).kind in "biuf"
+    except (TypeError, ValueError, SyntaxError):
+        numeric = False
+    if not numeric or not 1 <= len(blob.shape) <= params.ARRAY_DIMS_MAX or min(blob.shape) < 1:
+        raise BadRequest(f"{blob.param} must be an array of numbers, not {brief(blob.dtype)} of {brief(blob.shape)}")
+
+
+def _new_values(spec: ObjectSpec, declared: dict[str, Param], args: dict[str, Any]) -> dict[str, Any]:
+    """Only the parameters that were named: the others keep their values, not their defaults."""
+    if args.keys() == {"field", "value"} and "field" not in declared and isinstance(args["field"], str):
+        args = {args["field"]: args["value"]}
+    if not args:
+        raise BadRequest(f"give at least one value to set; {params.offer('parameters', declared)}")
+    params.check_names(declared, args)
+    return params.check(spec, {name: replace(declared[name], required=True) for name in args}, args)
+
+
+def _check_scatter(spec: ObjectSpec, args: dict[str, Any], shape: tuple[int, ...]) -> None:
+    if spec.kind == "points":
+        if "ids" not in args:
+            raise BadRequest("only values can be an upload; scatter to fewer ids at a time")
+        if shape != args["ids"].shape:
+            raise BadRequest(f"values must have one number for each of the {len(args['ids'])} ids, not shape {shape}")
+        if len(np.unique(args["ids"])) < shape[0]:
+            raise BadRequest("ids must not repeat")
+    elif len(shape) != spec.dim or min(shape) < 1:
+        raise BadRequest(f"values must be a {spec.dim}-D array with x last and no empty axis, not shape {shape}")
+
+
+def _check_values(command: str, name: str, field: Field, values: np.ndarray) -> None:
+    if not values.size:
+        return
+    if np.dtype(field.dtype).kind != "f" and values.dtype.kind == "f" and (values != np.floor(values)).any():
+        raise BadRequest(f"{name} is {field.dtype}, so it takes only whole numbers")
+    low, high = handlers.limits(field, np.dtype(field.dtype))
+    if command == "add":
+        low, high, name = low - high, high - low, f"what is added to {name}"
+    params.check_range(name, values.min().item(), low, None, field.unit)
+    params.check_range(name, values.max().item(), None, high, field.unit)

@@ -1,0 +1,137 @@
+"""A rank's patches as NumPy stacks: what commands write through, and what a simulation's own views read."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache, cached_property
+from itertools import pairwise
+from pkgutil import resolve_name
+from typing import Any
+
+import numpy as np
+
+from livesteer.model.errors import UsageError
+from livesteer.model.grid import grid_of
+from livesteer.model.parts import Layout, MeshPart, Packed, Storage
+from livesteer.model.region import Region
+from livesteer.model.spec import Field, ObjectSpec
+
+STACK_CELLS_MAX = 1 << 17  # unless one patch has more
+
+_resolve = cache(resolve_name)
+
+
+def derive(field: Field, inputs: Sequence[np.ndarray]) -> np.ndarray:
+    """A derived field's values. Dry cells give 0/0, which views report and NumPy need not."""
+    function: Callable[..., Any] = _resolve(field.derive)
+    with np.errstate(all="ignore"):
+        values = np.asarray(function(*[np.asarray(values, np.float64) for values in inputs]), np.float64, order="C")
+    if values.shape != inputs[0].shape:
+        raise UsageError(f"{field.derive} must be elementwise, but made shape {values.shape} from {inputs[0].shape}")
+    return values
+
+
+def read_field(spec: ObjectSpec, name: str, read: Callable[[str], np.ndarray]) -> np.ndarray:
+    """A stored or derived field's values, given a way to read stored ones."""
+    field = spec.fields[name]
+    if field.derive is None:
+        return read(name)
+    return derive(field, [read_field(spec, source, read) for source in field.inputs])
+
+
+def interior(spec: ObjectSpec, layout: Layout, storage: Storage, patch: int) -> np.ndarray:
+    """One patch's cells without ghosts, as ([z,] y, x). Nothing is copied."""
+    shape = (layout.hi[patch] - layout.lo[patch]).tolist()[::-1]
+    if isinstance(storage, Packed):
+        start = storage.starts[patch]
+        return storage.flat[start : start + math.prod(shape)].reshape(shape)
+    return storage[layout.row[patch]][_inside(spec, shape)]
+
+
+def _inside(spec: ObjectSpec, shape: Sequence[int]) -> tuple[slice, ...]:
+    return tuple(slice(spec.ghosts, spec.ghosts + size) for size in shape)
+
+
+class Stack:
+    """Some patches of one rank, level and shape. `stack[field]` is their interiors, as (patches, [z,] y, x)."""
+
+    def __init__(self, spec: ObjectSpec, part: MeshPart, patches: np.ndarray, region: Region | None) -> None:
+        layout = part.layout
+        self.rank = part.rank
+        self.level = int(layout.level[patches[0]])
+        self.lo = layout.lo[patches]  # x first, in cells of this level
+        self.rows = layout.row[patches]
+        self.shape = (len(patches), *(layout.hi[patches[0]] - self.lo[0]).tolist()[::-1])
+        self.spacing = tuple(grid_of(spec).spacing[self.level].tolist())  # a cell's size, x first
+        self.cell_area = math.prod(self.spacing)  # a volume in 3-D
+        self._spec, self._part, self._patches, self._region = spec, part, patches, region
+
+    @cached_property
+    def centres(self) -> tuple[np.ndarray, ...]:
+        """The cells' x, y and perhaps z, each of which broadcasts to `shape`."""
+        grid, centres = grid_of(self._spec), []
+        for axis in range(grid.dim):
+            shape = [self.shape[0]] + [1] * grid.dim
+            shape[-1 - axis] = size = self.shape[-1 - axis]
+            centres.append(grid.centres(self.level, axis, self.lo[:, axis, None] + np.arange(size)).reshape(shape))
+        return tuple(centres)
+
+    @cached_property
+    def mask(self) -> np.ndarray:
+        """True for the cells that the region selects."""
+        return np.ones(self.shape, bool) if self._region is None else self._region.contains(*self.centres)
+
+    def only(self, chosen: np.ndarray) -> Stack:
+        """The patches for which `chosen` is true."""
+        stack = Stack(self._spec, self._part, self._patches[chosen], self._region)
+        stack.mask = self.mask[chosen]
+        return stack
+
+    def __getitem__(self, field: str) -> np.ndarray:
+        return read_field(self._spec, field, lambda name: self.read(self._part.fields[name]))
+
+    def read(self, storage: Storage) -> np.ndarray:
+        """A copy of these patches' interiors."""
+        if isinstance(storage, np.ndarray):
+            return storage[(self.rows, *_inside(self._spec, self.shape[1:]))]
+        return np.stack([interior(self._spec, self._part.layout, storage, patch) for patch in self._patches])
+
+    def write(self, storage: Storage, values: np.ndarray) -> None:
+        if isinstance(storage, np.ndarray):
+            storage[(self.rows, *_inside(self._spec, self.shape[1:]))] = values
+            return
+        for patch, cells in zip(self._patches, values, strict=True):
+            interior(self._spec, self._part.layout, storage, patch)[...] = cells
+
+
+def stacks(spec: ObjectSpec, part: MeshPart, region: Region | None = None) -> Iterator[Stack]:
+    """The patches near a region. Some may have no cell in it, as their masks say."""
+    layout = part.layout
+    near = np.arange(len(layout.level)) if region is None else _near(spec, layout, region)
+    if not len(near):
+        return
+    kinds = np.column_stack([layout.hi[near] - layout.lo[near], layout.level[near]])
+    order = np.lexsort(kinds.T)
+    near, kinds = near[order], kinds[order]
+    edges = [0, *((kinds[1:] != kinds[:-1]).any(1).nonzero()[0] + 1).tolist(), len(near)]
+    for first, end in pairwise(edges):
+        most = max(1, STACK_CELLS_MAX // math.prod(kinds[first, :-1].tolist()))
+        for start in range(first, end, most):
+            yield Stack(spec, part, near[start : min(start + most, end)], region)
+
+
+def _near(spec: ObjectSpec, layout: Layout, region: Region) -> np.ndarray:
+    grid = grid_of(spec)
+    reach = grid.reach(grid.box(region.bounds))
+    if reach is None:
+        return np.empty(0, np.int64)
+    scale = grid.scales.take(layout.level)
+    near = layout.lo[:, 0] * scale < reach[3]
+    near &= layout.hi[:, 0] * scale > reach[0]
+    for axis in range(1, grid.dim):
+        if not np.count_nonzero(near):
+            break
+        near &= layout.lo[:, axis] * scale < reach[axis + 3]
+        near &= layout.hi[:, axis] * scale > reach[axis]
+    return near.nonzero()[0]

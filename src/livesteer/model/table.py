@@ -1,0 +1,142 @@
+"""A node's patches as one table, and their fields as addresses, so that one kernel call serves all its ranks.
+
+Kernels trust both. So the table is a private copy, and every address is checked here against its array's shape.
+The values behind an address may change at any time, and no kernel takes an index from them.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+
+from livesteer.model import cover
+from livesteer.model.errors import UsageError
+from livesteer.model.grid import grid_of
+from livesteer.model.parts import Layout, Packed, Storage
+from livesteer.model.spec import ObjectSpec
+
+# Rows of `Table.patches`, which has a column for each patch. LO, HI and SIZE are three rows each: x, y and z.
+# LO and HI are in finest cells, and SIZE in the patch's own, each of which is SCALE finest cells wide.
+LO, HI, SIZE, SCALE, LEVEL, PART, ROW = 0, 3, 6, 9, 10, 11, 12
+GROUP = 16  # patches under one bounding box; ranks tend to hold neighbours side by side
+
+# Columns of an address table, which has a row for each part if all are stacked, and otherwise for each patch.
+# A patch's first interior cell is at BASE + ROW * ROW_STRIDE. STRIDE is three columns, in bytes.
+BASE, ROW_STRIDE, STRIDE, KIND = 0, 1, 2, 5
+KINDS = {np.dtype(code): kind for kind, code in enumerate(["f8", "f4", "i8", "i4", "i2", "i1", "u8", "u4", "u2", "u1"])}
+KINDS[np.dtype(bool)] = KINDS[np.dtype("u1")]
+
+
+class Table:
+    """Built from layouts that each hold at least one patch."""
+
+    def __init__(self, spec: ObjectSpec, layouts: Sequence[Layout]) -> None:
+        self.spec, self.layouts, self.grid = spec, layouts, grid_of(spec)
+        dim, counts = self.grid.dim, [len(layout.level) for layout in layouts]
+        self.starts = np.cumsum([0, *counts]).tolist()
+        self.patches = patches = np.empty((ROW + 1, self.starts[-1]), np.int64)
+        for part, (layout, first, end) in enumerate(zip(layouts, self.starts, self.starts[1:], strict=False)):
+            if not layout.lo.shape == layout.hi.shape == (end - first, dim) or layout.row.shape != (end - first,):
+                raise UsageError(f"the columns of a layout of {spec.name} differ in length, or are not {dim}-D")
+            columns = patches[:, first:end]
+            columns[LO : LO + dim], columns[HI : HI + dim] = layout.lo.T, layout.hi.T
+            columns[LEVEL], columns[PART], columns[ROW] = layout.level, part, layout.row
+        patches[LO + dim : HI], patches[HI + dim : SIZE] = 0, 1
+        np.subtract(patches[HI:SIZE], patches[LO:HI], out=patches[SIZE:SCALE])
+        self._place()
+        self.groups = np.empty((SIZE, -(-patches.shape[1] // GROUP)), np.int64)
+        firsts = np.arange(0, patches.shape[1], GROUP)
+        np.minimum.reduceat(patches[LO:HI], firsts, axis=1, out=self.groups[LO:HI])
+        np.maximum.reduceat(patches[HI:SIZE], firsts, axis=1, out=self.groups[HI:SIZE])
+        least = np.minimum.reduceat(patches[SIZE:SCALE], self.starts[:-1], axis=1)
+        most = np.maximum.reduceat(patches[SIZE:SCALE], self.starts[:-1], axis=1)
+        self.cells_max = int(most.prod(0).max(initial=0))
+        with_ghosts = (most[dim - 1 :: -1] + 2 * spec.ghosts).T.tolist()
+        self._shapes = [tuple(s) if same else None for s, same in zip(with_ghosts, (least == most).all(0), strict=True)]
+        self._rows_needed = (np.maximum.reduceat(patches[ROW], self.starts[:-1]) + 1).tolist()
+
+    def _place(self) -> None:
+        """Check the boxes, and turn them into finest cells."""
+        patches, grid, name = self.patches, self.grid, self.spec.name
+        least, most = patches.min(1, initial=1).tolist(), patches[HI:].max(1, initial=0).tolist()
+        if least[LEVEL] < 0 or most[LEVEL - HI] >= len(grid.scales) or least[ROW] < 0:
+            raise UsageError(f"a layout of {name} has a negative row, or a level outside 0 to {len(grid.scales) - 1}")
+        if min(least[SIZE:SCALE]) < 1:
+            raise UsageError(f"a patch of {name} is empty: hi must be above lo")
+        patches[SCALE] = grid.scales[patches[LEVEL]]
+        if min(least[LO:HI]) < 0 or any(
+            (patches[HI + axis] > (count // grid.scales)[patches[LEVEL]]).any() for axis, count in enumerate(grid.counts)
+        ):
+            raise UsageError(f"a patch of {name} reaches outside the domain")
+        patches[LO : LO + grid.dim] *= patches[SCALE]
+        patches[HI : HI + grid.dim] *= patches[SCALE]
+
+    @cached_property
+    def cover(self) -> int:
+        side, width = cover.SIDE, cover.SIDE + 1
+        counts = np.array(self.grid.counts[:2])[:, None]
+        x0, y0 = self.patches[LO : LO + 2] * side // counts
+        x1, y1 = (self.patches[HI : HI + 2] * side - 1) // counts + 1
+        y0, y1 = y0 * width, y1 * width
+        corners = np.bincount(np.concatenate([y0 + x0, y1 + x1]), minlength=width * width)
+        corners -= np.bincount(np.concatenate([y0 + x1, y1 + x0]), minlength=width * width)
+        return cover.of_mask(corners.reshape(width, width).cumsum(0).cumsum(1)[:side, :side] > 0)
+
+    def addresses(self, field: str, storages: Sequence[Storage]) -> np.ndarray:
+        """Where a field's cells are. The result is good only while the storages live."""
+        if all(isinstance(storage, np.ndarray) for storage in storages):
+            rows = [self._stacked(field, part, storage) for part, storage in enumerate(storages)]  # type: ignore[arg-type]
+            return np.array(rows, np.int64).reshape(-1, KIND + 1)
+        where = np.empty((self.starts[-1], KIND + 1), np.int64)
+        for part, storage in enumerate(storages):
+            span = slice(self.starts[part], self.starts[part + 1])
+            if isinstance(storage, np.ndarray):
+                where[span] = self._stacked(field, part, storage)
+            elif isinstance(storage, Packed):
+                where[span] = self._packed(field, span, storage)
+            else:
+                where[span] = self._listed(field, part, span, storage)
+        return where
+
+    def _stacked(self, field: str, part: int, array: np.ndarray) -> list[int]:
+        if array.shape[1:] != self._shapes[part] or len(array) < self._rows_needed[part]:
+            wanted = f"({self._rows_needed[part]} or more rows of {self._shapes[part] or 'patches that differ in size'})"
+            raise self._mismatch(field, f"it has shape {array.shape}, and the layout has {wanted}")
+        return self._address(field, array, array.strides[0])
+
+    def _listed(self, field: str, part: int, span: slice, arrays: Sequence[np.ndarray]) -> list[list[int]]:
+        if len(arrays) < self._rows_needed[part]:
+            raise self._mismatch(field, f"it lists {len(arrays)} arrays, and {self._rows_needed[part]} are needed")
+        shapes = (self.patches[SIZE : SIZE + self.grid.dim, span][::-1].T + 2 * self.spec.ghosts).tolist()
+        rows = []
+        for row, shape in zip(self.patches[ROW, span].tolist(), shapes, strict=True):
+            array = arrays[row]
+            if array.shape != tuple(shape):
+                raise self._mismatch(field, f"array {row} has shape {array.shape}, not {tuple(shape)}")
+            rows.append(self._address(field, array, 0))
+        return rows
+
+    def _packed(self, field: str, span: slice, packed: Packed) -> np.ndarray:
+        nx, ny, nz = self.patches[SIZE:SCALE, span]
+        flat, starts = packed.flat, np.array(packed.starts[: len(nx)], np.int64)
+        room = flat.size - nx.astype(np.float64) * ny * nz
+        if flat.ndim != 1 or starts.shape != nx.shape or starts.min() < 0 or (starts > room).any():
+            raise self._mismatch(field, "a patch lies outside its packed array")
+        step = flat.strides[0]
+        base = flat.ctypes.data + starts * step
+        return np.stack(np.broadcast_arrays(base, 0, step, nx * step, nx * ny * step, self._kind(field, flat)), axis=1)
+
+    def _address(self, field: str, array: np.ndarray, row_stride: int) -> list[int]:
+        strides = array.strides[: -1 - self.grid.dim : -1]
+        base = array.ctypes.data + self.spec.ghosts * sum(strides)
+        return [base, row_stride, *(*strides, 0)[:3], self._kind(field, array)]
+
+    def _kind(self, field: str, array: np.ndarray) -> int:
+        if array.dtype not in KINDS:
+            raise UsageError(f"{self.spec.name}.{field} is {array.dtype}; views read native float32, float64 and ints")
+        return KINDS[array.dtype]
+
+    def _mismatch(self, field: str, detail: str) -> UsageError:
+        return UsageError(f"{self.spec.name}.{field} does not fit its layout: {detail}")
