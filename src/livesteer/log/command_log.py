@@ -228,11 +228,10 @@ class CommandLog:
     def _give_way(self, round_s: float) -> None:
         """The winner of a round hears first, so under load it would win every round. It lets the others go first.
 
-        A gateway that never wins leaves no trace, so a busy winner pauses even when it has seen no rival.
+        A gateway that never wins leaves no trace, so now and then a winner pauses although it has seen no rival.
         """
-        rivals = len(set(self._writers) - {self._writer}) or int(bool(self._queue))
-        if self.store.shared:
-            self._turn = self.position + rivals, self._loop.time() + min(rivals * round_s, PAUSE_S_MAX)
+        rivals = len(set(self._writers) - {self._writer}) or int(self.position % 4 == 0)
+        self._turn = self.position + rivals, self._loop.time() + min(rivals * round_s, PAUSE_S_MAX)
 
     async def _commit(self) -> None:
         """Answers the requests at the front of the queue."""
@@ -243,11 +242,14 @@ class CommandLog:
                 self._apply(await self.store.read(self.position + 1))
             draft = Draft(self._state)
             answers = await self._decide(draft)
-            if await self._offer(draft.record(self._writer)):
+            record, began = draft.record(self._writer), self._loop.time()
+            if await self._offer(record):
                 for answer in answers:
                     request = self._queue.popleft()
                     self._queue_bytes -= request.size
                     _settle(request.future, answer)
+                if record and self.store.shared:
+                    self._give_way(self._loop.time() - began)
                 return
             self.conflicts += 1
         raise Unavailable("other gateways are keeping the command log busy; try again")
@@ -273,18 +275,14 @@ class CommandLog:
             found = await self.store.read(self.position + 1)
             self._apply(found)
             return not found
-        began = self._loop.time()
         found = await self.store.append(self.position + 1, record, self._state.link)
         if not found:
             raise Damaged(
                 f"the command log's store no longer holds record {self.position}: it was lost or rolled back; "
                 "restore it, or start a new run"
             )
-        won = found[0] == record
         self._apply(found)
-        if won:
-            self._give_way(self._loop.time() - began)
-        return won
+        return found[0] == record
 
     async def _catch_up(self) -> None:
         while found := await self.store.read(self.position + 1):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import glob
 import logging
 import os
 import tempfile
@@ -28,7 +29,7 @@ def _store(cluster: Cluster, folder: str | Path, gateway_index: int) -> Store:
     from livesteer.log.etcd import EtcdStore
     from livesteer.log.etcd_client import connect
 
-    return EtcdStore(connect(cluster, Path(folder), gateway_index), cluster.run_id)
+    return EtcdStore(connect(cluster, gateway_index), cluster.run_id)
 
 
 async def open_log(cluster: Cluster, folder: str | Path, gateway_index: int = 0) -> CommandLog:
@@ -55,12 +56,19 @@ async def export(log: CommandLog, path: str | Path) -> None:
     await _copy(log.store, log.run_id, Path(path))
 
 
-async def export_run(folder: str | Path, path: str | Path) -> None:
-    """Exports the log of the run in `folder`. It needs no gateway, but a log on etcd needs its members."""
+async def export_run(folder: str | Path, path: str | Path, data: str | Path | None = None) -> None:
+    """Exports the log of the run in `folder`. It needs no gateway, but a log on etcd needs its members.
+
+    A SQLite log is looked for in `data` if that is given, and otherwise in `folder` and the folders below it.
+    """
     cluster = load_cluster(folder)
-    if not cluster.log.endpoints and not log_path(cluster, folder).exists():
-        raise UsageError(f"{log_path(cluster, folder)} doesn't exist; export on the gateway's machine")
-    store = _store(cluster, folder, 0)
+    name = glob.escape(log_path(cluster, "").name)
+    files = [] if cluster.log.endpoints else list(Path(data or folder).glob(name if data else f"**/{name}"))
+    if not cluster.log.endpoints and len(files) != 1:
+        raise UsageError(
+            f"found {len(files)} files named {name} in {data or folder}; name the gateway's data folder, on its machine"
+        )
+    store = _store(cluster, files[0].parent if files else folder, 0)
     try:
         await _copy(store, cluster.run_id, Path(path))
     finally:

@@ -22,7 +22,7 @@ class LogPlace(Struct, frozen=True, forbid_unknown_fields=True):
 
     endpoints: list[str] = []  # etcd client URLs
     peers: list[str] = []  # peer URLs, when the run supervises its own members
-    # Credentials for an existing etcd. Paths may be relative to the run's folder.
+    # Credentials for an existing etcd. Give absolute paths.
     ca_file: str | None = None
     cert_file: str | None = None
     key_file: str | None = None

@@ -1,0 +1,156 @@
+"""The replicated store. Its keys, under `livesteer/RUN_ID/`:
+
+head                   the last position and its record's tag; an append is a transaction that compares it
+r/POSITION             a recent record
+p/LAST                 a pack: older records up to LAST, compressed together, so that etcd holds few keys
+s/POSITION/COUNT/PART  the parts of a snapshot
+closed                 present while the run's own members have only one voter; nothing is read or written
+"""
+
+from __future__ import annotations
+
+import asyncio
+import zlib
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from livesteer.log.etcd_client import Etcd, Transaction, absent, delete, get, holds, present, put
+from livesteer.log.records import Damaged, tag_of
+from livesteer.log.store import READ_RECORDS_MAX, Store, page
+from livesteer.model.errors import Unavailable
+
+LOOSE_READ_MAX = 32  # etcd can't limit a read by bytes, and a record may have 1 MiB
+LOOSE_KEPT = 64  # a gateway that is only a little behind needn't fetch a pack
+PACK_RECORDS_MAX = 1024
+PACK_BYTES_MAX = 512 << 10
+PART_BYTES_MAX = 256 << 10
+
+
+def key_prefix(run_id: str) -> bytes:
+    return f"livesteer/{run_id}/".encode()
+
+
+def closed_key(run_id: str) -> bytes:
+    return key_prefix(run_id) + b"closed"
+
+
+class EtcdStore(Store):
+    shared = True
+
+    def __init__(self, etcd: Etcd, run_id: str) -> None:
+        self.etcd = etcd
+        self._prefix, self._closed = key_prefix(run_id), closed_key(run_id)
+        self._head = self._prefix + b"head"
+        self._pack: tuple[int, list[bytes]] = (0, [])  # the one read last: its first position, and its records
+        self._watcher: asyncio.Task[None] | None = None
+
+    def _key(self, kind: bytes, position: int) -> bytes:
+        return b"%s%s/%012d" % (self._prefix, kind, position)
+
+    async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
+        follows = holds(self._head, b"%d %s" % (position - 1, link)) if position > 1 else absent(self._head)
+        writes = [put(self._key(b"r", position), record), put(self._head, b"%d %s" % (position, tag_of(record)))]
+        answer = await self.etcd.transact(
+            writes, [follows, absent(self._closed)], self._reads(position, LOOSE_READ_MAX)
+        )
+        return [record] if answer.succeeded else self._found(answer, position, READ_RECORDS_MAX)
+
+    async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
+        if found := self._from_pack(position, count_max):
+            return found
+        return self._found(await self.etcd.transact(self._reads(position, count_max)), position, count_max)
+
+    def _reads(self, position: int, count_max: int) -> list[Any]:
+        return [
+            get(self._closed),
+            get(self._head),
+            get(self._key(b"p", position), self._key(b"p", position + PACK_RECORDS_MAX), limit=1),
+            get(self._key(b"r", position), self._key(b"r", position + min(count_max, LOOSE_READ_MAX))),
+        ]
+
+    def _found(self, answer: Transaction, position: int, count_max: int) -> list[bytes]:
+        closed, head, pack, loose = (result.response_range.kvs for result in answer.responses)
+        if closed:
+            raise Unavailable("the log's members are starting, and only one holds the log so far")
+        last = int(head[0].value.partition(b" ")[0]) if head else 0
+        if pack:
+            records = msgspec.msgpack.decode(zlib.decompress(pack[0].value), type=list[bytes])
+            self._pack = int(pack[0].key.rpartition(b"/")[2]) - len(records) + 1, records
+        found = self._from_pack(position, count_max) if pack else [pair.value for pair in loose]
+        if not found and last != position - 1:
+            raise Damaged(
+                f"etcd has lost record {min(last + 1, position)} of the command log: it was emptied or rolled back; "
+                "restore it, or start a new run"
+            )
+        return found
+
+    def _from_pack(self, position: int, count_max: int) -> list[bytes]:
+        first, records = self._pack
+        return page(records[position - first : position - first + count_max]) if position >= first else []
+
+    async def _get(self, key: bytes, end: bytes | None = None, **options: Any) -> list[Any]:
+        return (await self.etcd.transact([get(key, end, **options)])).responses[0].response_range.kvs
+
+    async def load_snapshot(self) -> bytes | None:
+        parts: dict[bytes, list[bytes]] = {}
+        for pair in await self._get(self._prefix + b"s/", self._prefix + b"s0", keys_only=True):
+            parts.setdefault(pair.key.rpartition(b"/")[0], []).append(pair.key)
+        whole = [keys for name, keys in parts.items() if len(keys) == int(name.rpartition(b"/")[2])]
+        if not whole:
+            return None
+        pairs = [pair for key in whole[-1] for pair in await self._get(key)]
+        if len(pairs) < len(whole[-1]):
+            raise Unavailable("the log's snapshot was replaced while it was being read")
+        return b"".join(pair.value for pair in pairs)
+
+    async def save_snapshot(self, position: int, snapshot: bytes) -> None:
+        starts, name = range(0, len(snapshot), PART_BYTES_MAX), self._key(b"s", position)
+        for part, start in enumerate(starts):
+            key = b"%s/%d/%06d" % (name, len(starts), part)
+            await self._write([put(key, snapshot[start : start + PART_BYTES_MAX])])
+        await self._write([delete(self._key(b"s", 0), name)])
+        while await self._pack_oldest(position - LOOSE_KEPT):
+            pass
+
+    async def _write(self, writes: list[Any], *conditions: Any) -> None:
+        if not (await self.etcd.transact(writes, [absent(self._closed), *conditions])).succeeded and not conditions:
+            raise Unavailable("the log's members are starting")
+
+    async def _pack_oldest(self, last_max: int) -> bool:
+        """Replaces the oldest loose records with a pack. Of two gateways that try at once, one succeeds."""
+        oldest = await self._get(self._key(b"r", 0), self._key(b"r", last_max + 1), limit=1, keys_only=True)
+        if not oldest:
+            return False
+        first = int(oldest[0].key.rpartition(b"/")[2])
+        records = await self._collect(first, min(last_max - first + 1, PACK_RECORDS_MAX))
+        pack = await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(records))
+        last = first + len(records) - 1
+        writes = [put(self._key(b"p", last), pack), delete(oldest[0].key, self._key(b"r", last + 1))]
+        await self._write(writes, present(oldest[0].key))
+        return True
+
+    async def _collect(self, first: int, count: int) -> list[bytes]:
+        records: list[bytes] = []
+        size = 0
+        while len(records) < count:
+            for record in await self.read(first + len(records), count - len(records)):
+                size += len(record)
+                if records and size > PACK_BYTES_MAX:
+                    return records
+                records.append(record)
+        return records
+
+    def watch(self, wake: Callable[[int], None]) -> None:
+        async def follow() -> None:
+            async for head in self.etcd.watch(self._head):
+                wake(int(head.partition(b" ")[0] or 0))
+
+        self._watcher = asyncio.create_task(follow())
+
+    async def close(self) -> None:
+        if self._watcher:
+            self._watcher.cancel()
+            await asyncio.gather(self._watcher, return_exceptions=True)
+        await self.etcd.close()

@@ -1,0 +1,211 @@
+"""etcd's JSON interface, over several endpoints.
+
+A frozen member keeps its sockets open, and a follower silently drops what it forwards to a lost leader. So `call`
+doesn't wait for a timeout: while there is no answer it sends the request again, to one endpoint after another, and
+takes the first answer. Every request must therefore be safe to repeat.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator
+from contextlib import suppress
+from typing import Any
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from livesteer.model.cluster import Cluster, LogPlace
+from livesteer.model.errors import SteeringError, Unavailable, UsageError
+
+RESEND_S = 0.15
+RESEND_BYTES_PER_S = 2e6  # a large request gets longer before it is sent again
+DEADLINE_S = 4.0
+WATCH_SILENCE_S = 5.0
+
+_PERMISSION_DENIED, _RESOURCE_EXHAUSTED, _UNAUTHENTICATED = 7, 8, 16
+_NETWORK_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+
+
+class NoSpace(Unavailable):
+    """etcd has reached its quota."""
+
+
+class Pair(Struct):
+    key: bytes
+    value: bytes = b""
+
+
+class Range(Struct):
+    kvs: list[Pair] = []
+
+
+class Result(Struct):
+    response_range: Range = msgspec.field(default_factory=Range)
+
+
+class Transaction(Struct):
+    succeeded: bool = False
+    responses: list[Result] = []
+
+
+class _Failure(Struct):
+    code: int = 0
+    message: str = ""
+
+
+class _Event(Struct):
+    kv: Pair
+
+
+class _Events(Struct):
+    events: list[_Event] = []
+
+
+class _Notice(Struct):
+    result: _Events
+
+
+def get(key: bytes, end: bytes | None = None, **options: Any) -> dict[str, Any]:
+    return {"request_range": {"key": key, "range_end": end, **options}}
+
+
+def put(key: bytes, value: bytes) -> dict[str, Any]:
+    return {"request_put": {"key": key, "value": value}}
+
+
+def delete(key: bytes, end: bytes | None = None) -> dict[str, Any]:
+    return {"request_delete_range": {"key": key, "range_end": end}}
+
+
+def absent(key: bytes) -> dict[str, Any]:
+    return {"key": key, "target": "CREATE", "result": "EQUAL", "create_revision": 0}
+
+
+def present(key: bytes) -> dict[str, Any]:
+    return {**absent(key), "result": "GREATER"}
+
+
+def holds(key: bytes, value: bytes) -> dict[str, Any]:
+    return {"key": key, "target": "VALUE", "result": "EQUAL", "value": value}
+
+
+class Etcd:
+    def __init__(self, place: LogPlace, tls: ssl.SSLContext, first: int = 0) -> None:
+        self.endpoints = [endpoint.rstrip("/") for endpoint in place.endpoints]
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls, limit=0), timeout=aiohttp.ClientTimeout(total=None)
+        )
+        self._place = place
+        self._preferred = first % len(self.endpoints)
+        self._headers: dict[str, str] = {}
+        self._watching: aiohttp.ClientResponse | None = None
+
+    async def close(self) -> None:
+        await self.session.close()
+
+    async def transact(
+        self, then: list[Any], when: list[Any] | None = None, otherwise: list[Any] | None = None
+    ) -> Transaction:
+        answer = await self.call("kv/txn", {"compare": when, "success": then, "failure": otherwise})
+        return msgspec.json.decode(answer, type=Transaction)
+
+    async def call(self, method: str, request: Any) -> bytes:
+        """The first answer from any endpoint. After Unavailable the request may still take effect."""
+        body = msgspec.json.encode(request)
+        resend_s = RESEND_S + len(body) / RESEND_BYTES_PER_S
+        loop = asyncio.get_running_loop()
+        deadline, why = loop.time() + DEADLINE_S + 2 * resend_s, "no answer"
+        tries: dict[asyncio.Task[bytes], int] = {}
+        endpoint = self._preferred
+        try:
+            while loop.time() < deadline:
+                tries[asyncio.create_task(self.call_one(self.endpoints[endpoint], method, body))] = endpoint
+                done, _ = await asyncio.wait(tries, timeout=resend_s, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    source, error = tries.pop(task), task.exception()
+                    if error is None:
+                        self._prefer(source)
+                        return task.result()
+                    if type(error) is not Unavailable:
+                        raise error
+                    why = str(error)
+                endpoint = (endpoint + 1) % len(self.endpoints)
+                if done and endpoint == self._preferred:  # don't spin when all refuse at once
+                    await asyncio.sleep(RESEND_S / 3)
+        finally:
+            for task in tries:
+                if not task.cancel():
+                    task.exception()
+        raise Unavailable(f"etcd at {', '.join(self.endpoints)} can't be reached, or has no quorum ({why})")
+
+    async def call_one(self, endpoint: str, method: str, body: bytes) -> bytes:
+        """One try at one endpoint, with no timeout of its own."""
+        if self._place.user and not self._headers:
+            login = msgspec.json.encode({"name": self._place.user, "password": self._place.password or ""})
+            answer = await self._post(endpoint, "auth/authenticate", login)
+            self._headers = {"Authorization": msgspec.json.decode(answer)["token"]}
+        return await self._post(endpoint, method, body)
+
+    async def _post(self, endpoint: str, method: str, body: bytes) -> bytes:
+        try:
+            async with self.session.post(f"{endpoint}/v3/{method}", data=body, headers=self._headers) as response:
+                answer = await response.read()
+                if response.status == 200:
+                    return answer
+                is_json = response.content_type == "application/json"
+                failure = msgspec.json.decode(answer, type=_Failure) if is_json else _Failure(0, repr(answer[:200]))
+        except _NETWORK_ERRORS as error:
+            raise Unavailable(f"{endpoint}: {error}") from error
+        raise self._explain(endpoint, failure)
+
+    def _explain(self, endpoint: str, failure: _Failure) -> SteeringError:
+        message = f"{endpoint}: {failure.message}"
+        if failure.code == _UNAUTHENTICATED or "revision of auth store is old" in message:
+            self._headers = {}  # the token has expired
+        elif failure.code == _PERMISSION_DENIED or "authentication" in message or "user name is empty" in message:
+            return UsageError(
+                f"{message}; check `user` and `password` under `log` in cluster.json, and the user's role"
+            )
+        elif failure.code == _RESOURCE_EXHAUSTED and "space" in message:
+            return NoSpace(f"{message}; compact and defragment etcd or raise its quota, then disarm its alarm")
+        return Unavailable(message)
+
+    async def watch(self, key: bytes) -> AsyncIterator[bytes]:
+        """Values put at `key`, without end. Some may be lost or repeated."""
+        body = msgspec.json.encode({"create_request": {"key": key}})
+        timeout = aiohttp.ClientTimeout(sock_connect=WATCH_SILENCE_S, sock_read=WATCH_SILENCE_S)
+        while True:
+            url = f"{self.endpoints[self._preferred]}/v3/watch"
+            with suppress(*_NETWORK_ERRORS, ValueError):
+                async with self.session.post(url, data=body, headers=self._headers, timeout=timeout) as response:
+                    self._watching = response
+                    async for line in response.content:
+                        for event in msgspec.json.decode(line, type=_Notice).result.events:
+                            yield event.kv.value
+            await asyncio.sleep(RESEND_S / 3)
+
+    def _prefer(self, endpoint: int) -> None:
+        if endpoint != self._preferred and self._watching:
+            self._watching.close()  # its member may be frozen; the watch starts again at the new one
+        self._preferred = endpoint
+
+
+def connect(cluster: Cluster, first: int = 0) -> Etcd:
+    """A client for the run's own members, or for the etcd that cluster.json names."""
+    place = cluster.log
+    if strays := [url for url in place.endpoints if not url.startswith(("http://", "https://"))]:
+        raise UsageError(f"the etcd endpoint {strays[0]!r} must be a URL, such as https://HOST:2379")
+    if place.peers:
+        from livesteer.log.certificates import tls_context
+
+        return Etcd(place, tls_context(cluster), first)
+    try:
+        tls = ssl.create_default_context(cafile=place.ca_file)
+        if place.cert_file:
+            tls.load_cert_chain(place.cert_file, place.key_file)
+    except OSError as error:
+        raise UsageError(f"cannot load the ca_file, cert_file or key_file that cluster.json names: {error}") from error
+    return Etcd(place, tls, first)

@@ -1,0 +1,214 @@
+"""One member's folder, and the etcd process that runs on it."""
+
+from __future__ import annotations
+
+import asyncio
+import ctypes
+import logging
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections import deque
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import psutil
+
+from livesteer.log import certificates, wal
+from livesteer.log.sqlite import sync_folder
+from livesteer.model.cluster import Cluster
+from livesteer.model.errors import Unavailable, UsageError
+
+QUOTA_BYTES = 8 << 30
+LOOPBACK = "127.0.0.1"
+
+_SETTINGS = {
+    "heartbeat-interval": 40,
+    "election-timeout": 400,
+    "pre-vote": "true",
+    "strict-reconfig-check": "false",  # it makes a returning member wait 5 s; supervisors do their own checks
+    "quota-backend-bytes": QUOTA_BYTES,
+    "auto-compaction-mode": "revision",
+    "auto-compaction-retention": 1000,
+    "snapshot-count": 5000,
+    "max-wals": 2,
+    "max-snapshots": 2,
+    "enable-v2": "false",
+    "logger": "zap",
+    "log-level": "warn",
+    "client-cert-auth": "true",
+    "peer-client-cert-auth": "true",
+    # A peer's certificate admits it, from whichever of its addresses it connects.
+    "experimental-peer-skip-client-san-verification": "true",
+}
+
+logger = logging.getLogger(__name__)
+
+
+def require_etcd() -> str:
+    """The path of the etcd program."""
+    if path := shutil.which("etcd"):
+        return path
+    raise UsageError(
+        "several gateways need etcd 3.4 or newer on the PATH. Get it with `apt install etcd-server`, "
+        "`conda install -c conda-forge etcd`, or from https://github.com/etcd-io/etcd/releases"
+    )
+
+
+def member_folder(cluster: Cluster, folder: str | Path, index: int) -> Path:
+    """All that member `index` keeps on disk."""
+    return Path(folder).absolute() / f"log-{cluster.run_id}-member{index}"
+
+
+def etcd_pid(cluster: Cluster, folder: str | Path, index: int) -> int | None:
+    """The etcd process of a member on this machine, if it is running."""
+    home = member_folder(cluster, folder, index)
+    with suppress(OSError, ValueError, psutil.Error):
+        pid = int((home / "etcd.pid").read_text())
+        if any(word.startswith(f"{home}/") for word in psutil.Process(pid).cmdline()):
+            return pid
+    return None
+
+
+class Disk:
+    """A member's data folders, `data-N`. Each start as a new member gets a new one.
+
+    One that is still catching up has never voted, so it is marked and never counts. Older ones stay until others
+    are known to hold all that they do.
+    """
+
+    def __init__(self, home: Path) -> None:
+        self.home = home
+
+    def _all(self) -> list[Path]:
+        return sorted(self.home.glob("data-*"))
+
+    def best(self) -> tuple[Path, wal.Tail] | None:
+        tails = [(data, wal.read_tail(data)) for data in self._all() if not (data / "catching-up").exists()]
+        found = [(data, tail) for data, tail in tails if tail]
+        return max(found, key=lambda pair: (pair[1].term, pair[1].index), default=None)
+
+    def fresh(self) -> Path:
+        for marker in list(self.home.glob("data-*/catching-up")):
+            shutil.rmtree(marker.parent)
+        number = max((int(data.name.removeprefix("data-")) for data in self._all()), default=0) + 1
+        data = self.home / f"data-{number:06d}"
+        data.mkdir(mode=0o700)
+        (data / "catching-up").touch()
+        return data
+
+    def trust(self, data: Path) -> None:
+        (data / "catching-up").unlink(missing_ok=True)
+        for folder in (data, self.home, self.home.parent):
+            sync_folder(folder)
+
+    def keep_only(self, kept: Path | None) -> None:
+        for data in self._all():
+            if data != kept:
+                shutil.rmtree(data)
+
+
+def _listen_url(url: str, host: str | None) -> str:
+    """etcd binds only to addresses, not to names."""
+    parts = urlsplit(url)
+    found = socket.getaddrinfo(host or parts.hostname, parts.port, type=socket.SOCK_STREAM)
+    address = str(min(found, key=lambda info: info[0])[4][0])
+    return f"https://[{address}]:{parts.port}" if ":" in address else f"https://{address}:{parts.port}"
+
+
+def _die_with_parent() -> None:
+    """An etcd without its supervisor would hold the ports, and nothing would repair it."""
+    if sys.platform == "linux":
+        _LIBC.prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
+
+
+_LIBC = ctypes.CDLL(None)
+
+
+class EtcdProcess:
+    def __init__(self, cluster: Cluster, index: int, home: Path, listen: str | None) -> None:
+        self._cluster, self._index, self._home, self._listen = cluster, index, home, listen
+        self._program = require_etcd()
+        self._process: subprocess.Popen[bytes] | None = None
+        self._output: deque[str] = deque(maxlen=3)
+        self._data = home
+        self._inode: int | None = None
+        urls = (cluster.log.endpoints[index], cluster.log.peers[index])
+        self.hosts = [LOOPBACK, *(urlsplit(url).hostname or "" for url in urls)]
+
+    @asynccontextmanager
+    async def running(self, data: Path, options: dict[str, str], client_url: str | None = None) -> AsyncIterator[None]:
+        """Runs etcd on `data`. With `client_url` it serves there, out of the gateways' sight."""
+        certificates.write_certificates(self._cluster, self._home, self.hosts)
+        environment = await asyncio.to_thread(self._environment, options, client_url)
+        self._data, self._inode = data, None
+        self._output.clear()
+        process = self._process = subprocess.Popen(
+            [self._program, "--data-dir", str(data)],
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            preexec_fn=_die_with_parent,
+        )
+        assert process.stdout
+        loop, pipe = asyncio.get_running_loop(), process.stdout.fileno()
+        try:
+            loop.add_reader(pipe, self._read_output, pipe)
+            (self._home / "etcd.pid").write_text(str(process.pid))
+            yield
+        finally:
+            loop.remove_reader(pipe)
+            process.kill()  # all that it promised is synced, and a graceful stop waits for peers that may be gone
+            await asyncio.to_thread(process.wait)
+            process.stdout.close()
+
+    def check(self) -> None:
+        """Raises if etcd has ended, or is writing to a folder that has been deleted or replaced."""
+        assert self._process
+        if (status := self._process.poll()) is not None:
+            raise Unavailable(f"etcd ended with status {status}" + (f": {' '.join(self._output)}" * (status >= 0)))
+        journal = self._data / "member" / "wal"
+        inode = journal.stat().st_ino if journal.exists() else None
+        if self._inode not in (None, inode) or not self._data.exists():
+            raise Unavailable(f"{self._data} was deleted or replaced")
+        self._inode = inode
+
+    def _read_output(self, pipe: int) -> None:
+        if not (text := os.read(pipe, 1 << 16).decode(errors="replace")):
+            asyncio.get_running_loop().remove_reader(pipe)
+        for line in text.splitlines():
+            logger.debug("etcd %d: %s", self._index, line)
+            if not line.startswith(("\t", " ")):
+                self._output.append(line[:600])
+
+    def _environment(self, options: dict[str, str], client_url: str | None) -> dict[str, str]:
+        """Settings go by environment, where a release that doesn't know one only warns."""
+        client, peer = self._cluster.log.endpoints[self._index], self._cluster.log.peers[self._index]
+        files = {
+            "trusted-ca-file": certificates.AUTHORITY,
+            "cert-file": certificates.CERTIFICATE,
+            "key-file": certificates.KEY,
+        }
+        settings = {
+            **_SETTINGS,
+            **{side + name: self._home / file for side in ("", "peer-") for name, file in files.items()},
+            "name": f"member{self._index}",
+            "listen-client-urls": client_url or _listen_url(client, self._listen),
+            "advertise-client-urls": client,
+            "listen-peer-urls": _listen_url(peer, self._listen),
+            "initial-advertise-peer-urls": peer,
+            "initial-cluster": f"member{self._index}={peer}",
+            "initial-cluster-token": self._cluster.run_id,
+            **options,
+        }
+        # The caller's own ETCD_ and proxy variables must not reach it.
+        inherited = {name: os.environ[name] for name in ("PATH", "TMPDIR", "LD_LIBRARY_PATH") if name in os.environ}
+        if os.uname().machine == "aarch64":
+            inherited["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # 3.4 asks for this
+        return inherited | {f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in settings.items()}

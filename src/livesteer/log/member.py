@@ -1,0 +1,332 @@
+"""The supervisor of one etcd member. Run it as `python -m livesteer.log.member FOLDER INDEX`.
+
+Raft assumes that a disk never forgets, and a member can't tell that its own is old. So a restarted disk never
+votes. The supervisor *waits*, answering on etcd's client port with how far its disk goes, until one of these holds:
+
+- The others have a quorum. It *joins*: it removes its old identity, and comes back with an empty folder as a
+  learner, which is made a voter once it has caught up.
+- Every member is waiting, and its disk goes furthest. It *founds* the cluster again from that disk, and the others
+  join. This is also how a new run starts. An acked record was on a majority of the disks, so the furthest of all
+  holds it unless all of those went back. The furthest of only some might not, which is why it takes every member.
+
+A running member that has lost its quorum stops, and waits too, once all the others are there and one is waiting.
+A founder is the only voter at first, so the log is marked closed until there is a second.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import signal
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any, Literal
+from urllib.parse import urlsplit
+
+import aiohttp
+import click
+import msgspec
+from aiohttp import web
+from msgspec import Struct
+
+from livesteer.log import wal
+from livesteer.log.certificates import tls_context
+from livesteer.log.etcd import closed_key
+from livesteer.log.etcd_client import connect
+from livesteer.log.etcd_process import LOOPBACK, Disk, EtcdProcess, etcd_pid, member_folder, require_etcd
+from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.errors import SteeringError, Unavailable, UsageError
+
+__all__ = ["Member", "etcd_pid", "member_folder", "require_etcd"]
+
+TICK_S = 0.1
+CHECK_S = 0.25
+ASK_S = 1.0  # for an answer that needs no disk
+CHANGE_S = 3.0  # for a change to the membership
+QUORUM_LOST_S = 3.0  # several elections
+DEFERRALS_MAX = 30  # ticks for which an earlier member, or a learner that doesn't run, may hold up a joiner
+REPORT_PATH = "/livesteer/member"
+
+logger = logging.getLogger(__name__)
+
+
+class Report(Struct, frozen=True):
+    state: Literal["waiting", "running", "unreachable"]
+    term: int = 0  # of the last entry on its disk
+    index: int = 0
+    term_seen: int = 0
+
+
+class Seat(Struct, rename={"id": "ID", "peers": "peerURLs", "learner": "isLearner"}):
+    """A member, as the cluster lists it."""
+
+    id: str
+    peers: list[str] = []
+    learner: bool = False
+
+
+class _Seats(Struct):
+    members: list[Seat] = []
+
+
+class Member:
+    def __init__(self, cluster: Cluster, index: int, folder: str | Path, listen: str | None = None) -> None:
+        place = cluster.log
+        if len(place.peers) < 3 or len(place.peers) != len(place.endpoints):
+            raise UsageError("the run's own etcd needs three or more `endpoints` and as many `peers` in cluster.json")
+        if not all(url.startswith("https://") and urlsplit(url).port for url in place.endpoints + place.peers):
+            raise UsageError("the `endpoints` and `peers` of the run's own etcd must be https://HOST:PORT")
+        if not 0 <= index < len(place.peers):
+            raise UsageError(f"there is no log member {index}: they are numbered 0 to {len(place.peers) - 1}")
+        self.state = "waiting"  # or founding, joining, voting
+        self._cluster, self._index, self._listen = cluster, index, listen
+        self._url, self._peer = place.endpoints[index], place.peers[index]
+        self._others = [url for url in place.endpoints if url != self._url]
+        self._disk = Disk(member_folder(cluster, folder, index))
+        self._etcd = EtcdProcess(cluster, index, self._disk.home, listen)
+        self._now = asyncio.get_running_loop().time
+        self._said = ""
+        self._deferred = 0
+
+    async def start(self) -> None:
+        """Returns at once. The member finds the others, and repairs itself, for as long as it runs."""
+        self._client = connect(self._cluster)
+        self._task = asyncio.create_task(self._supervise())
+
+    async def close(self) -> None:
+        self._task.cancel()
+        await asyncio.gather(self._task, return_exceptions=True)
+        await self._client.close()
+
+    async def _supervise(self) -> None:
+        pause_s = 0.0
+        while True:
+            try:
+                await self._live()
+            except Exception as error:
+                expected = isinstance(error, SteeringError | OSError)
+                logger.warning("log member %d starts over: %s", self._index, error, exc_info=not expected)
+            pause_s = 0.0 if self.state == "voting" else min(2 * pause_s + TICK_S, 2.0)
+            self.state = "waiting"
+            await asyncio.sleep(pause_s)
+
+    def _say(self, news: str) -> None:
+        if news != self._said:
+            logger.info("log member %d %s", self._index, news)
+        self._said = news
+
+    async def _live(self) -> None:
+        """One life of the etcd process."""
+        async with self._waiting() as (report, best):
+            self._deferred = 0
+            while True:
+                reports = await self._reports()
+                if all(other.state == "waiting" for other in reports.values()):
+                    reports[self._url] = report
+                    furthest = max(self._cluster.log.endpoints, key=lambda url: (reports[url].term, reports[url].index))
+                    if furthest == self._url:
+                        seats = None
+                        break
+                elif seats := await self._take_seat(reports):
+                    break
+                if missing := [url for url, other in reports.items() if other.state == "unreachable"]:
+                    self._say(
+                        f"waits for a quorum of the others, or for all of them; unreachable: {', '.join(missing)}"
+                    )
+                await asyncio.sleep(TICK_S)
+        if seats:
+            await self._join(seats)
+        else:
+            await self._found(best, term=1 + max(max(other.term, other.term_seen) for other in reports.values()))
+
+    @asynccontextmanager
+    async def _waiting(self) -> AsyncIterator[tuple[Report, tuple[Path, wal.Tail] | None]]:
+        """Holds etcd's client port, which also shows that no earlier etcd of this member is alive."""
+        self._disk.home.mkdir(mode=0o700, parents=True, exist_ok=True)
+        best = await asyncio.to_thread(self._disk.best)
+        report = Report("waiting", best[1].term, best[1].index, best[1].term_seen) if best else Report("waiting")
+
+        async def answer(request: web.BaseRequest) -> web.Response:
+            if request.path == REPORT_PATH:
+                return web.Response(body=msgspec.json.encode(report), headers={"Connection": "close"})
+            return web.Response(status=503, text="this member is waiting for the others")
+
+        runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=TICK_S)
+        await runner.setup()
+        try:
+            url, tls = urlsplit(self._url), tls_context(self._cluster, self._etcd.hosts, server=True)
+            await web.TCPSite(runner, self._listen or url.hostname, url.port, ssl_context=tls).start()
+            yield report, best
+        finally:
+            await runner.cleanup()
+
+    async def _reports(self) -> dict[str, Report]:
+        async def ask(url: str) -> Report:
+            try:
+                async with asyncio.timeout(ASK_S), self._client.session.get(url + REPORT_PATH) as response:
+                    if response.status != 200:  # etcd itself, which has no such page
+                        return Report("running")
+                    return msgspec.json.decode(await response.read(), type=Report)
+            except (aiohttp.ClientError, OSError):
+                return Report("unreachable")
+
+        return dict(zip(self._others, await asyncio.gather(*map(ask, self._others)), strict=True))
+
+    async def _call(self, url: str, method: str, request: Any, timeout_s: float = ASK_S) -> bytes | None:
+        """None if it failed, or may have."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await self._client.call_one(url, method, msgspec.json.encode(request))
+        except (SteeringError, TimeoutError) as error:
+            logger.debug("log member %d: %s: %r", self._index, method, error)
+            return None
+
+    async def _seats(self, url: str) -> list[Seat]:
+        """The membership, if the member at `url` is part of a quorum. The read brings it up to date first."""
+        if await self._call(url, "kv/range", {"key": closed_key(self._cluster.run_id)}) is None:
+            return []
+        return _decode_seats(await self._call(url, "cluster/member/list", {}))
+
+    async def _take_seat(self, reports: dict[str, Report]) -> list[Seat]:
+        """Tries to become a learner. Returns the new membership if it has."""
+        for url in (url for url, report in reports.items() if report.state == "running"):
+            if not (seats := await self._seats(url)):
+                continue
+            if self._must_defer(reports, seats):
+                return []
+            voters = [seat for seat in seats if not seat.learner and self._peer not in seat.peers]
+            for seat in seats:
+                if seat.learner or (self._peer in seat.peers and len(voters) >= 2):
+                    await self._call(url, "cluster/member/remove", {"ID": seat.id}, CHANGE_S)
+            request = {"peerURLs": [self._peer], "isLearner": True}
+            return _decode_seats(await self._call(url, "cluster/member/add", request, CHANGE_S))
+        return []
+
+    def _must_defer(self, reports: dict[str, Report], seats: list[Seat]) -> bool:
+        """Members join one by one: etcd allows one learner, and silently drops a change made during another."""
+        place = self._cluster.log
+        others = [seat.peers[0] for seat in seats if seat.learner and self._peer not in seat.peers]
+        if any(reports[place.endpoints[place.peers.index(peer)]].state == "running" for peer in others):
+            self._deferred = 0
+            return True
+        self._deferred += 1
+        earlier = any(reports[url].state == "waiting" for url in place.endpoints[: self._index])
+        return (earlier or bool(others)) and self._deferred <= DEFERRALS_MAX
+
+    async def _join(self, seats: list[Seat]) -> None:
+        self.state = "joining"
+        self._say("joins with an empty disk")
+        if sum(not seat.learner for seat in seats) >= 2:  # they committed this seat, so they hold all before it
+            await asyncio.to_thread(self._disk.keep_only, None)
+        data, peers = self._disk.fresh(), self._cluster.log.peers
+        me = next(seat.id for seat in seats if self._peer in seat.peers)
+        listed = ",".join(f"member{peers.index(seat.peers[0])}={seat.peers[0]}" for seat in seats)
+        async with self._etcd.running(data, {"initial-cluster-state": "existing", "initial-cluster": listed}):
+            await self._until(lambda: self._serves(self._url), lambda: self._is_seated(me))
+            self._disk.trust(data)
+            await self._until(lambda: self._promote(me), lambda: self._is_seated(me))
+            await asyncio.to_thread(self._disk.keep_only, data)
+            await self._vote()
+
+    async def _serves(self, url: str) -> bool:
+        """etcd answers only once it has applied the entry that announces it, so it has all that came before."""
+        return await self._call(url, "maintenance/status", {}) is not None
+
+    async def _is_seated(self, me: str) -> bool:
+        lists = await asyncio.gather(*map(self._seats, self._others))
+        return any(seat.id == me for seats in lists for seat in seats)
+
+    async def _promote(self, me: str) -> bool:
+        for url in self._others:
+            if await self._call(url, "cluster/member/promote", {"ID": me}) is not None:
+                return True
+        return bool(await self._seats(self._url))  # an answer may have been lost; a learner would refuse this
+
+    async def _until(self, done: Callable[[], Awaitable[bool]], hopeful: Callable[[], Awaitable[bool]] | None) -> None:
+        """Waits however long a large log takes, but only while etcd runs and there is reason to."""
+        checked = self._now()
+        while not await done():
+            self._etcd.check()
+            if hopeful and self._now() > checked + QUORUM_LOST_S:
+                if not await hopeful():
+                    raise Unavailable("the others lost their quorum while this member was catching up")
+                checked = self._now()
+            await asyncio.sleep(TICK_S / 2)
+
+    async def _found(self, best: tuple[Path, wal.Tail] | None, term: int) -> None:
+        self.state = "founding"
+        self._say("has the furthest disk, and restarts the log from it" if best else "starts a new log")
+        if best:
+            data, tail = best
+            if await asyncio.to_thread(wal.read_tail, data) != tail:
+                raise Unavailable(f"{data} changed while this member was waiting")
+            wal.commit_all(tail, term)
+        else:
+            data = self._disk.fresh()
+        with socket.create_server((LOOPBACK, 0)) as probe:
+            private = f"https://{LOOPBACK}:{probe.getsockname()[1]}"
+
+        async def close_log() -> bool:
+            request = {"key": closed_key(self._cluster.run_id), "value": b"1"}
+            return await self._call(private, "kv/put", request, CHANGE_S) is not None
+
+        async with self._etcd.running(data, {"force-new-cluster": "true"} if best else {}, private):
+            await self._until(close_log, None)
+        self._disk.trust(data)
+        async with self._etcd.running(data, {}):
+            await self._until(lambda: self._serves(self._url), None)
+            await self._vote(closed=True)
+
+    async def _vote(self, closed: bool = False) -> None:
+        """Returns when this member must stop, so that all can compare their disks."""
+        self.state = "voting"
+        self._say("is a voter")
+        healthy = self._now()
+        while True:
+            self._etcd.check()
+            if seats := await self._seats(self._url):
+                healthy = self._now()
+                if closed and sum(not seat.learner for seat in seats) >= 2:
+                    request = {"key": closed_key(self._cluster.run_id)}
+                    closed = await self._call(self._url, "kv/deleterange", request) is None
+            else:
+                self._etcd.check()
+                states = [report.state for report in (await self._reports()).values()]
+                hopeless = not (closed or "running" in states) or self._now() > healthy + QUORUM_LOST_S
+                if hopeless and "waiting" in states and "unreachable" not in states:
+                    self._say("has lost its quorum, and stops to compare disks")
+                    return
+            await asyncio.sleep(TICK_S if closed else CHECK_S)
+
+
+def _decode_seats(answer: bytes | None) -> list[Seat]:
+    return msgspec.json.decode(answer, type=_Seats).members if answer else []
+
+
+async def _serve(folder: Path, index: int, listen: str | None) -> None:
+    member, stop = Member(load_cluster(folder), index, folder, listen), asyncio.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    await member.start()
+    await stop.wait()
+    await member.close()
+
+
+@click.command()
+@click.argument("folder", type=click.Path(path_type=Path))
+@click.argument("index", type=int)
+@click.option("--listen", metavar="HOST", help="Bind this host instead of the one in cluster.json.")
+@click.option("--verbose", is_flag=True, help="Show etcd's own warnings too.")
+def main(folder: Path, index: int, listen: str | None, verbose: bool) -> None:
+    """Run member INDEX of the log of the run in FOLDER."""
+    logging.basicConfig(level=logging.DEBUG if verbose else logging.INFO, format="%(asctime)s %(message)s")
+    try:
+        asyncio.run(_serve(folder, index, listen))
+    except UsageError as error:
+        raise click.ClickException(str(error)) from error
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,113 @@
+"""Just enough of etcd's write-ahead log to compare stopped members' disks, and to restart from the best one.
+
+etcd has no tool for either. Its --force-new-cluster throws away the entries that the disk doesn't know to be
+committed, and those can include acked ones: a follower hears of a commit only after the client does.
+
+A file is a series of frames: 8 bytes of length (the top byte counts padding), then a protobuf record of a kind, a
+running CRC-32C and data. The format is the same in etcd 3.4 to 3.6.
+"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import google_crc32c
+
+_ENTRY, _STATE, _CRC, _SNAPSHOT = 2, 3, 4, 5
+
+
+@dataclass
+class Tail:
+    """Where a log ends. Raft's order of logs is that of (term, index)."""
+
+    file: Path
+    offset: int = 0
+    crc: int = 0
+    term: int = 0  # of the last entry
+    index: int = 0
+    term_seen: int = 0
+
+
+def _read_varint(data: bytes, at: int) -> tuple[int, int]:
+    value = 0
+    for shift in range(0, 70, 7):
+        value |= (data[at] & 0x7F) << shift
+        at += 1
+        if data[at - 1] < 0x80:
+            return value, at
+    raise ValueError("a varint is too long")
+
+
+def _varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _varint(value >> 7)
+
+
+def _fields(data: bytes) -> dict[int, Any]:
+    """A protobuf message of integers and bytes, by field number."""
+    fields: dict[int, Any] = {}
+    at = 0
+    while at < len(data):
+        key, at = _read_varint(data, at)
+        value, at = _read_varint(data, at)
+        if key & 7 == 2:
+            fields[key >> 3], at = data[at : at + value], at + value
+        else:
+            fields[key >> 3] = value
+    return fields
+
+
+def _records(data: bytes) -> Iterator[tuple[int, bytes, int, int]]:
+    """(kind, data, CRC, end offset) of each record of one file, up to the first that is torn."""
+    at = crc = 0
+    while length := int.from_bytes(data[at : at + 7], "little"):
+        try:
+            end = at + 8 + length + (data[at + 7] & 7)
+            record = _fields(data[at + 8 : at + 8 + length])
+            kind, payload = record[1], record.get(3, b"")
+            crc = record[2] if kind == _CRC else google_crc32c.extend(crc, payload)
+            if crc != record[2] or end > len(data):
+                return
+        except (IndexError, KeyError, TypeError, ValueError):
+            return
+        yield kind, payload, crc, end
+        at = end
+
+
+def read_tail(data_dir: Path) -> Tail | None:
+    """None if the folder holds no entries."""
+    files = sorted(data_dir.glob("member/wal/*.wal"))
+    if not files:
+        return None
+    tail = Tail(files[0])
+    for file in files[-2:]:  # the newest may have just been started
+        for kind, payload, crc, end in _records(file.read_bytes()):
+            tail.file, tail.offset, tail.crc = file, end, crc
+            fields = _fields(payload) if kind in (_ENTRY, _STATE, _SNAPSHOT) else {}
+            if kind == _ENTRY:  # it replaces any earlier entries from its index on
+                tail.term, tail.index = fields[2], fields[3]
+            elif kind == _STATE:
+                tail.term_seen = fields[1]
+            elif kind == _SNAPSHOT and (fields[2], fields[1]) > (tail.term, tail.index):
+                tail.term, tail.index = fields[2], fields[1]
+    return tail if tail.index else None
+
+
+def commit_all(tail: Tail, term: int) -> None:
+    """Marks every entry as committed, as a leader elected in `term` with this log would."""
+    state = b"\x08" + _varint(term) + b"\x10\x00\x18" + _varint(tail.index)
+    crc = google_crc32c.extend(tail.crc, state)
+    record = b"\x08" + _varint(_STATE) + b"\x10" + _varint(crc) + b"\x1a" + _varint(len(state)) + state
+    padding = -len(record) % 8
+    length = len(record) | ((0x80 | padding) << 56 if padding else 0)
+    with open(tail.file, "r+b") as file:
+        size = file.seek(0, os.SEEK_END)
+        file.truncate(tail.offset)
+        file.seek(tail.offset)
+        file.write(length.to_bytes(8, "little") + record + bytes(padding))
+        file.truncate(max(size, file.tell()))
+        file.flush()
+        os.fsync(file.fileno())
