@@ -45,7 +45,6 @@ class Manifest(_Versioned):
     problem: dict[str, int | bool]
     step: int
     time: float
-    dt: float
     upheaval: tuple[float, int]
     counts: tuple[int, int, int]
     breach: dict[str, float]
@@ -104,7 +103,6 @@ def save(directory: Path, model: Model, steering: bytes | None) -> None:
         problem=model.options.problem,
         step=model.step,
         time=model.time,
-        dt=model.dt,
         upheaval=model.upheaval,
         counts=tuple(counts.tolist()),
         breach=dict(model.breach),
@@ -174,7 +172,7 @@ class Checkpoint(Origin):
     def restore(self, model: Model) -> None:
         """Give a model that was dealt from this checkpoint the rest of its state."""
         saved = self.manifest
-        model.step, model.time, model.dt = saved.step, saved.time, saved.dt
+        model.step, model.time = saved.step, saved.time
         model.upheaval, model.breach = saved.upheaval, saved.breach
         if model.comm.rank == 0:
             model.mesh.counts = Counts(*saved.counts)

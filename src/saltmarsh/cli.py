@@ -59,7 +59,7 @@ def _cores(_context: click.Context, _option: click.Parameter, text: str | None) 
 @_option(
     "checkpoint_dir", "Keep the newest checkpoint here. All ranks must reach it.", type=click.Path(file_okay=False)
 )
-@_option("checkpoint_every", "Steps from one checkpoint to the next.")
+@_option("checkpoint_every", "Steps from one checkpoint to the next. A clean end writes one too.")
 @_option("resume", "Carry on from the checkpoint, on any number of ranks.")
 @_option("skip_command", "Leave behind the logged command with this index. Repeatable.", type=int, multiple=True)
 @_option("replay", "Apply this log's commands at their saved steps.", type=click.Path(exists=True, dir_okay=False))

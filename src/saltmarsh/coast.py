@@ -12,7 +12,7 @@ import random
 import numpy as np
 from numba import njit
 
-from saltmarsh.options import Options
+from saltmarsh.options import DRY_M, Options
 from saltmarsh.quadtree import Grid, scramble
 
 SEA_LEVEL_M = 0.8
@@ -20,7 +20,6 @@ TIDE_PERIOD_S = 1800.0
 DIKE_OFFSET_M = 150.0  # from the coastline to the crest
 BREACH_X, BREACH_Y = 3750.0, 4010.0
 FLOODED_RADIUS_M = 900.0
-DRY_M = 0.02  # a patch with depths on both sides of this holds the water's edge
 SQUALL_HEADING = (0.94, 0.34)
 SQUALL_SPACING = 4.0  # in roots: about one rank's share, so every rank meets a front at any scale
 BINS = 2048  # priorities are whole numbers below this, so that a histogram can rank them over all ranks
@@ -68,7 +67,7 @@ class Coast:
         self._phase = (draw() * math.tau, draw() * math.tau, draw() * math.tau)
         self._squall_start = draw()
         # Small meshes get faster fronts, so that they too split and merge at most regrids.
-        self._squall_period = options.regrid_every * min(max(options.patches / 32, 16), 256)
+        self._squall_period = options.regrid_every * min(max(options.patches / 8, 16), 256)
 
     def terrain(self, x: np.ndarray, y: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The bed, and the water's surface at the start: minus infinity where there is none."""

@@ -5,11 +5,10 @@ from __future__ import annotations
 import numpy as np
 
 from saltmarsh.coast import REGIONS
-from saltmarsh.options import GAUGES_MAX, Options
+from saltmarsh.options import GAUGES_MAX, RING_STEPS, Options
 from saltmarsh.patches import Patches, digest
 from saltmarsh.quadtree import DOMAIN, scramble
 
-RING_STEPS = 256
 FIELDS = ("level", "peak", "peak_step", "since", "history")
 
 # Step s is at history[s % RING_STEPS]. `since` is the step at which the gauge was created.
@@ -19,6 +18,9 @@ GAUGE = np.dtype(
         ("position", "<f8", 2),
         *((name, "<f8") for name in FIELDS[:-1]),
         ("history", "<f8", RING_STEPS),
+        ("read_at", "<i8"),
+        ("earlier_peak", "<f8"),  # of the steps before `read_at`
+        ("earlier_peak_step", "<f8"),
     ]
 )
 
@@ -27,6 +29,7 @@ def new_gauges(ids: np.ndarray, positions: np.ndarray, step: int) -> np.ndarray:
     table = np.zeros(len(ids), GAUGE)
     table["id"], table["position"] = ids, positions
     table["peak"], table["since"], table["history"] = -np.inf, step, np.nan
+    table["read_at"] = -1
     return table
 
 
@@ -72,14 +75,17 @@ class Gauges:
         self._cells = patches.row[self.patch], cell[here, 1], cell[here, 0]
 
     def record(self, step: int) -> None:
-        """Read the level at a boundary. Reading again at the same step replaces the value, but keeps the peak."""
+        """Read the level at a boundary. Reading again at the same step, after a late command, replaces the reading."""
         table = self.table
         if len(table):
             level = self._patches.fields["level"][self._cells]
             table["level"] = table["history"][:, step % RING_STEPS] = level
-            higher = level > table["peak"]
-            table["peak"][higher] = level[higher]
-            table["peak_step"][higher] = step
+            first_reading = table["read_at"] != step
+            table["read_at"] = step
+            np.copyto(table["earlier_peak"], table["peak"], where=first_reading)
+            np.copyto(table["earlier_peak_step"], table["peak_step"], where=first_reading)
+            table["peak"] = np.maximum(level, table["earlier_peak"])
+            table["peak_step"] = np.where(level > table["earlier_peak"], step, table["earlier_peak_step"])
 
     def check_new(self, position: tuple[float, ...], gauge: int) -> None:
         if len(position) != 2 or not all(DOMAIN[axis] <= position[axis] <= DOMAIN[axis + 2] for axis in (0, 1)):
@@ -94,6 +100,7 @@ class Gauges:
         before = len(self.table)
         self.all_ids.add(gauge)
         self.settle(np.concatenate((self.table, new_gauges(np.array([gauge]), np.array([position]), step))))
+        self.record(step)
         return len(self.table) - before
 
     def delete(self, gauge: int) -> int:

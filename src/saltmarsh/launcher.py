@@ -31,6 +31,7 @@ from saltmarsh.simulation import Hook, Simulation, Summary
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _PR_SET_PDEATHSIG = 1
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _EXIT_PEER_LOST = 3
 
 
@@ -232,11 +233,19 @@ def _run_joined(options: Options, comm: Communicator, hook: Hook | None) -> Summ
     return _simulate(options, comm, hook)
 
 
+def _keep_freed_memory() -> None:
+    """A regrid's temporary arrays take a few megabytes. By default glibc maps and faults them in afresh each time."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, 4 << 20)
+        mallopt(_M_TRIM_THRESHOLD, 16 << 20)
+
+
 def _simulate(options: Options, comm: Communicator, hook: Hook | None) -> Summary:
     if options.nodes:
         os.environ["LIVESTEER_NODE"] = _node(options, comm.rank, comm.size)
     if options.pin:
         os.sched_setaffinity(0, {options.pin[(comm.rank - options.first_rank) % len(options.pin)]})
+    _keep_freed_memory()
     signals: list[None] = []
     with _on_stop_signal(lambda: signals.append(None)):
         return Simulation(options, comm, hook, lambda: bool(signals)).run()

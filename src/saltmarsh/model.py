@@ -85,7 +85,7 @@ class Model:
             patches.memory.give_back(array)
 
     def stable_dt(self) -> float:
-        """The longest step that this rank's water allows. It assumes the finest cells, so a regrid can't spoil it."""
+        """The longest step that this rank's water allows, were it next to cells of the finest level."""
         measured = self.patches.measured[self.patches.row]
         wave = np.sqrt(measured[:, stencil.SPEED_SQUARED]) + np.sqrt(stencil.GRAVITY * measured[:, stencil.DEEPEST])
         finest_m = self.grid.root_m / ROOT_SIDE / self.grid.patch_size
@@ -139,6 +139,7 @@ class Model:
         """Make the region finer now, until the hold expires or is released. Collective."""
         touched = self.hold(region, hold_steps)
         self.deepen(region, levels, hold_steps)
+        self.refresh_dt()
         return touched
 
     def release(self, region: Area) -> int:

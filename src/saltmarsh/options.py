@@ -9,6 +9,8 @@ from saltmarsh.errors import SaltmarshError
 
 PATCH_SIZE_MAX = 64
 GAUGES_MAX = 4096
+RING_STEPS = 256  # that a gauge remembers
+DRY_M = 0.02  # shallower water doesn't count as flooding
 
 _LIMITS: dict[str, tuple[float, float]] = {
     "ranks": (1, 16384),
@@ -68,7 +70,7 @@ class Options:
     replay: str | Path | None = None
     skip_command: tuple[int, ...] = ()
     checkpoint_dir: str | Path | None = None
-    checkpoint_every: int = 1000
+    checkpoint_every: int = 10_000
     resume: bool = False
     step_log: str | Path | None = None
     warm_up: int = 0

@@ -11,8 +11,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from saltmarsh import stencil
-from saltmarsh.coast import DRY_M
-from saltmarsh.options import Options
+from saltmarsh.options import DRY_M, Options
 from saltmarsh.quadtree import Grid
 
 STATIC = ("bed", "inflow")

@@ -13,6 +13,7 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 import numpy as np
+from numba import njit
 
 from saltmarsh.coast import BINS, Coast
 from saltmarsh.comm import Communicator
@@ -72,25 +73,49 @@ def at_or_above(histogram: np.ndarray) -> np.ndarray:
     return np.append(np.cumsum(histogram[::-1])[::-1], 0)
 
 
-def _split(table: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Children copy their parent's values."""
-    count, fields, n, _ = values.shape
-    quarters = values.reshape(count, fields, 2, n // 2, 2, n // 2).transpose(0, 2, 4, 1, 3, 5)
-    young = np.repeat(table, 4)
-    young["key"], young["level"] = children(table["key"], table["level"])
-    return young, quarters.repeat(2, axis=5).repeat(2, axis=4).reshape(4 * count, fields, n, n)
+@njit(cache=True)
+def _resample(values: np.ndarray, plain: np.ndarray, parents: np.ndarray, siblings: np.ndarray) -> np.ndarray:
+    """The values of the plain leaves, then of the parents' children, then of the siblings' parents.
 
-
-def _merge(table: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """A parent averages its children's values. They must come in key order."""
+    Children copy their parent's values, and a parent averages its children's.
+    """
     _, fields, n, _ = values.shape
-    pairs = values[..., ::2] + values[..., 1::2]
-    quarters = ((pairs[:, :, ::2] + pairs[:, :, 1::2]) * 0.25).reshape(-1, 2, 2, fields, n // 2, n // 2)
-    parents = table[::4].copy()
+    first_merged = len(plain) + 4 * len(parents)
+    out = np.empty((first_merged + len(siblings) // 4, fields, n, n))
+    for field in range(fields):
+        for index, leaf in enumerate(plain):
+            for j in range(n):
+                for i in range(n):
+                    out[index, field, j, i] = values[leaf, field, j, i]
+        for index in range(4 * len(parents)):
+            parent, child = values[parents[index >> 2], field], out[len(plain) + index, field]
+            bottom, left = (index >> 1 & 1) * n // 2, (index & 1) * n // 2
+            for j in range(n):
+                coarse = parent[bottom + (j >> 1), left:]
+                for i in range(n // 2):
+                    child[j, 2 * i] = child[j, 2 * i + 1] = coarse[i]
+        for index, leaf in enumerate(siblings):
+            parent, child = out[first_merged + (index >> 2), field], values[leaf, field]
+            bottom, left = (index >> 1 & 1) * n // 2, (index & 1) * n // 2
+            for j in range(n // 2):
+                coarse, lower, upper = parent[bottom + j, left:], child[2 * j], child[2 * j + 1]
+                for i in range(n // 2):
+                    coarse[i] = ((lower[2 * i] + lower[2 * i + 1]) + (upper[2 * i] + upper[2 * i + 1])) * 0.25
+    return out
+
+
+def _children(parents: np.ndarray) -> np.ndarray:
+    young = np.repeat(parents, 4)
+    young["key"], young["level"] = children(parents["key"], parents["level"])
+    return young
+
+
+def _parents(siblings: np.ndarray) -> np.ndarray:
+    parents = siblings[::4].copy()
     parents["level"] -= 1
     for hold in ("floor", "until"):
-        parents[hold] = table[hold].reshape(-1, 4).max(axis=1)
-    return parents, quarters.transpose(0, 3, 1, 4, 2, 5).reshape(-1, fields, n, n)
+        parents[hold] = siblings[hold].reshape(-1, 4).max(axis=1)
+    return parents
 
 
 def _next_leaves(known: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -203,18 +228,13 @@ class Mesh:
         here = _Parcel(*(np.concatenate(parts) for parts in zip(*(each.parts for each in parcels), strict=True)))
         order = np.argsort(here.table["key"])
         plain, parents, siblings = (order[here.fate[order] == each] for each in (KEEP, SPLIT, MERGE))
-        tables, values = zip(
-            (here.table[plain], here.values[plain]),
-            _split(here.table[parents], here.values[parents]),
-            _merge(here.table[siblings], here.values[siblings]),
-            strict=True,
-        )
         self.counts.splits += len(parents)
         self.counts.merges += len(siblings) // 4
         self.counts.moves += int((bound_for != rank).sum())
         kept = (bound_for == rank) & (own_fate == KEEP)
         if len(here.table) or not kept.all():
-            patches.replace(kept, np.concatenate(tables), np.concatenate(values))
+            tables = here.table[plain], _children(here.table[parents]), _parents(here.table[siblings])
+            patches.replace(kept, np.concatenate(tables), _resample(here.values, plain, parents, siblings))
             gauges.settle(here.gauges)
         self.halo = Halo(patches.grid, self._comm, *_next_leaves(here.known))
         self.halo.plan_ghosts(patches.row)

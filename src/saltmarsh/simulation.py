@@ -100,7 +100,6 @@ class Simulation:
         self._hook_is_done = False
         self._deadline = float("inf")
         saved = checkpoint.find(options)
-        self._resumed = saved is not None
         if options.resume and not saved and comm.rank == 0:
             print(f"saltmarsh: no checkpoint in {options.checkpoint_dir} yet; starting at step 0", file=sys.stderr)
         self._steered: Steered | None = None
@@ -111,6 +110,7 @@ class Simulation:
         self.model = Model(options, comm, self._steered.memory if self._steered else Memory(), saved)
         if saved:
             saved.restore(self.model)
+        self._first_step = self.model.step
         if self._steered:
             self._steered.declare(self.model)
         self._active = self._steered  # None while --alternate has steering off
@@ -122,8 +122,7 @@ class Simulation:
             log = None
             if options.step_log and model.comm.rank == 0:
                 log = stack.enter_context(open(options.step_log, "a" if options.resume else "w", buffering=1))
-            # A checkpoint is written after its step's commands, so that boundary is not visited again.
-            going = self._resumed or self._boundary()
+            going = self._boundary()
             if options.duration:
                 self._deadline = time.monotonic() + options.duration
             clock = _Clock(options.warm_up, log)
@@ -139,6 +138,7 @@ class Simulation:
                 self._switch(True)
                 self._boundary()
             self._steered.close()
+        self._save()
         return self._summary(clock)
 
     def _boundary(self) -> bool:
@@ -156,9 +156,13 @@ class Simulation:
             model.gauges.record(model.step)
         if self._hook and self._hook(Boundary(model)):
             self._hook_is_done = True
-        if options.checkpoint_dir and model.step and model.step % options.checkpoint_every == 0:
-            checkpoint.save(Path(options.checkpoint_dir), model, self._steered.checkpoint() if self._steered else None)
+        if model.step > self._first_step and model.step % options.checkpoint_every == 0:
+            self._save()
         return going
+
+    def _save(self) -> None:
+        if directory := self._options.checkpoint_dir:
+            checkpoint.save(Path(directory), self.model, self._steered.checkpoint() if self._steered else None)
 
     def _switch(self, on: bool) -> None:
         """Turn steering on or off. Off means ordinary memory too, as in a bare run."""

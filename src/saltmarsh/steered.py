@@ -1,0 +1,225 @@
+"""Saltmarsh's objects and commands, declared through Livesteer's public interface. A bare run never imports this."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Annotated, Any
+
+import numpy as np
+
+import livesteer
+from livesteer import Field, Param, Point, Region
+from saltmarsh.coast import REGIONS
+from saltmarsh.comm import Communicator
+from saltmarsh.errors import SaltmarshError
+from saltmarsh.model import Model
+from saltmarsh.options import RING_STEPS, Options
+from saltmarsh.patches import STATIC, Memory
+from saltmarsh.quadtree import DOMAIN, FINEST, LEVELS
+from saltmarsh.stencil import VELOCITY_MAX
+
+CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
+
+_VELOCITY: dict[str, Any] = {"low": -VELOCITY_MAX, "high": VELOCITY_MAX, "effects": ("dt",)}
+_HEIGHT: dict[str, Any] = {"low": -100.0, "high": 100.0, "effects": ("dt",)}
+_WATER = {
+    "level": Field("m", **_HEIGHT, doc="The water's surface; the bed's height where it is dry."),
+    "u": Field("m/s", **_VELOCITY, doc="Eastward velocity."),
+    "v": Field("m/s", **_VELOCITY, doc="Northward velocity."),
+    "bed": Field("m", static=True, **_HEIGHT, doc="The height of the ground."),
+    "inflow": Field("mm/h", static=True, low=-1e6, high=1e6, doc="Water added per unit area; negative drains it."),
+    "age": Field("steps", writable=False, doc="A witness: equals the step in every cell."),
+}
+_SPEED = Field("m/s", derive="saltmarsh.views:speed", inputs=("u", "v"), doc="The water's speed.")
+_GAUGES = {
+    "level": Field("m", writable=False, doc="The level now."),
+    "peak": Field("m", writable=False, doc="The highest level at any step."),
+    "peak_step": Field("steps", writable=False, doc="When the peak was first reached."),
+    "since": Field("steps", writable=False, doc="When the gauge was created."),
+    "history": Field("m", writable=False, doc=f"The level at recent steps; step s is in column s % {RING_STEPS}."),
+}
+_BREACH = {
+    "inflow": ("m3/s", 0.0, 5000.0, "The discharge poured in at the breach."),
+    "width": ("m", 20.0, 2000.0, "The side of the square over which it is poured."),
+    "tide": ("m", 0.0, 5.0, "The tide's amplitude at the western edge."),
+    "wind": ("m/s", 0.0, 60.0, "The wind along the squall lines."),
+}
+
+
+class _Watched(Memory):
+    """Ordinary memory that Livesteer copies from. It must hear of every write that isn't a whole new array."""
+
+    water: livesteer.Mesh
+
+    def writable(self, name: str, array: np.ndarray, rows: np.ndarray) -> np.ndarray:
+        if self.water[name] is not array:
+            self.water[name] = array
+        return self.water.edit(name, rows)
+
+
+class _Lent(_Watched):
+    """Arrays from Livesteer's pool, which agents read in place."""
+
+    def __init__(self, steering: livesteer.Steering) -> None:
+        super().__init__()
+        self._steering = steering
+
+    def take(self, shape: tuple[int, ...]) -> np.ndarray:
+        return self._steering.empty(shape, np.float64)
+
+    def give_back(self, array: np.ndarray) -> None:
+        self._steering.release(array)
+
+
+class Steered:
+    """The model's side of a boundary. `memory` is where the model must take its field arrays from."""
+
+    def __init__(self, options: Options, comm: Communicator, resume: bytes | None) -> None:
+        try:
+            self._steering = livesteer.attach(
+                comm.native, resume=resume, replay=options.replay, skip=options.skip_command
+            )
+        except livesteer.SteeringError as error:
+            raise SaltmarshError(str(error)) from error
+        self.memory = _Lent(self._steering) if options.frames == "lent" else _Watched()
+        self.agree = self._steering.agree
+        self.checkpoint = self._steering.checkpoint
+        self._shown_patches = self._shown_gauges = 0  # the revisions that Livesteer has been given
+        self._refinements: list[tuple[Region, int, int | None]] = []
+
+    def declare(self, model: Model) -> None:
+        self._model = model
+        steering = self._steering
+        fields = {name: _WATER[name] for name in model.patches.fields} | (
+            {"speed": _SPEED} if model.patches.full else {}
+        )
+        self._water = self.memory.water = steering.mesh(
+            "water", domain=DOMAIN, cells=model.grid.cells, levels=LEVELS, ghosts=0, fields=fields, regions=REGIONS
+        )
+        if model.patches.full:
+            self._water.view("volume", "saltmarsh.views:Volume")
+        self._gauges = steering.points("gauges", domain=DOMAIN, fields=_GAUGES)
+        self._gauges.view("series", "saltmarsh.views:Series")
+        params = {
+            name: Param(model.breach[name], unit, low=low, high=high, doc=doc)
+            for name, (unit, low, high, doc) in _BREACH.items()
+        }
+        self._breach = steering.parameters("breach", **params)
+        self._declare_water_commands(model)
+        self._declare_gauge_commands(model)
+        steering.react("regrid", self._refine)
+
+    def _declare_water_commands(self, model: Model) -> None:
+        @self._water.command(effects=("regrid", "dt"))
+        def refine(
+            target: livesteer.Mesh,
+            region: Region,
+            levels: Annotated[int, Param(low=1, high=FINEST)] = 1,
+            hold_steps: Annotated[int | None, Param(unit="steps", low=1, high=10**12)] = None,
+        ) -> int:
+            """Make a region finer, and keep it so until `hold_steps` have passed or it is released."""
+            self._refinements.append((region, levels, hold_steps))
+            return model.hold(region, hold_steps)
+
+        @self._water.command
+        def release(target: livesteer.Mesh, region: Region) -> int:
+            """Let a refined region coarsen again."""
+            return model.release(region)
+
+        @self._water.command(effects=("dt",))
+        def reset(target: livesteer.Mesh, region: Region) -> int:
+            """Put the level and the velocity in a region back to their initial values."""
+            with self._changing():
+                return model.reset(region)
+
+        @self._water.command
+        def upheaval(
+            target: livesteer.Mesh,
+            fraction: Annotated[float, Param(low=0, high=1)] = 0.15,
+            regrids: Annotated[int, Param(low=1, high=1000)] = 1,
+        ) -> None:
+            """Move this fraction of the patches to other ranks, at each of the next regrids."""
+            model.upheaval = (fraction, regrids)
+
+    def _declare_gauge_commands(self, model: Model) -> None:
+        def id_for(id: int | None) -> int:
+            return CREATED_GAUGE_IDS + self._steering.index if id is None else id
+
+        def check_new(target: livesteer.Points, at: Point, id: int | None = None) -> None:
+            model.gauges.check_new(at, id_for(id))
+
+        def check_known(target: livesteer.Points, id: int) -> None:
+            if id not in model.gauges.all_ids:
+                raise ValueError(f"there is no gauge {id}; the view `layout` lists them")
+
+        @self._gauges.command(check=check_new)
+        def create(
+            target: livesteer.Points, at: Point, id: Annotated[int | None, Param(low=0, high=2**53)] = None
+        ) -> int:
+            """Add a gauge. Its id is 1000000 plus the command's index, unless one is given."""
+            with self._changing():
+                return model.gauges.create(at, id_for(id), model.step)
+
+        @self._gauges.command(check=check_known)
+        def delete(target: livesteer.Points, id: int) -> int:
+            """Remove a gauge and its record."""
+            with self._changing():
+                return model.gauges.delete(id)
+
+    def _refine(self) -> None:
+        with self._changing():
+            while self._refinements:
+                self._model.deepen(*self._refinements.pop(0))
+
+    def apply_and_publish(self) -> None:
+        """Collective, after `agree`."""
+        model = self._model
+        self._show()
+        effects = self._steering.apply(model.step)
+        if effects:
+            self._read_back()
+        if "dt" in effects:
+            model.refresh_dt()
+        model.gauges.record(model.step)
+        if model.patches.full:
+            self._water.set_bounds("speed", high=model.speed_bounds())
+        self._steering.publish(model.step, model.time)
+
+    def close(self) -> None:
+        """End the run. Commands that were acked late apply now."""
+        self._steering.close()
+        self._read_back()
+        self._model.gauges.record(self._model.step)
+
+    @contextmanager
+    def _changing(self) -> Iterator[None]:
+        """Change the model in the middle of a batch of commands."""
+        self._read_back()
+        try:
+            yield
+        finally:
+            self._show()
+
+    def _read_back(self) -> None:
+        """Stock commands may have put new arrays and values in place of the model's."""
+        fields = self._model.patches.fields
+        fields.update({name: self._water[name] for name in fields})
+        self._model.breach = {name: self._breach[name] for name in _BREACH}
+
+    def _show(self) -> None:
+        """Give Livesteer whatever has changed."""
+        model, water = self._model, self._water
+        patches, gauges = model.patches, model.gauges
+        for name, array in patches.fields.items():
+            if name not in STATIC or not self._shown_patches or water[name] is not array:
+                water[name] = array
+        if self._shown_patches != patches.revision:
+            self._shown_patches = patches.revision
+            lo = model.grid.first_cells(patches.key, patches.level)
+            water.set_layout(patches.level, lo, lo + model.grid.patch_size, row=patches.row)
+        if self._shown_gauges != gauges.revision:
+            self._shown_gauges = gauges.revision
+            self._gauges.set_rows(gauges.ids, gauges.positions)
+            for name, column in gauges.columns.items():
+                self._gauges[name] = column
