@@ -85,7 +85,7 @@ def first_link(run_id: str) -> bytes:
     return tag(genesis(run_id))
 
 
-_ENCODER = msgspec.msgpack.Encoder(order="deterministic")
+_ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(Record)
 
 

@@ -85,7 +85,7 @@ class State(Struct):
         return msgspec.msgpack.decode(records.unseal_bytes(snapshot, "the snapshot"), type=cls)
 
     def snapshot(self) -> bytes:
-        return records.seal_bytes(msgspec.structs.replace(self, clients=self.clients))
+        return records.seal_bytes(self)
 
     def apply(self, stored: bytes) -> tuple[Record, list[Entry]]:
         """Takes in the next record, or raises Damaged and changes nothing."""
@@ -116,4 +116,4 @@ class State(Struct):
         while len(self.clients) > CLIENTS_MAX or self.client_bytes > CLIENT_BYTES_MAX:
             oldest = self.clients.pop(next(iter(self.clients)))
             self.client_bytes -= oldest.size
-            self.horizon = oldest.position
+            self.horizon = max(self.horizon, oldest.position)

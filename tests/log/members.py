@@ -1,0 +1,131 @@
+"""Three real supervisors and their etcd processes, on loopback, and the faults that they must survive."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from livesteer.log.etcd_client import connect
+from livesteer.log.member import etcd_pid, member_folder
+from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
+from livesteer.model.errors import Unavailable
+
+
+def free_ports(count: int) -> list[int]:
+    """Below the range that the system gives to outgoing connections, so they stay free while a member is down."""
+    ports: list[int] = []
+    with ExitStack() as stack:
+        while len(ports) < count:
+            with suppress(OSError):
+                port = 10_000 + secrets.randbelow(20_000)
+                stack.enter_context(socket.create_server(("127.0.0.1", port)))
+                ports.append(port)
+    return ports
+
+
+async def until(check: Callable[[], Awaitable[Any]], timeout_s: float = 120) -> Any:
+    async with asyncio.timeout(timeout_s):
+        while not (result := await check()):
+            await asyncio.sleep(0.05)
+    return result
+
+
+class Members:
+    def __init__(self, folder: Path) -> None:
+        urls = [f"https://127.0.0.1:{port}" for port in free_ports(6)]
+        self.folder = folder
+        self.cluster = Cluster("run", secrets.token_hex(16), [], [], [], LogPlace(urls[:3], urls[3:]))
+        (folder / FILE_NAME).write_bytes(msgspec.json.encode(self.cluster))
+        self.supervisors: dict[int, subprocess.Popen[bytes]] = {}
+
+    def start(self, *indices: int) -> None:
+        for index in indices:
+            with open(self.folder / f"member{index}.txt", "ab") as output:
+                command = [sys.executable, "-m", "livesteer.log.member", str(self.folder), str(index), "--verbose"]
+                self.supervisors[index] = subprocess.Popen(command, stderr=output)
+
+    def kill(self, *indices: int) -> None:
+        """As if the machines stopped, all at once."""
+        supervisors = [self.supervisors.pop(index) for index in indices]
+        for supervisor in supervisors:
+            supervisor.send_signal(signal.SIGSTOP)
+        children = [child for supervisor in supervisors for child in psutil.Process(supervisor.pid).children()]
+        for process in [*children, *supervisors]:
+            process.kill()
+        for supervisor in supervisors:
+            supervisor.wait()
+        for child in children:
+            with suppress(psutil.NoSuchProcess):
+                while child.status() != psutil.STATUS_ZOMBIE or child.num_threads() > 1:
+                    psutil.wait_procs([child], timeout=0.01)
+
+    def close(self) -> None:
+        self.kill(*self.supervisors)
+
+    def pid(self, index: int) -> int | None:
+        return etcd_pid(self.cluster, self.folder, index)
+
+    def signal(self, index: int, number: int) -> None:
+        pid = self.pid(index)
+        assert pid
+        os.kill(pid, number)
+
+    def disk(self, index: int) -> Path:
+        return member_folder(self.cluster, self.folder, index)
+
+    def back_up(self, index: int) -> None:
+        """Copies a running member's disk as of one moment."""
+        self.signal(index, signal.SIGSTOP)
+        subprocess.run(["cp", "-a", self.disk(index), self.folder / f"backup{index}"], check=True)
+        self.signal(index, signal.SIGCONT)
+
+    def wipe(self, index: int) -> None:
+        shutil.rmtree(self.disk(index))
+
+    def roll_back(self, index: int) -> None:
+        self.wipe(index)
+        (self.folder / f"backup{index}").rename(self.disk(index))
+
+    def said(self, index: int) -> str:
+        return (self.folder / f"member{index}.txt").read_text()
+
+    async def ask(self, index: int, method: str, request: Any = None) -> dict[str, Any]:
+        """Empty if the member doesn't answer."""
+        etcd = connect(self.cluster)
+        try:
+            call = etcd.call_one(etcd.endpoints[index], method, msgspec.json.encode(request or {}))
+            return msgspec.json.decode(await asyncio.wait_for(call, 2))
+        except (Unavailable, TimeoutError):
+            return {}
+        finally:
+            await etcd.close()
+
+    async def whole(self) -> list[str]:
+        """Waits until all three vote, and returns their ids."""
+
+        async def ids() -> list[str]:
+            reads = [await self.ask(index, "kv/range", {"key": b"none"}) for index in range(3)]
+            return [read["header"]["member_id"] for read in reads] if all(reads) else []
+
+        return await until(ids)
+
+    async def leader(self) -> int:
+        ids = await self.whole()
+
+        async def leader_id() -> str | None:
+            return (await self.ask(0, "maintenance/status")).get("leader")
+
+        return ids.index(await until(leader_id))

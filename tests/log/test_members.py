@@ -1,0 +1,196 @@
+"""The run's own etcd members, as real processes, with three gateways appending through the faults."""
+
+import asyncio
+import os
+import signal
+import ssl
+from contextlib import asynccontextmanager, suppress
+
+import aiohttp
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from livesteer.log import export_run, open_log, read_script, wal
+from livesteer.log.certificates import AUTHORITY, CERTIFICATE, KEY, write_certificates
+from livesteer.log.member import require_etcd
+from livesteer.model.cluster import LogPlace
+from livesteer.model.entries import Outcome
+from livesteer.model.errors import Unavailable, UsageError
+from tests.log.helpers import Sender, check_log, command
+from tests.log.members import Members, until
+
+
+@pytest.fixture
+async def members(tmp_path):
+    members = Members(tmp_path)
+    try:
+        members.start(0, 1, 2)
+        await members.whole()
+        yield members
+    finally:
+        members.close()
+        for index in range(3):
+            print(*(line for line in members.said(index).splitlines() if "log member" in line), sep="\n")
+
+
+@asynccontextmanager
+async def load(members):
+    """Yields a function that waits for more acks. At the end a new gateway must find every acked command."""
+    logs = [await open_log(members.cluster, members.folder, index) for index in range(3)]
+    senders = [Sender(f"client{number}", logs, window=2) for number in range(4)]
+    stop = asyncio.Event()
+
+    async def run(sender):
+        while not stop.is_set():
+            await sender.send()
+            with suppress(Unavailable):  # as the simulation would, or the backlog fills
+                await logs[0].save_outcomes(1, [Outcome(index + 1, 0) for index in range(logs[0].saved, logs[0].head)])
+
+    async def progress():
+        marks = [len(sender.acks) + 6 for sender in senders]
+
+        async def passed():
+            return all(len(sender.acks) >= mark for sender, mark in zip(senders, marks, strict=True))
+
+        await until(passed)
+
+    running = asyncio.gather(*map(run, senders))
+    try:
+        await progress()
+        yield progress
+        await progress()
+        stop.set()
+        await running
+        logs.append(await open_log(members.cluster, members.folder, 3))
+        await check_log(logs[-1], senders)
+    finally:
+        running.cancel()
+        for log in logs:
+            await log.close()
+
+
+async def says(members, index, words):
+    async def said():
+        return words in members.said(index)
+
+    await until(said)
+
+
+async def test_the_leader_is_frozen_and_then_killed(members):
+    async with load(members) as progress:
+        leader = await members.leader()
+        members.signal(leader, signal.SIGSTOP)
+        await progress()
+        members.signal(leader, signal.SIGCONT)
+        ids, leader = await members.whole(), await members.leader()
+        members.signal(leader, signal.SIGKILL)  # etcd alone: its supervisor brings it back
+        await progress()
+        assert (await members.whole())[leader] not in ids
+
+
+async def test_every_disk_is_wiped_or_rolled_back_in_turn(members):
+    async with load(members) as progress:
+        members.back_up(1)
+        for index, damage in enumerate((members.wipe, members.roll_back, members.wipe)):
+            ids = await members.whole()
+            members.kill(index)
+            damage(index)
+            await progress()
+            members.start(index)
+            assert (await members.whole())[index] not in ids
+
+
+async def test_an_old_disk_and_a_lagging_one_wait_for_the_third(members):
+    """Plain Raft would let these two elect a leader, and lose all that 1 and 2 acked together."""
+    async with load(members) as progress:
+        members.back_up(1)
+        members.kill(0)
+        await progress()
+        members.kill(1, 2)
+        members.roll_back(1)
+        waits = f"unreachable: {members.cluster.log.endpoints[2]}\n"
+        for index in (0, 1):
+            (members.folder / f"member{index}.txt").unlink()
+        members.start(0, 1)
+        await asyncio.gather(says(members, 0, waits), says(members, 1, waits))
+        await asyncio.sleep(1)
+        assert members.pid(0) is None and members.pid(1) is None
+        members.start(2)
+        await members.whole()
+        assert "has the furthest disk" in members.said(2)
+
+
+async def test_two_disks_are_lost_at_once(members):
+    async with load(members) as progress:
+        leader = await members.leader()
+        followers = [index for index in range(3) if index != leader]
+        members.kill(*followers)
+        for index in followers:
+            members.wipe(index)
+        members.start(*followers)
+        await progress()
+        assert "stops to compare disks" in members.said(leader)
+
+
+async def test_all_stop_at_once_and_the_leader_loses_its_disk(members):
+    """The followers hold the last acked record, but their disks don't know that it was committed."""
+    log = await open_log(members.cluster, members.folder)
+    for seq, leader in enumerate((await members.leader(), None), 1):
+        assert await log.submit(command("a", seq)) == seq
+        await log.save_outcomes(1, [Outcome(seq, 10 * seq)])
+        members.kill(0, 1, 2)
+        if leader is not None:
+            members.wipe(leader)
+        for data in members.folder.glob("log-*/data-*"):
+            if tail := wal.read_tail(data):
+                with open(tail.file, "r+b") as file:  # a write that the power cut short
+                    file.seek(tail.offset)
+                    file.write((800).to_bytes(8, "little") + b"\x08\x02\x10\x07\x1a\x40" + os.urandom(30))
+        members.start(0, 1, 2)
+        await members.whole()
+    await log.close()
+    await export_run(members.folder, members.folder / "copy")
+    assert read_script(members.folder / "copy").steps == [10, 20]
+
+
+async def test_only_the_runs_credentials_are_let_in(members, tmp_path):
+    cluster = members.cluster
+    for name, owner in (("ours", cluster), ("theirs", replace(cluster, secret="another run's"))):
+        (tmp_path / name).mkdir()
+        write_certificates(owner, tmp_path / name)
+
+    async def admitted(url, name):
+        tls = ssl.create_default_context(cafile=tmp_path / "ours" / AUTHORITY)
+        if name:
+            tls.load_cert_chain(tmp_path / name / CERTIFICATE, tmp_path / name / KEY)
+        try:
+            async with aiohttp.ClientSession() as session, session.get(f"{url}/version", ssl=tls) as response:
+                return response.status == 200
+        except aiohttp.ClientError:
+            return False
+
+    for url in (cluster.log.endpoints[0], cluster.log.peers[0]):
+        assert [await admitted(url, name) for name in ("ours", "theirs", None)] == [True, False, False]
+        assert not await admitted(url.replace("https", "http"), None)
+    etcd = psutil.Process(members.pid(0))
+    assert cluster.secret not in " ".join([*etcd.cmdline(), *etcd.environ().values()])
+    assert members.disk(0).stat().st_mode & 0o077 == 0
+
+    files = [str(tmp_path / "ours" / name) for name in (AUTHORITY, CERTIFICATE, KEY)]  # as for an existing etcd
+    log = await open_log(replace(cluster, log=LogPlace(cluster.log.endpoints, [], *files)), tmp_path)
+    assert await log.submit(command("a", 1)) == 1
+    await log.close()
+
+    members.supervisors[0].kill()
+
+    async def ended():
+        return members.pid(0) is None
+
+    await until(ended)
+
+
+def test_a_missing_etcd_says_how_to_get_it(monkeypatch, tmp_path):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(UsageError, match="apt install etcd-server"):
+        require_etcd()

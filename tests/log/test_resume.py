@@ -1,0 +1,77 @@
+"""Beginning an attempt, on every store."""
+
+import pytest
+from msgspec.structs import replace
+
+from livesteer.log import export, read_script
+from livesteer.model.entries import Outcome
+from livesteer.model.errors import BadRequest
+from tests.log.helpers import checkpoint, command, fill
+
+
+async def steps(log):
+    return [outcome.step for outcome in await log.outcomes(0, 100)]
+
+
+async def test_an_attempt_begins_once_and_unseals(log, reopen):
+    await log.seal(1)
+    assert await log.begin_attempt("first", None, []) == 2
+    assert await (await reopen()).begin_attempt("first", None, []) == 2
+    assert await log.submit(command("a", 1)) == 1
+    assert await log.begin_attempt("second", None, []) == 3
+    assert await log.begin_attempt("first", None, []) == 2  # a late copy must not fence off the third
+    assert log.attempt == 3
+
+
+async def test_steps_that_only_the_checkpoint_knows_are_saved(log):
+    await fill(log, 5, [10])
+    await log.begin_attempt("n", await checkpoint(log, 20, [10, 12, 20]), [])
+    assert await steps(log) == [10, 12, 20]
+
+
+async def test_contradicting_checkpoints_are_refused_and_change_nothing(log):
+    await fill(log, 5, [10, 12, 20])
+    good, position = await checkpoint(log, 15, [10, 12]), log.position
+    ahead = await checkpoint(log, 30, [10, 12, 20, 21, 22])
+    for progress, skip, cause in [
+        (replace(good, run_id="other"), [], "from run other"),
+        (replace(good, index=6), [], "holds 6 commands"),
+        (replace(good, hash=bytes(16)), [], "not those in the log"),
+        (replace(good, recent=[(1, 10), (2, 13)]), [], "command 2 at step 13"),
+        (replace(good, step=21), [], "lacks command 3"),
+        (replace(good, skipped=[1]), [], "has skipped command 1"),
+        (replace(ahead, recent=[(5, 22)]), [], "commands 4 to 5"),
+        (good, [2], "has applied command 2"),
+        (good, [6], "cannot skip command 6"),
+    ]:
+        with pytest.raises(BadRequest, match=cause):
+            await log.begin_attempt("n", progress, skip)
+    assert log.position == position
+    assert await log.begin_attempt("n", good, []) == 2
+
+
+async def test_a_skip_is_a_fork_that_later_attempts_and_replays_keep(log, reopen, tmp_path):
+    await fill(log, 3, [10, 20])
+    abandoned = await checkpoint(log, 25, [10, 20])
+    await log.begin_attempt("n", await checkpoint(log, 15, [10]), [2])
+    again = await reopen()
+    assert again.skipped == [2]
+    assert await again.outcomes(0, 9) == [Outcome(1, 10), Outcome(2, 20, "skipped", 0)]
+    with pytest.raises(BadRequest, match="has applied command 2"):
+        await again.begin_attempt("m", abandoned, [])
+    assert await again.begin_attempt("m", replace(abandoned, skipped=[2]), [2]) == 3
+    await export(again, tmp_path / "copy")
+    script = read_script(tmp_path / "copy")
+    assert (len(script.entries), script.steps, script.skipped) == (2, [10, 20], [2])
+
+
+async def test_what_closing_applied_after_the_last_checkpoint_moves_to_the_next_step(log, tmp_path):
+    await fill(log, 3, [50, 50, 50])
+    before_closing = await checkpoint(log, 50, [50])
+    await log.seal(1)
+    for nonce in "ab":
+        await log.begin_attempt(nonce, before_closing, [])
+        assert await steps(log) == [50, 51, 51]
+    await export(log, tmp_path / "copy")
+    assert read_script(tmp_path / "copy").steps == [50, 51, 51]
+    assert await log.begin_attempt("c", await checkpoint(log, 60, [50, 51, 51]), []) == 4

@@ -1,0 +1,151 @@
+"""The file: its mode, its failures, and reading it from outside."""
+
+import asyncio
+import shutil
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from livesteer.log import Refused, export, export_run, log_path, open_log, read_script, records
+from livesteer.model.cluster import FILE_NAME, Cluster
+from livesteer.model.entries import Outcome
+from livesteer.model.errors import Unavailable, UsageError
+from tests.log.helpers import all_entries, command, fill
+
+CLUSTER = Cluster("run", "secret", [], [], [])
+STORED = Path(__file__).parent / "format1.sqlite"
+
+WRITER = """
+import asyncio, itertools, resource, signal, sys
+from livesteer.log import Submission, open_log
+from livesteer.model.cluster import Cluster
+from livesteer.model.errors import Unavailable
+
+async def main():
+    log = await open_log(Cluster("run", "", [], [], []), sys.argv[1])
+    _, unlimited = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (200_000, unlimited))  # writes fail from here on, as on a full disk
+    failures = 0
+    for seq in itertools.count(1):
+        while True:
+            try:
+                print(await log.submit(Submission("a", 0, seq, b"%d" % seq, b"%d" % seq + bytes(5000))), flush=True)
+                break
+            except Unavailable:
+                print("full", flush=True)
+                failures += 1
+                if failures == 5:
+                    resource.setrlimit(resource.RLIMIT_FSIZE, (unlimited, unlimited))
+asyncio.run(main())
+"""
+
+
+@pytest.fixture
+async def log(tmp_path):
+    log = await open_log(CLUSTER, tmp_path)
+    yield log
+    await log.close()
+
+
+async def test_files_are_private_and_can_be_replayed_while_in_use(log, tmp_path):
+    await fill(log, 3, [4, 9])
+    await export(log, tmp_path / "copy")
+    assert {file.stat().st_mode & 0o777 for file in tmp_path.iterdir()} == {0o600}
+    script = read_script(log_path(CLUSTER, tmp_path))
+    assert (script.entries, script.steps) == ((await all_entries(log))[:2], [4, 9])
+    assert read_script(tmp_path / "copy") == script
+    await log.close()
+    assert sorted(file.name for file in tmp_path.iterdir()) == ["copy", "log-run.sqlite"]
+
+
+async def test_a_full_disk_and_a_kill_lose_no_ack(tmp_path):
+    with subprocess.Popen([sys.executable, "-c", WRITER, tmp_path], stdout=subprocess.PIPE, text=True) as writer:
+        lines = [writer.stdout.readline().strip() for _ in range(150)]
+        writer.kill()
+    assert lines.count("full") == 5
+    assert [int(line) for line in lines if line != "full"] == list(range(1, 146))
+    log = await open_log(CLUSTER, tmp_path)
+    assert [entry.body for entry in await all_entries(log)][:145] == [b"%d" % n + bytes(5000) for n in range(1, 146)]
+    await log.close()
+
+
+async def test_a_log_deleted_while_in_use_acks_nothing_more(log, tmp_path):
+    await fill(log, 1)
+    for file in tmp_path.iterdir():
+        file.unlink()
+    for cause in ("cannot use", "lost or rolled back"):
+        with pytest.raises(Unavailable, match=cause):
+            await log.submit(command("a", 1))
+
+
+async def test_another_runs_log_is_refused(log, tmp_path):
+    await export(log, tmp_path / "log-other.sqlite")
+    with pytest.raises(Unavailable, match="log of run run"):
+        await open_log(Cluster("other", "", [], [], []), tmp_path)
+
+
+async def test_damaged_and_newer_logs_name_the_cause(log, tmp_path, monkeypatch):
+    await fill(log, 2, [1, 2])
+    for name in ("flipped", "holed"):
+        await export(log, tmp_path / name)
+    for name, change in (
+        ("flipped", "UPDATE records SET record = CAST(replace(record, 'filler', 'killer') AS BLOB)"),
+        ("holed", "DELETE FROM records WHERE position = 1"),
+    ):
+        with closing(sqlite3.connect(tmp_path / name)) as database, database:
+            database.execute(change)
+    (tmp_path / "text").write_text("not a log\n" * 100)
+    for name, cause in (("flipped", "checksum"), ("holed", "follow"), ("text", "not a database"), ("none", "open")):
+        with pytest.raises(UsageError, match=cause):
+            read_script(tmp_path / name)
+    monkeypatch.setattr(records, "FORMAT", 0)
+    with pytest.raises(UsageError, match="upgrade"):
+        read_script(log_path(CLUSTER, tmp_path))
+
+
+async def test_a_run_is_exported_from_its_folder(tmp_path):
+    (tmp_path / FILE_NAME).write_bytes(msgspec.json.encode(CLUSTER))
+    with pytest.raises(UsageError, match="found 0 files"):
+        await export_run(tmp_path, tmp_path / "copy")
+    (data := tmp_path / "gateway0").mkdir()
+    log = await open_log(CLUSTER, data)
+    await fill(log, 1, [7])
+    await export_run(tmp_path, tmp_path / "copy")
+    assert read_script(tmp_path / "copy").steps == [7]
+    for path, cause in ((log_path(CLUSTER, data), "in use"), (tmp_path / "no" / "copy", "cannot write")):
+        with pytest.raises(UsageError, match=cause):
+            await export_run(tmp_path, path)
+    assert await log.submit(command("a", 1)) == 2
+    await log.close()
+
+
+@pytest.mark.parametrize("from_snapshot", [True, False])
+async def test_a_log_in_the_first_format_still_opens(tmp_path, from_snapshot):
+    """Never regenerate the stored file: it stands for the logs that users have."""
+    path = shutil.copy(STORED, log_path(CLUSTER, tmp_path))
+    if not from_snapshot:
+        with closing(sqlite3.connect(path)) as database, database:
+            assert database.execute("DELETE FROM snapshots").rowcount == 1
+    script = read_script(path)
+    assert [entry.body for entry in script.entries] == [b"filler %d " % seq for seq in (1, 2, 3)]
+    assert (script.run_id, script.steps, script.skipped) == ("run", [10, 11, 20], [3])
+    log = await open_log(CLUSTER, tmp_path)
+    assert (log.head, log.saved, log.attempt, log.budget, log.sealed) == (4, 3, 2, 0.03, False)
+    assert (await log.hash_at(4)).hex() == "b293cb45560d37f2c83e9305c60c1928"
+    assert await log.outcomes(1, 1) == [Outcome(2, 11, "failed", 7, (1, 3), "ValueError: dry")]
+    repeat, refused, new = await asyncio.gather(
+        *map(log.submit, [command("filler", 4), command("a", 1), command("a", 2)]), return_exceptions=True
+    )
+    assert (repeat, type(refused), new) == (4, Refused, 5)
+    await log.close()
+
+
+def test_replaying_imports_little():
+    heavy = "{'asyncio', 'aiohttp', 'cryptography'}"
+    code = f"import sys; from livesteer.log import read_script; sys.exit(bool({heavy} & set(sys.modules)))"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0
