@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import threading
 import time
 from collections import Counter
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 from hashlib import sha256
+from queue import SimpleQueue
 from types import SimpleNamespace
 
 import numpy as np
@@ -238,6 +240,27 @@ async def serving(folder, count=1, tls=None, **limits):
             cable.close()
             await front.close()
             await gateway.close()
+
+
+@contextmanager
+def serving_in_thread(folder):
+    """The same, for tests that block."""
+    ready: SimpleQueue = SimpleQueue()
+
+    async def serve():
+        async with serving(folder) as served:
+            served.loop, served.stop = asyncio.get_running_loop(), asyncio.Event()
+            ready.put(served)
+            await served.stop.wait()
+
+    thread = threading.Thread(target=asyncio.run, args=(serve(),), daemon=True)
+    thread.start()
+    served = ready.get(timeout=60)
+    try:
+        yield served
+    finally:
+        served.loop.call_soon_threadsafe(served.stop.set)
+        thread.join(60)
 
 
 async def until(condition, timeout_s: float = 30.0) -> None:

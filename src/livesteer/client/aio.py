@@ -35,7 +35,7 @@ class Object(Declared):
     """A mesh, point set or parameters object. Its declared views and commands are its methods."""
 
     def __init__(self, run: Run, spec: ObjectSpec) -> None:
-        self.spec, self.session, self._timeout_s = spec, run.session, run.timeout
+        self.spec, self.run, self.session = spec, run, run.session
 
     async def query(
         self, view: str, /, *args: Any, timeout: float | None = None, allow_partial: bool = False, **named: Any
@@ -43,20 +43,20 @@ class Object(Declared):
         """Ask for a view at the newest finished step."""
         given = self._view_args(view, args, named)
         request = api.Query(0, self.spec.name, view, given)
-        answer = await self.session.request(request, seconds(timeout, self._timeout_s))
+        answer = await self.session.request(request, seconds(timeout, self.run.timeout))
         return _whole(Reply(answer, self.spec, view, given), allow_partial)
 
     def command(self, name: str, /, *args: Any, timeout: float | None = None, **named: Any) -> asyncio.Future[Ticket]:
         """Send a command. It takes its place in this client's order now; await the result for its ticket."""
         session, spec = self.session, self.spec
-        given = arguments.named(f"{spec.name}.{name}", self._command_params(name), args, named)
+        given = arguments.named(f"{spec.name}.{name}", self.command_params(name), args, named)
         param = _bulky(given)
         array = np.array(given.pop(param)) if param else np.empty(0)
         data = arguments.encoded(given)  # Decoded below, so that a resend is the same whatever the caller changes.
-        timeout_s = seconds(timeout, self._timeout_s + array.nbytes / UPLOAD_BYTES_PER_S)
+        timeout_s = seconds(timeout, self.run.timeout + array.nbytes / UPLOAD_BYTES_PER_S)
         submit = api.Submit(0, "", 0, 0, spec.name, name, codec.decode(data), spec.incarnation)
         order = Order(submit, len(data), session.loop.time() + timeout_s, session.loop.create_future())
-        order.ticket = Ticket(order, session, self._timeout_s)
+        order.ticket = Ticket(order, session, self.run.timeout)
         session.pipeline.add(order, partial(_bulk().upload, self, param, array, timeout_s) if param else None)
         return order.acked
 
@@ -79,7 +79,7 @@ class Object(Declared):
         def wrap(answer: api.Reply, skipped: int) -> Reply:
             return _whole(Reply(answer, self.spec, view, given, skipped), allow_partial)
 
-        return Subscription(Follower(ask, every, seconds(timeout, self._timeout_s)), wrap)
+        return Subscription(Follower(ask, every, seconds(timeout, self.run.timeout)), wrap)
 
     async def gather(self, field: str, **options: Any) -> Any:
         """Fetch a whole field, all from one step."""
@@ -90,7 +90,7 @@ class Object(Declared):
         return _bulk().stream(self, field, **_with_region(options))
 
     def _view_args(self, view: str, args: tuple[Any, ...], named: dict[str, Any]) -> dict[str, Any]:
-        given = arguments.named(f"{self.spec.name}.{view}", self._view_params(view), args, named)
+        given = arguments.named(f"{self.spec.name}.{view}", self.view_params(view), args, named)
         arguments.encoded(given)
         return given
 

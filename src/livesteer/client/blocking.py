@@ -184,6 +184,15 @@ class Run:
         self._known: dict[str, Object] = {}
         self._listed_at = 0.0
 
+    @property
+    def timeout(self) -> float:
+        """The default for every call."""
+        return self._inner.timeout
+
+    @timeout.setter
+    def timeout(self, timeout_s: float) -> None:
+        self._inner.timeout = timeout_s
+
     def __getitem__(self, name: str) -> Object:
         """The object that has this name now. Commands through it never reach a later object of the same name."""
         if name not in self._known:
@@ -191,7 +200,7 @@ class Run:
         elif time.monotonic() - self._listed_at > CATALOGUE_AGE_S_MAX:
             self._listed_at = time.monotonic()
             with suppress(Unavailable, Overloaded):
-                self.objects(min(REFRESH_S, self._inner.timeout))
+                self.objects(min(REFRESH_S, self.timeout))
         if (found := self._known.get(name)) is None:
             raise no_such_object(name, self._known)
         return found

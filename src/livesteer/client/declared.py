@@ -112,12 +112,12 @@ class Declared:
     def _repr_html_(self) -> str:
         return html_table(f"{self.kind} {self.name} {self.domain or ''}", outline(self.spec))
 
-    def _view_params(self, name: str) -> dict[str, Param]:
+    def view_params(self, name: str) -> dict[str, Param]:
         if name not in self.spec.views:
             raise BadRequest(f"{self.name} has no view {name!r}; it has {', '.join(self.spec.views) or 'none'}")
         return self.spec.views[name].params
 
-    def _command_params(self, name: str) -> dict[str, Param]:
+    def command_params(self, name: str) -> dict[str, Param]:
         if name not in self.spec.commands:
             raise BadRequest(f"{self.name} has no command {name!r}; it has {', '.join(self.spec.commands) or 'none'}")
         return self.spec.commands[name].params

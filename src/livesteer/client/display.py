@@ -23,7 +23,8 @@ def summary(value: Any) -> str:
     if isinstance(value, dict):
         return "; ".join(f"{key}: {summary(item)}" for key, item in value.items())
     if isinstance(value, np.ndarray):
-        return summary(value.tolist()) if value.size <= ITEMS_SHOWN_MAX else _array_summary(value)
+        listed = value.size <= ITEMS_SHOWN_MAX and not np.ma.is_masked(value)
+        return summary(value.tolist()) if listed else _array_summary(value)
     if isinstance(value, list | tuple):
         more = [f"and {len(value) - ITEMS_SHOWN_MAX} more"] if len(value) > ITEMS_SHOWN_MAX else []
         return f"[{', '.join([*map(summary, value[:ITEMS_SHOWN_MAX]), *more])}]"

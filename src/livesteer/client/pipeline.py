@@ -227,7 +227,7 @@ class Pipeline:
         elif order is self._flight[0] and not order.live_copies:
             self._refuse_oldest(error)
         else:
-            order.acked.set_exception(_doubt(order, f"{error}; error.ticket.wait() finds out"))
+            order.acked.set_exception(_doubt(order, str(error)))
 
     def _refuse_oldest(self, error: SteeringError) -> None:
         self._settle(self._flight[0], error)
@@ -289,6 +289,6 @@ class Pipeline:
 
 
 def _doubt(order: Order, reason: str) -> Unavailable:
-    error = Unavailable(f"it is not known whether {order.submit.command} was logged, so don't send it again: {reason}")
+    error = Unavailable(f"it is not known whether {order.submit.command} was logged (its ticket will tell): {reason}")
     error.ticket = order.ticket
     return error

@@ -33,7 +33,7 @@ class Connection(msgspec.Struct):
 
 def locate(target: Target, token: str | None, ca: str | os.PathLike[str] | None) -> tuple[list[Place], str]:
     """The token is the one given, else the one in the file or the URL's fragment, else $LIVESTEER_TOKEN."""
-    connection = _load(target)
+    connection = load_connection(target)
     if not connection.gateways:
         raise BadRequest("no gateway is listed; give at least one URL such as http://127.0.0.1:8700")
     places = [_place(url, ca or connection.ca) for url in connection.gateways]
@@ -46,9 +46,13 @@ def locate(target: Target, token: str | None, ca: str | os.PathLike[str] | None)
     return places, token
 
 
-def _load(target: Target) -> Connection:
+def default_target() -> str:
+    return os.environ.get("LIVESTEER_CONNECTION") or os.environ.get("LIVESTEER_DIR") or "run"
+
+
+def load_connection(target: Target) -> Connection:
     if target is None:
-        target = os.environ.get("LIVESTEER_CONNECTION") or os.environ.get("LIVESTEER_DIR") or "run"
+        target = default_target()
     if isinstance(target, str) and "://" in target:
         return Connection(target.split(","))
     if isinstance(target, Mapping):

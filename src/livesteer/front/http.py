@@ -147,7 +147,7 @@ def _check_token(front: Front, request: web.Request) -> web.Response | None:
             raise Unauthorized("send a token in the header `Authorization: Bearer TOKEN`")
         front.admit(request.transport, token.strip())
     except Unauthorized as error:
-        body = text.to_json(_fields(api.Failure.of(0, error)))
+        body = text.to_json(text.fields(api.Failure.of(0, error)))
         return _response(body, 401, {"WWW-Authenticate": "Bearer"})
     return None
 
@@ -196,7 +196,7 @@ async def _view(request: web.Request) -> web.Response:
     reply = await _ask(request, query, options)
     if isinstance(reply, api.Failure):
         return await _failure(reply)
-    body = _fields(reply) | {"complete": not reply.missing}
+    body = text.fields(reply) | {"complete": not reply.missing}
     if reply.missing and not options.allow_partial:
         message = f"{shortfall(reply)}; allow_partial=1 accepts what arrived"
         return await _failure(api.Failure(0, Incomplete.code, message), reply=body)
@@ -217,7 +217,7 @@ async def _command(request: web.Request) -> web.Response:
     ack = await _ask(request, submit, options)
     if isinstance(ack, api.Failure):
         return await _failure(ack, **again)
-    body = _fields(ack) | again
+    body = text.fields(ack) | again
     if not options.wait:
         return await _json(body)
     done = await _ask(request, api.Await(0, ack.index, options.timeout), options)
@@ -297,16 +297,12 @@ async def _ask(request: web.Request, message: Any, options: Options) -> Any:
         return api.Failure.of(0, Unavailable(f"no answer in {options.timeout:g} s"))
 
 
-def _fields(message: api.Message) -> dict[str, Any]:
-    fields = {"type": type(message).__name__} | msgspec.structs.asdict(message)
-    del fields["id"]
-    return fields
-
-
 async def _json(value: Any, status: int = 200) -> web.Response:
     if isinstance(value, api.Failure):
         return await _failure(value)
-    return _response(await text.to_json_gently(_fields(value) if isinstance(value, api.Message) else value), status, {})
+    return _response(
+        await text.to_json_gently(text.fields(value) if isinstance(value, api.Message) else value), status, {}
+    )
 
 
 async def _failure(
@@ -314,7 +310,7 @@ async def _failure(
 ) -> web.Response:
     status = status or STATUSES.get(failure.code, 500)
     wait = {"Retry-After": str(math.ceil(failure.retry_after_s or 1))} if status in (429, 503) else {}
-    return _response(await text.to_json_gently(_fields(failure) | more), status, wait | (headers or {}))
+    return _response(await text.to_json_gently(text.fields(failure) | more), status, wait | (headers or {}))
 
 
 def _response(body: bytes, status: int, headers: dict[str, str]) -> web.Response:

@@ -37,6 +37,13 @@ def plain(value: Any, on_array: Callable[[np.ndarray], Any]) -> Any:
     return value
 
 
+def fields(message: api.Message) -> dict[str, Any]:
+    """A message without its id, which means nothing outside a link."""
+    found = {"type": type(message).__name__} | msgspec.structs.asdict(message)
+    del found["id"]
+    return found
+
+
 def to_json(value: Any) -> bytes:
     return msgspec.json.encode(plain(value, _lists))
 

@@ -1,0 +1,217 @@
+"""The client, from a shell. Imports wait until a command runs, so that --help is quick."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from itertools import islice
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from livesteer.cli.client_options import FREE_ARGUMENTS, connected, connection_options, open_run, parse_arguments
+from livesteer.cli.client_tokens import token
+from livesteer.model.errors import BadRequest, Incomplete, Unavailable, UsageError
+
+if TYPE_CHECKING:
+    from livesteer.client import Object, Run
+
+EXIT_IN_DOUBT = 3
+
+
+def _call(what: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
+    words = click.argument("words", metavar="[VALUE | NAME=VALUE]...", nargs=-1, type=click.UNPROCESSED)
+    return lambda function: click.argument("name", metavar="OBJECT")(click.argument(what)(words(function)))
+
+
+_partial = click.option("--allow-partial", is_flag=True, help="Print what arrived, even if some nodes did not answer.")
+
+
+@click.command()
+@click.option("--nodes", is_flag=True, help="Also list every node, with its agent's own figures.")
+@connected
+def status(run: Run, as_json: bool, nodes: bool) -> None:
+    """Show the step, steering's overhead, and anything that is wrong."""
+    from livesteer.cli import client_output as output
+
+    found = run.status(nodes)
+    output.print_json(found) if as_json else output.show_status(found, nodes)
+
+
+@click.command()
+@click.argument("names", metavar="[OBJECT]...", nargs=-1)
+@connected
+def objects(run: Run, as_json: bool, names: tuple[str, ...]) -> None:
+    """List the simulation's objects. Name one for its fields, views and commands, with units and ranges."""
+    from livesteer.cli import client_output as output
+
+    specs = [run[name].spec for name in names] or [found.spec for found in run.objects().values()]
+    output.print_json({"type": "Catalogue", "objects": specs}) if as_json else output.show_objects(specs, bool(names))
+
+
+@click.command(context_settings=FREE_ARGUMENTS)
+@_call("view")
+@_partial
+@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Also save the reply, as a .npz file.")
+@connected
+def query(
+    run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], allow_partial: bool, out: Path | None
+) -> None:
+    """Look at the newest finished step. `livesteer objects OBJECT` lists the views.
+
+    \b
+    livesteer query water max speed region=estuary
+    livesteer query water probe level at=6000,4000
+    livesteer query water window level region=0,0,6000,4000 shape=200,300 --out level.npz
+    livesteer query water mean level region=district.geojson
+    """
+    from livesteer.cli import client_output as output
+
+    if out is not None and out.suffix != ".npz":
+        raise UsageError(f"--out writes NumPy's .npz format, so name it {out.with_suffix('.npz')}; or use --json")
+    target = run[name]
+    reply = target.query(view, **_view_arguments(target, view, words), allow_partial=True)
+    _check_whole(reply, allow_partial)
+    if out is not None:
+        output.save(reply, out)
+    output.print_json(output.reply_fields(reply)) if as_json else output.show_reply(reply)
+
+
+@click.command(context_settings=FREE_ARGUMENTS)
+@_call("view")
+@click.option("--every", type=click.IntRange(min=1), default=1, metavar="STEPS", help="Steps between updates.")
+@click.option("--count", type=click.IntRange(min=1), help="Stop after this many. [default: when the run ends]")
+@_partial
+@connected
+def watch(
+    run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], every: int, count: Any, allow_partial: bool
+) -> None:
+    """Print a view again as the run goes on, a line for each update.
+
+    \b
+    livesteer watch water max speed --every 10
+    """
+    from livesteer.cli import client_output as output
+
+    target = run[name]
+    updates = target.subscribe(view, **_view_arguments(target, view, words), every=every, allow_partial=True)
+    for reply in islice(updates, count):
+        _check_whole(reply, allow_partial)
+        if as_json:
+            output.print_json(output.reply_fields(reply) | {"skipped": reply.skipped})
+        else:
+            output.show_update(reply)
+
+
+@click.command(context_settings=FREE_ARGUMENTS)
+@_call("command")
+@click.option("--wait/--no-wait", default=True, help="Wait until it is applied, or only until it is durably logged.")
+@connected
+def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, ...], wait: bool) -> None:
+    """Change the simulation. `livesteer objects OBJECT` lists the commands.
+
+    \b
+    livesteer command breach set inflow=400
+    livesteer command water add inflow 25 region=town
+    livesteer command water scatter bed @survey.npy region=0,0,3000,2000
+
+    Exits with 1 if it was refused or not applied, and with 3 if it may yet apply: then look in `livesteer history`
+    before you send it again.
+    """
+    from livesteer.cli import client_output as output
+
+    target = run[name]
+    args = parse_arguments(words, target.command_params(command))
+    try:
+        ticket = target.command(command, **args)
+    except Unavailable as error:
+        if error.ticket is None:
+            raise
+        raise _in_doubt(error) from None
+    answer: dict[str, Any] = {"type": "Ack", "index": ticket.index}
+    try:
+        outcome = ticket.wait() if wait else None
+    except Unavailable as error:
+        if as_json:
+            output.print_json(answer | {"outcome": None})
+        raise _in_doubt(error) from None
+    if as_json:
+        output.print_json(answer | ({"outcome": outcome} if wait else {}))
+    else:
+        click.echo(output.tame(f"Command {ticket.index}: {output.fate(outcome) if wait else 'logged'}"))
+    if outcome is not None and outcome.status != "applied":
+        raise click.exceptions.Exit(1)
+
+
+@click.command()
+@click.option("--after", type=click.IntRange(min=0), metavar="INDEX", help="Start after this. [default: the newest]")
+@click.option("--limit", type=click.IntRange(min=1), default=100, help="The most to list.")
+@click.option("--export", type=click.Path(dir_okay=False, path_type=Path), help="Copy the whole log, for replay.")
+@click.option("--data", type=click.Path(file_okay=False), help="With --export: the SQLite file's folder, if moved.")
+@connection_options
+def history(as_json: bool, after: int | None, limit: int, export: Path | None, data: str | None, **where: Any) -> None:
+    """List who changed what, and at which step.
+
+    --export reads the log itself, so it needs the run's folder, and works after the gateway has stopped.
+    """
+    if export is not None:
+        return _export(where["target"], export, data)
+    from livesteer.cli import client_output as output
+
+    with open_run(**where) as run:
+        records = run.history(after, limit)
+    output.print_json({"type": "Records", "records": records}) if as_json else output.show_history(records)
+
+
+@click.command()
+@click.argument("share", required=False)
+@connected
+def budget(run: Run, as_json: bool, share: str | None) -> None:
+    """Show or set the share of step time that steering may add, as 0.03 or 3%."""
+    from livesteer.cli import client_output as output
+
+    found = run.status()
+    if share is not None:
+        try:
+            found.budget = float(share.removesuffix("%")) / (100 if share.endswith("%") else 1)
+        except ValueError:
+            raise BadRequest(f"{share!r} is not a share; write it as 0.03 or 3%") from None
+        run.set_budget(found.budget)
+    if as_json:
+        output.print_json({"budget": found.budget, "overhead": found.overhead})
+    else:
+        click.echo(f"The budget is {found.budget:.1%} of step time. Steering now takes {found.overhead:.1%}.")
+
+
+def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> dict[str, Any]:
+    return parse_arguments(words, target.view_params(view))
+
+
+def _check_whole(reply: Any, allow_partial: bool) -> None:
+    from livesteer.client.reply import shortfall
+
+    if not reply.complete and not allow_partial:
+        raise Incomplete(f"{shortfall(reply)}; --allow-partial prints what arrived")
+
+
+def _in_doubt(error: Unavailable) -> click.ClickException:
+    failure = click.ClickException(f"{error}\nIt may yet apply. See `livesteer history` before you send it again.")
+    failure.exit_code = EXIT_IN_DOUBT  # type: ignore[misc]
+    return failure
+
+
+def _export(target: str | None, path: Path, data: str | None) -> None:
+    import asyncio
+
+    from livesteer.client.places import default_target
+    from livesteer.log import export_run
+
+    target = target or default_target()
+    if "://" in target:
+        raise UsageError("--export reads the log itself; run it on the gateway's machine, with --dir the run's folder")
+    folder = Path(target).parent if Path(target).is_file() else Path(target)
+    asyncio.run(export_run(folder, path, data))
+    click.echo(f"Wrote {path}")
+
+
+COMMANDS = [status, objects, query, watch, command, history, budget, token]

@@ -1,0 +1,177 @@
+"""What the client's commands print. Text from the run or its users is never taken for markup or escape codes."""
+
+from __future__ import annotations
+
+import time
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import click
+import numpy as np
+
+from livesteer.client import Reply, display
+from livesteer.client.declared import outline
+from livesteer.client.reply import spans
+from livesteer.model.entries import Outcome
+from livesteer.model.spec import ObjectSpec
+from livesteer.wire import api
+
+ROWS_SHOWN_MAX = 40
+NAMES_SHOWN_MAX = 8
+PIPE_COLUMNS = 10_000  # so that a line is never folded for grep
+_COLOURS = {"ok": "green", "running": "green", "ended": "cyan", "waiting": "yellow", "silent": "yellow"}
+_COLOURS |= dict.fromkeys(("stalled", "lost", "never seen", "problem", "held up by", "INCOMPLETE"), "bold red")
+
+
+def print_json(value: Any) -> None:
+    from livesteer.front.text import fields, to_json
+
+    click.echo(to_json(fields(value) if isinstance(value, api.Message) else value))
+
+
+def reply_fields(reply: Reply) -> dict[str, Any]:
+    names = ("attempt", "step", "time", "index", "result", "missing", "ended", "complete")
+    return {"type": "Reply"} | {name: getattr(reply, name) for name in names}
+
+
+def tame(text: str) -> str:
+    return "".join(letter if letter.isprintable() else ascii(letter)[1:-1] for letter in text)
+
+
+def table(rows: Iterable[Sequence[str]], headings: Sequence[str] = (), title: str = "") -> None:
+    from rich.console import Console
+    from rich.table import Table
+    from rich.text import Text
+
+    grid = Table(box=None, show_header=bool(headings), pad_edge=False)
+    rows = list(rows)
+    for heading in headings or [""] * len(rows[0] if rows else ()):
+        grid.add_column(Text(tame(heading)), overflow="fold")
+    for row in rows:
+        grid.add_row(*(Text(tame(cell), _COLOURS.get(cell, "")) for cell in row))
+    console = Console()
+    if not console.is_terminal:
+        console.width = PIPE_COLUMNS
+    with console.capture() as captured:
+        if title:
+            console.print(Text(tame(title), "bold"))
+        console.print(grid)
+    click.echo("\n".join(line.rstrip() for line in captured.get().splitlines()), color=True)
+
+
+def show_status(status: api.Status, nodes: bool) -> None:
+    rows = [("run", f"{status.run_id}, attempt {status.attempt}, through {status.gateway}"), ("state", status.state)]
+    if status.holding_up:
+        rows.append(("held up by", _some(status.holding_up)))
+    if status.step is not None:
+        rows.append(("step", f"{status.step}, time {status.time or 0:g}, {status.step_s * 1e3:.3g} ms a step"))
+    rows += [
+        ("overhead", f"{status.overhead:.1%} of step time; the budget is {status.budget:.1%}"),
+        ("ranks", f"{status.ranks_reachable} of {status.ranks} reachable"),
+        ("nodes", _tally({node.name: node.state for node in status.nodes})),
+        ("stations", _tally(status.stations)),
+        ("pieces", ", ".join(f"{name} {count:,}" for name, count in status.pieces.items())),
+        ("commands", f"{status.logged} logged, {status.applied} applied"),
+        *(("problem", problem) for problem in status.problems),
+    ]
+    table(row for row in rows if row[1])
+    if nodes:
+        click.echo()
+        listed = [(n.name, n.state, n.station or "-", spans(n.ranks), _arguments(n.detail)) for n in status.nodes]
+        table(listed, ("node", "state", "station", "ranks", "figures"))
+
+
+def show_objects(specs: Sequence[ObjectSpec], in_full: bool) -> None:
+    if in_full:
+        for spec in specs:
+            where = f" over {display.summary(spec.domain)}" if spec.domain else ""
+            table(outline(spec), title=f"{spec.name}: {spec.kind}{where}")
+        return
+    rows = [
+        (spec.name, spec.kind, *(", ".join(names) for names in (spec.fields or spec.params, spec.views, spec.commands)))
+        for spec in specs
+    ]
+    table(rows, ("object", "kind", "holds", "views", "commands"))
+
+
+def show_reply(reply: Reply) -> None:
+    columns = reply.value if isinstance(reply.value, dict) else {}
+    lengths = {len(column) if isinstance(column, np.ndarray) and column.ndim else -1 for column in columns.values()}
+    if len(lengths) != 1 or (count := lengths.pop()) < 0:
+        return table(display.rows(reply), title=reply.title)
+    rows = zip(*(map(display.summary, column[:ROWS_SHOWN_MAX]) for column in columns.values()), strict=True)
+    table(rows, list(map(str, columns)), reply.title)
+    more = [("shown", f"{ROWS_SHOWN_MAX} of {count} rows; --json or --out has them all")] * (count > ROWS_SHOWN_MAX)
+    if rest := display.rows(reply)[len(columns) :] + more:
+        table(rest)
+
+
+def show_update(reply: Reply) -> None:
+    results = "  ".join(text if name == "value" else f"{name} {text}" for name, text in display.rows(reply))
+    click.echo(tame(f"step {reply.step}  time {reply.time:g}  {results}"))
+
+
+def show_history(records: Sequence[api.Record]) -> None:
+    rows = [
+        (
+            str(record.index),
+            time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(record.command.logged_at)),
+            record.command.user,
+            f"{record.command.key.rpartition('#')[0]}.{record.command.name} {_arguments(record.command.args)}",
+            fate(record.outcome),
+        )
+        for record in records
+    ]
+    table(rows, ("index", "logged", "by", "command", "outcome"))
+
+
+def fate(outcome: Outcome | None) -> str:
+    if outcome is None:
+        return "waiting"
+    words = {"deleted": "not applied: its object was deleted", "not_applied": "not applied: the run ended first"}
+    text = words.get(outcome.status, outcome.status) + ("" if outcome.step is None else f" at step {outcome.step}")
+    if outcome.status == "applied" and outcome.pieces is not None:
+        text += f" to {outcome.pieces} piece{'s' * (outcome.pieces != 1)}"
+    ranks = f" on ranks {spans(list(outcome.ranks))}" if outcome.ranks else ""
+    return text + ranks + (f": {outcome.error}" if outcome.error else "")
+
+
+def save(reply: Reply, path: Path) -> None:
+    """Every result under its own name, with the columns of a table as `value.NAME`."""
+    arrays = {"step": reply.step, "time": reply.time, "attempt": reply.attempt, "complete": reply.complete}
+    for name, item in reply.result.items():
+        arrays |= {f"{name}.{key}": part for key, part in item.items()} if isinstance(item, dict) else {name: item}
+    try:
+        kept: dict[str, Any] = {name: _without_objects(name, item) for name, item in arrays.items() if item is not None}
+        np.savez(path, **kept)
+    except ValueError as error:
+        raise click.ClickException(f"this reply doesn't fit in arrays ({error}); use --json") from None
+
+
+def _without_objects(name: str, item: Any) -> np.ndarray:
+    array = np.asarray(item)
+    if array.dtype.hasobject:
+        raise ValueError(f"{name} is not made of numbers or text")
+    return array
+
+
+def _arguments(args: dict[str, Any]) -> str:
+    return " ".join(
+        f"{name}={value.get('type') if isinstance(value, dict) and 'coordinates' in value else display.summary(value)}"
+        for name, value in args.items()
+        if value is not None
+    )
+
+
+def _some(names: Sequence[str]) -> str:
+    more = len(names) - NAMES_SHOWN_MAX
+    return ", ".join(names[:NAMES_SHOWN_MAX]) + (f" and {more} more" if more > 0 else "")
+
+
+def _tally(states: dict[str, str]) -> str:
+    return ", ".join(
+        f"{count} {state}" + ("" if state == "ok" else f" ({_some([n for n in states if states[n] == state])})")
+        for state, count in Counter(states.values()).most_common()
+    )

@@ -1,0 +1,79 @@
+"""`livesteer token`: who may watch and who may steer. It works on the run's folder, and needs no gateway."""
+
+from __future__ import annotations
+
+import json
+import os
+import time
+from pathlib import Path
+
+import click
+
+from livesteer.cli import launch_options as options
+from livesteer.cli.client_options import json_option
+from livesteer.front import tokens
+from livesteer.model.cluster import load_cluster
+from livesteer.model.errors import UsageError
+
+
+@click.group()
+def token() -> None:
+    """Give each researcher a token, or take it away."""
+
+
+@token.command()
+@click.argument("user")
+@click.option("--steer/--watch", default=False, help="Whether they may send commands, or only look.")
+@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write it in a connection file for them.")
+@options.folder
+def add(folder: Path, user: str, steer: bool, out: Path | None) -> None:
+    """Make a token and print it. Only its hash is kept, so it can't be shown again. USER appears in the history."""
+    load_cluster(folder)
+    if out is None:
+        return click.echo(tokens.issue(folder, user, steer))
+    from livesteer.client.places import load_connection
+
+    ours = load_connection(folder)
+    if out.exists():
+        raise UsageError(f"{out} exists; name a new file")
+    made = tokens.issue(folder, user, steer)
+    theirs = {"gateways": ours.gateways, "token": made} | ({"ca": os.path.abspath(ours.ca)} if ours.ca else {})
+    try:
+        with open(out, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+            print(json.dumps(theirs), file=file)
+    except OSError:
+        tokens.revoke(folder, tokens.Keyring(folder).check(made).id)
+        raise
+    click.echo(f"Wrote {out}. With it, {user} may {'steer' if steer else 'watch'}.")
+
+
+@token.command("list")
+@options.folder
+@json_option
+def list_(folder: Path, as_json: bool) -> None:
+    """List the valid tokens."""
+    from livesteer.cli import client_output as output
+
+    load_cluster(folder)
+    grants = tokens.grants(folder)
+    if as_json:
+        listed = [{"id": g.id, "user": g.user, "can_steer": g.can_steer, "issued_at": g.issued_at} for g in grants]
+        return output.print_json(listed)
+    rows = [
+        (g.id, g.user, "steer" if g.can_steer else "watch", time.strftime("%F %R", time.localtime(g.issued_at)))
+        for g in grants
+    ]
+    output.table(rows, ("id", "user", "may", "issued"))
+
+
+@token.command()
+@click.argument("who", metavar="USER_OR_ID")
+@options.folder
+def revoke(folder: Path, who: str) -> None:
+    """Revoke all of a user's tokens, or one by its id. Connections that use them are closed."""
+    load_cluster(folder)
+    revoked = tokens.revoke(folder, who)
+    if not revoked:
+        raise UsageError("no token has that user or id; see `livesteer token list`")
+    for grant in revoked:
+        click.echo(f"Revoked {grant.id}, of {grant.user}")

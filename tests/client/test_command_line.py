@@ -1,0 +1,109 @@
+"""The client's commands, from a shell."""
+
+import json
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+from livesteer.cli import main
+from livesteer.wire import api
+from tests.front.fake import serving_in_thread
+
+
+@pytest.fixture
+def served(tmp_path):
+    cluster = {"run_id": "run-1", "secret": "s", "gateways": [], "stations": [], "nodes": []}
+    (tmp_path / "cluster.json").write_text(json.dumps(cluster))
+    with serving_in_thread(tmp_path) as served:
+        (tmp_path / "connection.json").write_text(json.dumps({"gateways": [served.url], "token": served.token}))
+        yield served
+
+
+@pytest.fixture
+def shell(served, monkeypatch):
+    monkeypatch.chdir(served.folder)
+
+    def shell(*words, status=0):
+        result = CliRunner().invoke(main, words, env={"LIVESTEER_DIR": str(served.folder)}, catch_exceptions=False)
+        assert result.exit_code == status, result.output
+        return result.output
+
+    return shell
+
+
+def test_status_names_the_overhead_the_budget_and_the_node_that_holds_up_the_step(shell):
+    lines = [" ".join(line.split()) for line in shell("status", "--nodes").splitlines()]
+    assert {"held up by node1", "overhead 1.2% of step time; the budget is 5.0%", "problem [b]x"} <= set(lines)
+    assert "node1 silent - 2-3" in lines
+    assert json.loads(shell("status", "--json"))["holding_up"] == ["node1"]
+
+
+def test_objects_are_listed_and_described(shell):
+    assert "window, echo" in shell("objects")
+    assert "Gives back its arguments." in shell("objects", "water")
+    assert json.loads(shell("objects", "--json"))["objects"][0]["fields"]["level"]["unit"] == "m"
+
+
+@pytest.mark.parametrize(
+    "words",
+    [("12", "-1,0,2,3"), ("region=-1,0,2,3", "12"), ("--region", "-1,0,2,3", "--text=12"), ("12", "[-1,0,2,3]")],
+)
+def test_arguments_can_be_written_in_several_ways(shell, words):
+    value = json.loads(shell("query", "water", "echo", *words, "--json"))["result"]["value"]
+    assert value == {"text": "12", "region": [-1, 0, 2, 3]}
+
+
+def test_a_reply_is_saved_and_an_incomplete_one_is_an_error(served, shell):
+    served.world.missing = [api.Gap("node1", [2], "silent")]
+    assert "--allow-partial" in shell("query", "water", "window", "level", "--out", "a.npz", status=1)
+    assert not (served.folder / "a.npz").exists()
+    assert "INCOMPLETE" in shell("query", "water", "window", "level", "--allow-partial", "--out", "a.npz")
+    with np.load("a.npz") as saved:
+        assert (saved["mask"].sum(), saved["value"][0, 2], saved["unit"], saved["complete"]) == (4, np.inf, "m", False)
+
+
+def test_commands_reach_the_history_and_their_text_stays_text(shell):
+    np.save("bed.npy", np.ones((2, 2)))
+    assert shell("command", "water", "add", "level", "-2.5") == "Command 1: applied at step 0 to 3 pieces\n"
+    assert json.loads(shell("command", "water", "scatter", "level", "@bed.npy", "--no-wait", "--json"))["index"] == 2
+    shell("command", "water", "add", "level", "1", "region=[red]\x1b[2J")
+    assert "no such field" in shell("command", "water", "add", "nothing", "1", status=1)
+    history = shell("history")
+    assert "value=-2.5" in history and "values=[[1, 1], [1, 1]]" in history and "region=[red]\\x1b[2J" in history
+    assert [record["index"] for record in json.loads(shell("history", "--after", "1", "--json"))["records"]] == [2, 3]
+
+
+@pytest.mark.parametrize("unanswered", [api.Submit, api.Await])
+def test_a_command_that_may_yet_apply_has_its_own_exit_status(served, shell, unanswered):
+    served.gateway.intercept = lambda request, respond: isinstance(request, unanswered)
+    assert "may yet apply" in shell("command", "water", "add", "level", "1", "--timeout", "1.5", status=3)
+
+
+def test_watch_prints_a_line_for_each_update(served, shell):
+    def advance(request, respond):
+        served.world.step += 3 * isinstance(request, api.Query)
+
+    served.gateway.intercept = advance
+    updates = [json.loads(line) for line in shell("watch", "water", "echo", "--count", "3", "--json").splitlines()]
+    assert [(update["step"], update["skipped"]) for update in updates] == [(3, 0), (6, 2), (9, 2)]
+    assert shell("watch", "water", "window", "level", "--count", "1").startswith("step 12  time 6  [[0, nan")
+
+
+def test_the_budget_is_a_share_or_a_percentage(shell):
+    assert "3.0%" in shell("budget", "3%")
+    assert json.loads(shell("budget", "--json"))["budget"] == 0.03
+    assert "not a share" in shell("budget", "3,5", status=1)
+
+
+def test_a_token_from_issue_to_revocation(served, shell):
+    (served.folder / "bo.token").write_text(shell("token", "add", "bo"), "utf-8-sig", newline="\r\n")
+    assert "only watch" in shell("command", "water", "add", "level", "1", "--token-file", "bo.token", status=1)
+    shell("token", "add", "cy", "--steer", "--out", "cy.json")
+    shell("command", "water", "add", "level", "1", "--dir", "cy.json")
+    assert " cy " in shell("history")
+    assert [grant["user"] for grant in json.loads(shell("token", "list", "--json"))] == ["ada", "bo", "cy"]
+    shell("token", "revoke", "cy")
+    assert " cy " not in shell("token", "list")
+    assert "revoked" in shell("status", "--dir", "cy.json", status=1)
+    assert "no token has" in shell("token", "revoke", "cy", status=2)

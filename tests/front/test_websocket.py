@@ -1,0 +1,105 @@
+"""The WebSocket interface, as a browser sees it."""
+
+import asyncio
+import json
+import struct
+
+import aiohttp
+import numpy as np
+import pytest
+
+from livesteer.front import tokens
+from tests.front.fake import until
+
+
+async def receive(socket):
+    message = await socket.receive(timeout=30)
+    if message.type is aiohttp.WSMsgType.TEXT:
+        return json.loads(message.data)
+    start = 4 + struct.unpack_from("<I", message.data)[0]
+
+    def array(item):
+        if "$array" not in item:
+            return item
+        assert (start + item["offset"]) % 8 == 0
+        count = int(np.prod(item["shape"]))
+        return np.frombuffer(message.data, item["$array"], count, start + item["offset"]).reshape(item["shape"])
+
+    return json.loads(message.data[4:start], object_hook=array)
+
+
+async def ask(socket, kind, id=1, **fields):
+    await socket.send_json({"type": kind, "id": id, **fields})
+    return await receive(socket)
+
+
+@pytest.fixture
+async def socket(served, web):
+    async with web.ws_connect("/api/ws", max_msg_size=0) as socket:
+        assert (await ask(socket, "Login", token=served.token))["user"] == "ada"
+        yield socket
+
+
+@pytest.mark.parametrize("first", ['{"type": "Login", "id": 0, "token": "x"}', '{"type": "Inspect", "id": 0}', "?"])
+async def test_the_first_message_must_be_a_good_login(served, web, first):
+    async with web.ws_connect("/api/ws") as socket:
+        await socket.send_str(first)
+        assert (await receive(socket))["type"] == "Failure"
+        assert (await socket.receive(timeout=30)).type is aiohttp.WSMsgType.CLOSE
+    assert not served.gateway.requests
+
+
+async def test_arrays_travel_as_aligned_bytes(served, socket):
+    served.world.missing = [{"node": "node1"}]
+    reply = await ask(socket, "Query", 7, object="water", view="window", args={"shape": [3, 5]})
+    assert reply["id"] == 7 and reply["result"]["mask"].sum() == 5
+    np.testing.assert_array_equal(reply["result"]["value"][0], [0, np.nan, np.inf, -np.inf, 4])
+
+
+async def test_commands_are_acked_and_a_bad_message_does_not_end_the_socket(socket):
+    assert (await ask(socket, "Query", 5, object=3))["id"] == 5
+    command = {"client": "c", "born": 0, "seq": 1, "object": "water", "command": "add", "args": {"field": "level"}}
+    assert (await ask(socket, "Submit", **command))["index"] == 1
+    assert (await ask(socket, "Await", index=1))["outcome"]["status"] == "applied"
+
+
+async def test_a_subscription_skips_and_says_so_until_the_run_ends(served, socket):
+    first = await ask(socket, "Subscribe", 3, object="water", view="window", every=2, interval_s=0, float32=True)
+    assert (first["step"], first["skipped"], first["result"]["value"].dtype) == (0, 0, np.float32)
+    served.world.step = 7
+    assert (await receive(socket))["skipped"] == 2
+    served.world.step, served.world.ended = 8, True
+    assert (await receive(socket))["ended"]
+    assert (await ask(socket, "Ping"))["type"] == "Ping"
+
+
+async def test_subscriptions_can_be_cancelled_and_are_bounded(served, socket):
+    served.front.limits.subscriptions_max = 2
+    answers = [await ask(socket, "Subscribe", id, object="water", view="echo") for id in (1, 2, 3)]
+    assert [answer.get("code") for answer in answers] == [None, None, "overloaded"]
+    await socket.send_json({"type": "Cancel", "id": 1})
+    assert (await ask(socket, "Subscribe", 4, object="water", view="echo", every=0))["code"] == "bad_request"
+    served.world.step = 1
+    assert (await receive(socket))["id"] == 2
+    assert (await ask(socket, "Ping"))["type"] == "Ping"
+
+
+async def test_a_subscriber_that_does_not_read_is_not_queued_for(served, socket):
+    args = {"shape": [1000, 2000]}
+    await socket.send_json({"type": "Subscribe", "id": 1, "object": "water", "view": "window", "args": args})
+    await until(lambda: served.gateway.counters["Query"])
+    for served.world.step in range(1, 20):
+        await asyncio.sleep(0.06)
+    assert served.gateway.counters["Query"] < 8
+    replies = [await receive(socket)]
+    while replies[-1]["step"] < 19:
+        replies.append(await receive(socket))
+    assert sum(1 + reply["skipped"] for reply in replies[1:]) == 19 - replies[0]["step"]
+
+
+async def test_revocation_closes_the_socket(served, socket):
+    await ask(socket, "Subscribe", object="water", view="echo")
+    tokens.revoke(served.folder, "ada")
+    assert (await receive(socket))["code"] == "unauthorized"
+    await until(lambda: not served.front.doors.open)
+    assert served.gateway.callers[-1].gone
