@@ -8,7 +8,7 @@ WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? 2 : cores < 36 ? cores 
 
 export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 
-.PHONY: demo test lint tools warm clean
+.PHONY: demo test test-install lint tools warm clean
 
 demo: $(VENV)/.base
 	exec $(VENV)/bin/livesteer demo $(DEMO)
@@ -21,6 +21,10 @@ lint: $(VENV)/.dev
 	$(VENV)/bin/ruff format --check .
 	$(VENV)/bin/mypy
 	$(VENV)/bin/lint-imports
+
+# The wheel, and the last commit by its git URL, each in a new environment outside the checkout.
+test-install: $(VENV)/.dev
+	.ci/check-install $(VENV)/bin/python
 
 tools:
 	.ci/install-tools

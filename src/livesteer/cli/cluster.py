@@ -10,10 +10,19 @@ from typing import Any
 
 import click
 import msgspec
+from msgspec.structs import astuple, replace
 
 from livesteer.cli import launch_options as options
 from livesteer.launch import roles, roster, system
-from livesteer.launch.folder import CONNECTION, issue_owner_token, private_folder, write_cluster, write_connection
+from livesteer.launch.folder import (
+    CONNECTION,
+    ETCD_FILES,
+    issue_owner_token,
+    private_folder,
+    write_cluster,
+    write_connection,
+    write_private,
+)
 from livesteer.launch.hosts import expand_hosts
 from livesteer.launch.nursery import Job, Nursery
 from livesteer.launch.plan import PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
@@ -37,24 +46,46 @@ LOOPBACK = "127.0.0.1"
 @options.budget
 @options.shared_cores
 @options.shm_dir
+@click.option("--resume", is_flag=True, help="Move the folder's run to these hosts, keeping its log and tokens.")
 @click.option("--force", is_flag=True, help="Replace the folder's run with a new one. Its log stays on disk.")
-def init(folder: Path, https: bool, ca: Path | None, force: bool, **given: Any) -> None:
+def init(folder: Path, https: bool, ca: Path | None, resume: bool, force: bool, **given: Any) -> None:
     """Write a new run's folder: addresses, secrets and a first token.
 
     Put it on a shared file system, or copy it to every machine. With no hosts, all addresses are on loopback.
     """
-    if (folder / FILE_NAME).exists() and not force:
-        raise UsageError(f"{folder} already holds a run. Start its roles to resume it, or use --force for a new one")
     cluster = _plan(**given)
+    if resume:
+        cluster = _moved(load_cluster(folder), cluster)
+    elif (folder / FILE_NAME).exists() and not force:
+        raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
     private_folder(folder)
+    credentials = {key: _copy_into(folder, getattr(cluster.log, key), f"etcd-{key[:-5]}.pem") for key in ETCD_FILES}
     urls = [f"{'https' if https or ca else 'http'}://{place.public}" for place in cluster.gateways]
     write_connection(folder, urls, issue_owner_token(folder), ca)
-    write_cluster(folder, cluster)
     click.echo(f"Run {cluster.run_id} is in {folder}. Clients need {CONNECTION} from there. Start:")
-    for kind in ("log", "gateway", "station"):
-        if hosts := _hosts_of(kind, cluster):
-            click.echo(f"  livesteer {kind:7}  on {','.join(hosts)}")
-    click.echo(f"  livesteer agent    on each of the {len(cluster.nodes)} nodes")
+    for kind in ("log", "gateway", "station", "agent"):
+        hosts = _hosts_of(kind, cluster)
+        write_private(folder / "hosts" / kind, "".join(f"{host}\n" for host in hosts).encode())
+        if hosts:
+            where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / 'hosts' / kind}"
+            click.echo(f"  livesteer {kind:7}  on {where}")
+    write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
+
+
+def _copy_into(folder: Path, source: str | None, name: str) -> str | None:
+    if source:
+        write_private(folder / name, (folder / source).read_bytes())
+    return source and name
+
+
+def _moved(old: Cluster, new: Cluster) -> Cluster:
+    if old.log.peers != new.log.peers:
+        raise UsageError(f"the run's log members can't be moved, added or removed; they are {old.log.peers or 'none'}")
+    if len(new.gateways) != len(old.gateways):
+        raise UsageError(f"the run has {len(old.gateways)} gateways, and resumes only with as many")
+    if new.log.endpoints and not old.log.endpoints:
+        raise UsageError("the run's log is in SQLite, and can't be moved to etcd")
+    return replace(new, run_id=old.run_id, secret=old.secret, log=new.log if new.log.endpoints else old.log)
 
 
 def _plan(
@@ -77,11 +108,15 @@ def _plan(
     names = [socket.gethostname()] if nodes is None else expand_hosts(nodes, distinct=True)
     hosts = [LOOPBACK] if nodes is None else names
     gateways = hosts[:1] if gateway_hosts is None else expand_hosts(gateway_hosts)
+    if len(gateways) == 2 and not rest["etcd"].endpoints:
+        raise UsageError("a log on two hosts can't survive losing either; name one gateway host, or three and more")
     stations = cell_leaders(hosts, cell_size) if station_hosts is None else expand_hosts(station_hosts)
     return plan_cluster(names, gateways, stations, count_up_from(port), shm_dir=str(shm_dir), **rest)
 
 
 def _hosts_of(kind: str, cluster: Cluster) -> list[str]:
+    if kind == "agent":
+        return cluster.nodes
     addresses = {
         "gateway": [place.tree for place in cluster.gateways],
         "station": cluster.stations,
@@ -182,7 +217,7 @@ def ps(folder: Path, as_json: bool) -> None:
     if as_json:
         return click.echo(msgspec.json.encode(processes))
     width = max((len(process.node) for process in processes), default=4)
-    for role, name, node, pid in [("ROLE", "NAME", "NODE", "PID"), *map(msgspec.structs.astuple, processes)]:
+    for role, name, node, pid in [("ROLE", "NAME", "NODE", "PID"), *map(astuple, processes)]:
         click.echo(f"{role:8} {name:10} {node:{width}} {pid:>8}")
 
 

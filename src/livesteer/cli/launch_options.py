@@ -2,6 +2,9 @@
 
 from __future__ import annotations
 
+import os
+from collections.abc import Callable
+from functools import wraps
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -9,6 +12,8 @@ from urllib.parse import urlsplit
 import click
 
 from livesteer.launch.plan import CELL_SIZE_DEFAULT
+from livesteer.model.cluster import LogPlace
+from livesteer.model.errors import UsageError
 
 COUNT = click.IntRange(min=1)
 FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
@@ -31,15 +36,34 @@ def _etcd_urls(ctx: click.Context, param: click.Parameter, text: str | None) -> 
     return urls
 
 
+def etcd(command: Callable[..., None]) -> Callable[..., None]:
+    """Several options, which reach the command as one LogPlace."""
+
+    @click.option("--etcd", metavar="URL,...", callback=_etcd_urls, help="Keep the log in this existing etcd.")
+    @click.option("--etcd-ca", type=FILE, help="The certificate that signed that etcd's.")
+    @click.option("--etcd-cert", type=FILE, help="A client certificate for it.")
+    @click.option("--etcd-key", type=FILE, help="That certificate's key.")
+    @click.option("--etcd-user", help="A user of that etcd, whose password is in LIVESTEER_ETCD_PASSWORD.")
+    @wraps(command)
+    def with_etcd(etcd: list[str], **given: Any) -> None:
+        values = [given.pop(f"etcd_{name}") for name in ("ca", "cert", "key", "user")]
+        ca, cert, key, user = (value and str(value) for value in values)
+        password = os.environ.get("LIVESTEER_ETCD_PASSWORD") if user else None
+        if any(values) and not etcd:
+            raise UsageError("credentials are for an existing etcd; name it with --etcd")
+        if user and not password:
+            raise UsageError("--etcd-user needs the user's password in LIVESTEER_ETCD_PASSWORD")
+        command(etcd=LogPlace(etcd, ca_file=ca, cert_file=cert, key_file=key, user=user, password=password), **given)
+
+    return with_etcd
+
+
 folder = click.option(
     "--dir", "-d", "folder", type=FOLDER, default="run", envvar="LIVESTEER_DIR", help="The run's folder."
 )
 cell_size = click.option("--cell-size", type=COUNT, default=CELL_SIZE_DEFAULT, help="Nodes to a station, at most.")
 budget = click.option(
     "--budget", type=Number(0, 1, min_open=True), default=0.05, help="The share of step time that steering may add."
-)
-etcd = click.option(
-    "--etcd", metavar="URL,...", callback=_etcd_urls, help="Keep the log in this existing etcd, and start none."
 )
 shared_cores = click.option(
     "--shared-cores/--own-cores",

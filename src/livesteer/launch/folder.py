@@ -15,6 +15,7 @@ from livesteer.model.cluster import FILE_NAME, Cluster
 from livesteer.model.errors import SteeringError
 
 CONNECTION = "connection.json"
+ETCD_FILES = ("ca_file", "cert_file", "key_file")  # fields of LogPlace
 OWNER = "owner"  # the user that connection.json's token belongs to
 
 
@@ -32,11 +33,25 @@ def private_folder(path: Path) -> Path:
     return path
 
 
-def write_json(path: Path, content: Any) -> None:
+def write_private(path: Path, content: bytes) -> None:
     """Readers see the old file or the whole new one, and only this user can read either."""
     with tempfile.NamedTemporaryFile(dir=private_folder(path.parent), prefix=".", delete=False) as file:
-        file.write(msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+        file.write(content)
     os.replace(file.name, path)
+
+
+def write_json(path: Path, content: Any) -> None:
+    write_private(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+
+
+def sync_files(folder: Path, *names: str) -> None:
+    """For the files that hold a run's identity: without them its log can't be opened after a power cut."""
+    for path in [*(folder / name for name in names), folder]:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def new_identity() -> tuple[str, str]:
@@ -51,6 +66,7 @@ def run_folder(folder: Path, cluster: Cluster, data: Path | None = None) -> Path
 
 def write_cluster(folder: Path, cluster: Cluster) -> None:
     write_json(folder / FILE_NAME, cluster)
+    sync_files(folder, FILE_NAME)
 
 
 def write_connection(folder: Path, urls: list[str], token: str, ca: Path | None = None) -> None:

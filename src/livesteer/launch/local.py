@@ -27,6 +27,7 @@ from livesteer.launch.folder import (
     issue_owner_token,
     private_folder,
     run_folder,
+    sync_files,
     write_cluster,
     write_connection,
     write_json,
@@ -40,7 +41,7 @@ from livesteer.launch.roster import SIMULATION, Process
 from livesteer.launch.routes import Route, seen_from
 from livesteer.launch.simulation import SALTMARSH, under_mpi
 from livesteer.launch.system import ONE_THREAD, raise_descriptor_limit
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
 from livesteer.model.errors import SteeringError, UsageError
 
 if TYPE_CHECKING:
@@ -82,7 +83,7 @@ class LocalCluster:
     ranks: int = 4
     cell_size: int = CELL_SIZE_DEFAULT
     gateways: int = 1  # more than one means a log in etcd
-    etcd: Sequence[str] = ()  # an existing etcd's client URLs
+    etcd: Sequence[str] | LogPlace = ()  # an existing etcd: its client URLs, or those and credentials
     saltmarsh: Sequence[str] | None = ()  # its extra options; None starts no simulation
     command: Sequence[str] | None = None  # another simulation, instead of Saltmarsh
     mpi: bool = False
@@ -100,6 +101,7 @@ class LocalCluster:
         self._claims = Claims()
         self._jobs: dict[str, Job] = {}
         self._held = set(self.held)
+        self._etcd = self.etcd if isinstance(self.etcd, LogPlace) else LogPlace(list(self.etcd))
         if min(self.nodes, self.ranks, self.cell_size, self.gateways) < 1:
             raise UsageError("nodes, ranks, cell_size and gateways must each be at least 1")
 
@@ -133,7 +135,7 @@ class LocalCluster:
     # Starting
 
     def _prepare(self) -> None:
-        if self.gateways > 1 and not self.etcd and not self.resume:
+        if self.gateways > 1 and not self._etcd.endpoints and not self.resume:
             from livesteer.log.member import require_etcd
 
             require_etcd()
@@ -146,12 +148,13 @@ class LocalCluster:
         private_folder(self.folder / roster.FOLDER)
         self.run_folder = run_folder(self.folder, self.cluster)
         self.logs = private_folder(self.run_folder / "output")
-        self.checkpoints = self.run_folder / "checkpoints"
+        self.checkpoints = private_folder(self.run_folder / "checkpoints")
         self.token = saved.token if saved else issue_owner_token(self.folder)
         self.urls = [f"http://{place.public}" for place in self._seen_from("client").gateways]
         write_cluster(self.folder, self._seen_from("ranks"))
         options = list(self.saltmarsh or ())
         write_json(self.folder / SAVED, Saved(self.cluster, self.token, self.ranks, self.cell_size, options))
+        sync_files(self.folder, SAVED)
 
     def _plan(self, old: Cluster | None) -> Cluster:
         nodes = [f"node{index}" for index in range(self.nodes)]
@@ -167,7 +170,7 @@ class LocalCluster:
             for address in members:
                 self._claims.same_port(address.rpartition("/")[2])
         gateways = [] if old else [HOST] * self.gateways
-        cluster = plan_cluster(nodes, gateways, stations, self._claims.port, self.etcd, **settings)
+        cluster = plan_cluster(nodes, gateways, stations, self._claims.port, self._etcd, **settings)
         if old:
             cluster = replace(cluster, run_id=old.run_id, secret=old.secret, gateways=old.gateways, log=old.log)
         return replace(cluster, shm_dir=str(self._claims.shared_memory(Path(cluster.shm_dir))))
@@ -192,7 +195,7 @@ class LocalCluster:
     def _add_job(self, role: Role) -> None:
         if self.route:
             own = self.run_folder / "routes" / role.name
-            write_cluster(own, self._seen_from(role.name))
+            write_json(own / FILE_NAME, self._seen_from(role.name))
             role = replace(role, cluster_folder=str(own))
         cores = self.pins.cores(role.kind, role.index, self.ranks, self.nodes)
         self._jobs[role.name] = Job(role.name, role, cores=cores, output=str(self._output(role.name)), restart=True)

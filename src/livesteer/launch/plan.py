@@ -42,15 +42,15 @@ def plan_cluster(
     gateway_hosts: Sequence[str],
     station_hosts: Sequence[str],
     allocate: Allocate,
-    etcd: Sequence[str] = (),
+    etcd: LogPlace,
     **settings: Any,
 ) -> Cluster:
     """A new run. With several gateways and no `etcd` of the user's, each gateway's host has a log member too."""
     gateways = [GatewayPlace(public=allocate(host), tree=allocate(host)) for host in gateway_hosts]
-    members = gateway_hosts if len(gateway_hosts) > 1 and not etcd else []
-    log = LogPlace(
-        endpoints=[*etcd, *(f"https://{allocate(host)}" for host in members)],
-        peers=[f"https://{allocate(host)}" for host in members],
-    )
+    log = etcd
+    if len(gateway_hosts) > 1 and not etcd.endpoints:
+        members = [*gateway_hosts, gateway_hosts[0]] if len(gateway_hosts) == 2 else gateway_hosts
+        endpoints, peers = ([f"https://{allocate(host)}" for host in members] for _ in range(2))
+        log = LogPlace(endpoints, peers)
     run_id, secret = new_identity()
     return Cluster(run_id, secret, gateways, [allocate(host) for host in station_hosts], list(nodes), log, **settings)

@@ -1,0 +1,60 @@
+#!/bin/bash
+#SBATCH --job-name=steered
+#SBATCH --nodes=64
+#SBATCH --ntasks-per-node=31
+#SBATCH --exclusive
+#SBATCH --time=04:00:00
+
+# Runs a simulation with steering, as an ordinary user. Submit it from a folder that all nodes share, with
+# `livesteer` on the PATH and Slurm 22.05 or later:
+#
+#   sbatch examples/steered.sbatch                       # Saltmarsh
+#   sbatch examples/steered.sbatch python my_model.py    # any other simulation
+#   RUN=run-1234 sbatch examples/steered.sbatch ...      # carry on with an earlier job's run and log
+#
+# Ask for one task fewer than a node has cores, and the agent has a core to itself. Add --mpi=pmi2, or whatever
+# your MPI needs, through SLURM_MPI_TYPE.
+set -euo pipefail
+
+export LIVESTEER_DIR
+LIVESTEER_DIR=$(realpath -m "${RUN:-run-$SLURM_JOB_ID}")
+[ $# -gt 0 ] || set -- saltmarsh --patches 100000 --steps 0
+shm="${SHM:-/dev/shm}/livesteer-job-$SLURM_JOB_ID"
+
+# Cells, addresses and secrets all follow from the host list. The gateway goes on the first node.
+options=(--nodes "$SLURM_JOB_NODELIST" --cell-size "${CELL_SIZE:-32}" --port "${PORT:-7400}" --shm-dir "$shm")
+[ ! -e "$LIVESTEER_DIR/cluster.json" ] || options+=(--resume)
+livesteer init "${options[@]}"
+
+# Slurm's name for a node need not be its host name, so each task is told it.
+as_node=(sh -c 'LIVESTEER_NODE=$SLURMD_NODENAME exec "$@"' task)
+
+# Runs one task on each host of a role, beside the ranks. A task that is lost takes no other with it.
+on_hosts() {
+    local hosts="$LIVESTEER_DIR/hosts/$1" count
+    count=$(wc -l < "$hosts")
+    shift
+    exec srun --overlap --mpi=none --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
+        --nodelist="$(paste -sd, "$hosts")" --nodes="$count" --ntasks="$count" --ntasks-per-node=1 "$@"
+}
+
+steps=()
+finish() {
+    kill "${steps[@]}" 2> /dev/null || true
+    wait
+    (on_hosts agent rm -rf "$shm") || true
+}
+trap finish EXIT
+
+(on_hosts agent mkdir -p -m 700 "$shm")
+for role in gateway station agent; do
+    on_hosts "$role" --output="$LIVESTEER_DIR/$role.log" --open-mode=append --label \
+        "${as_node[@]}" livesteer "$role" --supervise &
+    steps+=($!)
+done
+
+gateway=$(head -n 1 "$LIVESTEER_DIR/hosts/gateway")
+echo "From a login node:  livesteer status --dir $LIVESTEER_DIR"
+echo "From elsewhere:     ssh -L ${PORT:-7400}:$gateway:${PORT:-7400} LOGIN-NODE"
+
+srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"

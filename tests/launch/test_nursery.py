@@ -1,0 +1,120 @@
+"""Supervision and clean-up, with ordinary programs in place of the roles."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import psutil
+import pytest
+
+from livesteer.launch import LaunchError, claims, roster
+from livesteer.launch.claims import Claims
+from livesteer.launch.keeper import Keeper
+from livesteer.launch.nursery import End, Job, Look, Start
+from livesteer.model.cluster import split_address
+from tests.support import wait_until
+
+SLEEP = ["sleep", "600"]
+
+
+@pytest.fixture
+def keeper(tmp_path):
+    (tmp_path / "shm").mkdir()
+    with closing(Keeper([], str(tmp_path / "shm"), [], tmp_path / "supervisor.log")) as keeper:
+        yield keeper
+
+
+def start(keeper, argv, **options):
+    return keeper.ask(Start(Job("job", argv=argv, env=dict(os.environ), **options)))["job"].pid
+
+
+def child(keeper):
+    return keeper.ask(Look("job"))["job"]
+
+
+def test_a_dead_child_comes_back_and_a_stopped_or_held_one_does_not(keeper):
+    first = start(keeper, SLEEP, restart=True)
+    os.kill(first, signal.SIGKILL)
+    second = wait_until(lambda: child(keeper).pid != first and child(keeper).pid)
+    os.kill(second, signal.SIGSTOP)
+    wait_until(lambda: psutil.Process(second).status() == psutil.STATUS_STOPPED)
+    assert child(keeper).pid == second
+    keeper.ask(End("job", signal.SIGKILL))
+    wait_until(lambda: child(keeper).pid is None)
+    assert (child(keeper).pid, child(keeper).exit_code) == (None, -signal.SIGKILL)
+
+
+def test_a_child_that_cannot_start_says_why_and_is_counted(keeper, tmp_path):
+    start(keeper, [str(tmp_path / "absent")], restart=True, output=str(tmp_path / "out"))
+    wait_until(lambda: child(keeper).failures >= 3)
+    assert "No such file" in (tmp_path / "out").read_text()
+
+
+def test_closing_ends_even_a_stopped_orphan_in_another_session(keeper, tmp_path):
+    script = f"setsid sh -c 'echo $$ > {tmp_path}/pid.new; mv {tmp_path}/pid.new {tmp_path}/pid; kill -STOP $$' & wait"
+    parent = start(keeper, ["sh", "-c", script])
+    wait_until((tmp_path / "pid").exists)
+    orphan = int((tmp_path / "pid").read_text())
+    keeper.close()
+    assert roster.started_at(parent) is None and roster.started_at(orphan) is None
+    assert not (tmp_path / "shm").exists()
+
+
+def test_children_die_with_a_killed_nursery(keeper):
+    pid = start(keeper, SLEEP)
+    keeper._process.kill()
+    wait_until(lambda: roster.started_at(pid) is None)
+    with pytest.raises(LaunchError, match="supervisor has died"):
+        child(keeper)
+
+
+def test_clusters_that_start_at_once_never_share_a_port(monkeypatch):
+    monkeypatch.setattr(claims, "PORTS", range(32_000, 32_400))
+    with Claims() as one, Claims() as other, ThreadPoolExecutor(2) as threads:
+        lists = list(threads.map(lambda claim: [claim.port("127.0.0.1") for _ in range(100)], [one, other]))
+        assert len({*lists[0], *lists[1]}) == 200
+        address = split_address(lists[0][0])
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection(address)
+        with socket.create_server(address), socket.create_connection(address):
+            pass
+
+
+def test_only_abandoned_shared_memory_is_swept(tmp_path):
+    with Claims() as running, Claims() as starting:
+        live = running.shared_memory(tmp_path)
+        abandoned, other = tmp_path / f"{claims.SHM_PREFIX}killed", tmp_path / "someone-elses"
+        for folder in (live, abandoned, other):
+            (folder / "frames").mkdir(parents=True)
+            os.utime(folder, (0, 0))
+        new = starting.shared_memory(tmp_path)
+        assert set(tmp_path.iterdir()) == {live, other, new}
+    assert list(tmp_path.iterdir()) == [other]
+
+
+def test_a_folder_holds_one_cluster_at_a_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(claims, "LOCK_WAIT_S", 0.1)
+    with Claims() as first, Claims() as second:
+        first.folder(tmp_path)
+        with pytest.raises(LaunchError, match="another cluster"):
+            second.folder(tmp_path)
+        first.close()
+        second.folder(tmp_path)
+
+
+def test_the_roster_drops_the_dead_and_reused_pids(tmp_path):
+    with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as process:
+        agent = roster.Process("agent", "agent0", "node0", process.pid)
+        roster.enrol(tmp_path, agent)
+        assert roster.live_processes(tmp_path) == [agent]
+        record = tmp_path / roster.FOLDER / "agent0.process"
+        text = record.read_text()
+        record.write_text(text.replace(f'"pid": {process.pid}', '"pid": 1'))
+        assert roster.live_processes(tmp_path) == []
+        record.write_text(text)
+        process.kill()
+        wait_until(lambda: roster.live_processes(tmp_path) == [])  # not yet reaped: a zombie is dead too

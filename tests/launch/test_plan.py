@@ -1,0 +1,175 @@
+"""Host lists, cells, and the folder that `livesteer init` writes."""
+
+import json
+import stat
+
+import pytest
+from click.testing import CliRunner
+
+from livesteer.cli import main
+from livesteer.front.tokens import Keyring
+from livesteer.launch import Pins
+from livesteer.launch.hosts import expand_hosts
+from livesteer.launch.placement import crowd_settings, ranks_of_node
+from livesteer.launch.routes import seen_from
+from livesteer.model.cluster import load_cluster, split_address
+from livesteer.model.errors import UsageError
+
+
+def livesteer(*words):
+    return CliRunner().invoke(main, list(map(str, words)))
+
+
+def init(folder, *words):
+    result = livesteer("init", "--dir", folder, *words)
+    assert result.exit_code == 0, result.output
+    return load_cluster(folder)
+
+
+def addresses(cluster):
+    log = [url.rpartition("/")[2] for url in cluster.log.endpoints + cluster.log.peers]
+    return [*(a for place in cluster.gateways for a in (place.public, place.tree)), *cluster.stations, *log]
+
+
+@pytest.mark.parametrize(
+    ("text", "hosts"),
+    [
+        ("a", ["a"]),
+        ("c[08-10,3],login1", ["c08", "c09", "c10", "c3", "login1"]),
+        ("c[9-10]", ["c9", "c10"]),
+        ("r[1-2]n[01-02]-ib", ["r1n01-ib", "r1n02-ib", "r2n01-ib", "r2n02-ib"]),
+        ("10.0.0.[1-2] b\r\nc\n", ["10.0.0.1", "10.0.0.2", "b", "c"]),
+    ],
+)
+def test_host_lists_expand_in_order(text, hosts):
+    assert expand_hosts(text) == hosts
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("", "empty"),
+        ("c[3-1]", "rising range"),
+        ("c[1-", "not a host name"),
+        ("c[]", "rising range"),
+        ("../x", "not a host name"),
+        ("a:80", "not a host name"),
+        ("c[0-999999999]", "more than"),
+        ("a[0-9999]b[0-9999]", "more than"),
+        ("a,b,a", "2 times"),
+    ],
+)
+def test_bad_host_lists_name_the_cause(text, cause):
+    with pytest.raises(UsageError, match=cause):
+        expand_hosts(text, distinct=True)
+
+
+def test_by_default_all_is_private_and_on_loopback(tmp_path):
+    folder = tmp_path / "new" / "run"
+    cluster = init(folder)
+    assert {split_address(address)[0] for address in addresses(cluster)} == {"127.0.0.1"}
+    for path in [folder, *folder.rglob("*")]:
+        assert stat.S_IMODE(path.stat().st_mode) == (0o700 if path.is_dir() else 0o600), path
+    connection = json.loads((folder / "connection.json").read_text())
+    assert connection["gateways"] == ["http://127.0.0.1:7400"]
+    assert Keyring(folder).check(connection["token"]).can_steer
+
+
+@pytest.mark.parametrize(("nodes", "cell_size", "cells"), [(1000, 32, 32), (33, 32, 2), (5, 1, 5), (7, 3, 3)])
+def test_each_station_is_in_its_own_cell(tmp_path, nodes, cell_size, cells):
+    hosts = f"c[0001-{nodes:04}]"
+    cluster = init(tmp_path, "--nodes", hosts, "--cell-size", cell_size, "--gateway-hosts", "c[0001-0003]")
+    assert [cluster.home_station(split_address(address)[0]) for address in cluster.stations] == list(range(cells))
+    homes = [cluster.home_station(node) for node in cluster.nodes]
+    assert max(map(homes.count, range(cells))) <= cell_size
+    assert len(cluster.log.peers) == 3
+    assert len(set(addresses(cluster))) == len(addresses(cluster))
+    assert max(split_address(address)[1] for address in addresses(cluster)) < 16384
+    assert (tmp_path / "hosts" / "agent").read_text().split() == cluster.nodes
+
+
+def test_a_nodes_file_may_have_a_bom_and_crlf(tmp_path):
+    (tmp_path / "hosts.txt").write_bytes(b"\xef\xbb\xbfa\r\nb[1-2]\r\n\r\n")
+    assert init(tmp_path / "run", "--nodes-file", tmp_path / "hosts.txt").nodes == ["a", "b1", "b2"]
+    (tmp_path / "hosts.txt").write_text("a\nb", "utf-16")
+    assert "UTF-8" in livesteer("init", "--dir", tmp_path / "other", "--nodes-file", tmp_path / "hosts.txt").output
+
+
+def test_a_run_is_replaced_or_moved_only_when_asked(tmp_path):
+    first = init(tmp_path, "--nodes", "a,b")
+    assert "already holds a run" in livesteer("init", "--dir", tmp_path).output
+    assert load_cluster(tmp_path) == first
+    moved = init(tmp_path, "--nodes", "c,d,e", "--resume")
+    assert (moved.run_id, moved.secret, moved.nodes) == (first.run_id, first.secret, ["c", "d", "e"])
+    assert "can't be moved" in livesteer("init", "--dir", tmp_path, "--resume", "--gateway-hosts", "a,b,c").output
+    fresh = init(tmp_path, "--force")
+    assert fresh.run_id != first.run_id and fresh.secret != first.secret
+
+
+def test_an_existing_etcds_credentials_travel_with_the_folder(tmp_path, monkeypatch):
+    (tmp_path / "ca").write_text("authority")
+    monkeypatch.setenv("LIVESTEER_ETCD_PASSWORD", "word")
+    words = ["--etcd", "https://e1:2379,https://e2:2379", "--etcd-ca", tmp_path / "ca", "--etcd-user", "me"]
+    log = init(tmp_path / "run", "--gateway-hosts", "a,b", *words).log
+    assert (log.endpoints, log.peers, log.password) == (["https://e1:2379", "https://e2:2379"], [], "word")
+    assert log.ca_file == "etcd-ca.pem" and (tmp_path / "run" / log.ca_file).read_text() == "authority"
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        (["init", "--budget", "nan"], "not a number"),
+        (["init", "--budget", "5"], "range"),
+        (["init", "--gateway-hosts", "a,b"], "two hosts"),
+        (["init", "--port", "65535"], "lower --port"),
+        (["init", "--etcd", "host:2379"], "not a URL"),
+        (["demo", "--nodes", "0"], "range"),
+        (["demo", "--pin-agents", "ranks"], "ranks are pinned"),
+        (["demo", "--pin-ranks", "60000"], "core 60000"),
+        (["demo", "--resume"], "no local run"),
+        (["gateway"], "cannot read"),
+        (["ps"], "no folder"),
+    ],
+)
+def test_bad_options_change_nothing(tmp_path, words, cause):
+    result = livesteer(*words, "--dir", tmp_path / "run")
+    assert result.exit_code == 2 and cause in result.output
+    assert not (tmp_path / "run").exists()
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        (["station"], "name one with --index"),
+        (["station", "--index", "2"], "no station 2"),
+        (["agent", "--node", "c"], "not in cluster.json"),
+        (["log"], "no log members"),
+    ],
+)
+def test_a_role_that_is_not_in_the_run_is_refused(tmp_path, words, cause):
+    init(tmp_path, "--nodes", "a,b", "--cell-size", 1)
+    result = livesteer(*words, "--dir", tmp_path)
+    assert result.exit_code == 2 and cause in result.output
+
+
+def test_a_route_changes_only_what_its_source_dials(tmp_path):
+    cluster = init(tmp_path, "--nodes", "a,b,c", "--gateway-hosts", "a,b,c")
+    view = seen_from("gateway1", cluster, lambda source, target, address: f"{source}-{target}:1")
+    assert view.gateways[1] == cluster.gateways[1] and view.stations == cluster.stations
+    assert view.gateways[0].tree == "gateway1-gateway0.tree:1"
+    assert view.log.endpoints[2] == "https://gateway1-log2:1"
+
+
+def test_agents_pinned_to_the_ranks_get_their_own_nodes_cores(monkeypatch):
+    monkeypatch.setattr("os.cpu_count", lambda: 16)
+    pins = Pins(ranks=range(5), agents="ranks", stations="ranks", gateways=[8, 9])
+    assert [pins.cores("agent", index, ranks=5, nodes=2) for index in (0, 1)] == [[0, 1, 2], [3, 4]]
+    assert pins.cores("station", 0, 5, 2) == [0, 1, 2, 3, 4]
+    assert (pins.cores("gateway", 2, 5, 2), pins.cores("log", 2, 5, 2)) == ([8], [8, 9])
+    assert all(rank * 1000 // 4096 == node for node in range(1000) for rank in ranks_of_node(node, 4096, 1000))
+
+
+def test_only_a_crowd_gets_more_patient_links():
+    assert crowd_settings(processes=22, cores=2) == crowd_settings(processes=200, cores=32) == {}
+    crowd = crowd_settings(processes=5128, cores=32)
+    assert crowd["silence_s"] > 3 * crowd["heartbeat_s"] > 3 and crowd["shared_cores"] is False
