@@ -156,10 +156,10 @@ def history(as_json: bool, after: int | None, limit: int, export: Path | None, d
     """
     if export is not None:
         return _export(where["target"], export, data)
-    from livesteer.cli import client_output as output
-
     with open_run(**where) as run:
         records = run.history(after, limit)
+    from livesteer.cli import client_output as output
+
     output.print_json({"type": "Records", "records": records}) if as_json else output.show_history(records)
 
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import os
+import sys
 from collections.abc import Callable, Mapping
 from functools import wraps
 from pathlib import Path
@@ -63,6 +65,8 @@ def connected(function: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def open_run(target: str | None, token_file: Path | None, ca: Path | None, timeout: float | None) -> Run:
+    if "numpy" not in sys.modules:  # Its BLAS would start a spinning thread on every core, the ranks' too.
+        os.environ["OPENBLAS_NUM_THREADS"] = "1"
     from livesteer.client import connect
 
     try:

@@ -28,6 +28,7 @@ from livesteer.wire import api, codec
 
 TIMEOUT_S = 10.0
 INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # a larger array is stored beside the log
+RECYCLED_BYTES = 24 << 20
 UPLOAD_BYTES_PER_S = 4 << 20  # the slowest upload that the default timeout allows for
 
 
@@ -231,6 +232,7 @@ async def open_run(
 ) -> Run:
     timeout_s = seconds(timeout, TIMEOUT_S)
     session = Session(*locate(target, token, ca), random or SystemRandom())
+    _keep_freed_pages()
     try:
         await session.log_in(timeout_s)
         run = Run(session, timeout_s)
@@ -241,6 +243,14 @@ async def open_run(
         session.close()
         raise
     return run
+
+
+def _keep_freed_pages() -> None:
+    """glibc hands large freed blocks back to the kernel, so each reply would fault its buffers in anew.
+
+    It raises that threshold to the largest block that it has seen freed. So free one, without ever touching it.
+    """
+    np.empty(RECYCLED_BYTES, np.uint8)
 
 
 def _whole(reply: Reply, allow_partial: bool) -> Reply:
