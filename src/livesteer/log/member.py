@@ -286,7 +286,8 @@ class Member:
         healthy = self._now()
         while True:
             self._etcd.check()
-            if seats := await self._seats(self._url):
+            # An election fails the read that waited for it, just when a second would succeed.
+            if seats := await self._seats(self._url) or await self._seats(self._url):
                 healthy = self._now()
                 if closed and sum(not seat.learner for seat in seats) >= 2:
                     request = {"key": closed_key(self._cluster.run_id)}
