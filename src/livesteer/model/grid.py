@@ -35,7 +35,8 @@ class Grid:
         self.axes = np.ones((SPACING + levels, 3))
         self.axes[ORIGIN] = 0
         self.axes[:, :dim] = [self.low, self.high, self.density, self.counts, *self.spacing]
-        self.areas_fit = math.prod(self.counts) < 1 << 62
+        self.area = math.prod(self.counts)
+        self.areas_fit = self.area < 1 << 62
 
     def index(self, axis: int, position: float) -> int:
         """The finest cell at a position: -1 below the domain, and the count above it."""
@@ -74,7 +75,7 @@ class Grid:
             lo[axis], hi[axis] = first if first > 0 else 0, last if last < count else count
         return lo[0], lo[1], lo[2], hi[0], hi[1], hi[2]
 
-    def cover(self, cells: Cells) -> int:
+    def cover(self, cells: Sequence[int]) -> int:
         width, height, side = self.counts[0], self.counts[1], cover.SIDE
         return cover.rectangle(
             cells[0] * side // width,

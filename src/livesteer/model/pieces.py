@@ -52,6 +52,11 @@ class MeshPieces:
     def table(self) -> Table:
         return Table(self.spec, self._layouts)
 
+    @cached_property
+    def ranks(self) -> np.ndarray:
+        """Of the parts."""
+        return np.array([part.rank for part in self.parts], np.int64)
+
     def cover(self) -> int:
         return self.table.cover if self.count else 0
 

@@ -1,0 +1,60 @@
+"""The stock views.
+
+Only `answer` touches the compiled kernels, and it imports them on first use. So ranks, stations and gateways, which
+declare, plan, merge and finish, never load Numba.
+"""
+
+from __future__ import annotations
+
+import inspect
+from functools import cache
+
+from livesteer.model.errors import UsageError
+from livesteer.model.params import typed
+from livesteer.model.spec import Kind, ViewSpec
+from livesteer.model.view import load_view
+
+_STOCK = {
+    "mesh": {
+        "probe": "sampling:Probe",
+        "line": "sampling:Line",
+        "window": "window:Window",
+        "max": "reductions:Max",
+        "min": "reductions:Min",
+        "sum": "reductions:Sum",
+        "mean": "reductions:Mean",
+        "layout": "listing:Layout",
+    },
+    "points": {
+        "rows": "points:Rows",
+        "values": "points:Values",
+        "max": "points:Max",
+        "min": "points:Min",
+        "sum": "points:Sum",
+        "mean": "points:Mean",
+        "layout": "points:Layout",
+    },
+    "parameters": {"values": "parameters:Values"},
+}
+
+
+def stock_views(kind: Kind) -> dict[str, ViewSpec]:
+    return {name: describe(f"{__name__}.{path}") for name, path in _STOCK[kind].items()}
+
+
+@cache
+def describe(path: str) -> ViewSpec:
+    """The declaration of the View subclass at an import path."""
+    try:
+        view = load_view(path)
+    except (ImportError, AttributeError, TypeError, ValueError) as error:
+        raise UsageError(f"cannot load the view {path!r}: {error}; name it as 'package.module:Class'") from error
+    params = {name: typed(param) for name, param in view.params.items()}
+    return ViewSpec(path, params, inspect.cleandoc(type(view).__doc__ or ""))
+
+
+def warm() -> None:
+    """Load the kernels, compiling them if this is their first use on the machine, so that no query waits for it."""
+    from livesteer.views import kernels
+
+    kernels.warm()

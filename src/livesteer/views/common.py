@@ -1,0 +1,70 @@
+"""What the stock views share: their usual parameters, and planning by region."""
+
+from __future__ import annotations
+
+from functools import cache
+from importlib import import_module
+from typing import Any
+
+import numpy as np
+
+from livesteer.model.grid import Grid, grid_of
+from livesteer.model.pieces import MeshPieces
+from livesteer.model.region import Region
+from livesteer.model.spec import ObjectSpec, Param
+from livesteer.model.view import Plan
+
+REPLY_BYTES_MAX = 16 << 20
+
+FIELD = Param(type="field", required=True)
+REGION = Param(type="region", nullable=True, doc="The whole domain by default.")
+
+# For Plan.cost_s, from warm runs on one machine. Only their rough size matters.
+QUERY_S = 3e-5
+SAMPLE_S = 5e-9
+
+_NO_EDGES = np.empty((0, 5))
+
+
+@cache
+def kernels() -> Any:
+    return import_module("livesteer.views.kernels")
+
+
+def extent(grid: Grid, region: Any) -> tuple[list[float], Region | None]:
+    """A checked region's bounds as six numbers, and the region itself if it is a polygon."""
+    if isinstance(region, dict):
+        polygon = Region.parse(region)
+        return grid.box(polygon.bounds), polygon
+    return grid.box(grid.low + grid.high if region is None else region), None
+
+
+def plan_region(spec: ObjectSpec, args: dict[str, Any], domain_s: float) -> Plan:
+    """Put `region` in the form that `select` takes. `domain_s` is the cost of asking about the whole domain.
+
+    The area proof is about `reach`, a box of finest cells around the region. Once patches that tile have accounted
+    for all of it, no other patch can hold a selected cell.
+    """
+    grid = grid_of(spec)
+    args["box"], polygon = extent(grid, args.pop("region"))
+    reach = args["reach"] = grid.reach(args["box"])
+    if reach is None:
+        return Plan(args, 0, 0, QUERY_S)
+    if polygon is not None:
+        args["edges"] = polygon.edges.tobytes()
+    area = (reach[3] - reach[0]) * (reach[4] - reach[1]) * (reach[5] - reach[2])
+    needed = area if grid.areas_fit and not spec.nested else None
+    return Plan(args, grid.cover(reach), needed, QUERY_S + domain_s * area / grid.area)
+
+
+def edges_of(args: dict[str, Any]) -> np.ndarray:
+    return np.frombuffer(args["edges"]).reshape(-1, 5).copy() if "edges" in args else _NO_EDGES
+
+
+def select(pieces: MeshPieces, args: dict[str, Any], edges: np.ndarray) -> tuple[np.ndarray, int]:
+    """The boxes of cells that a planned region may select, and the area accounted for."""
+    if not pieces.count or args["reach"] is None:
+        return np.empty((0, 8), np.int64), 0
+    table = pieces.table
+    jobs, area = kernels().select(table.patches, table.groups, pieces.grid.axes, edges, *args["box"], *args["reach"])
+    return jobs, area if pieces.grid.areas_fit else 0
