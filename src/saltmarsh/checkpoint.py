@@ -107,7 +107,7 @@ def save(directory: Path, model: Model, steering: bytes | None) -> None:
         counts=tuple(counts.tolist()),
         breach=dict(model.breach),
         gauge_ids=sorted(model.gauges.all_ids),
-        stretches=stretches.tolist(),
+        stretches=[(first, last) for first, last in stretches.tolist()],
         steering=steering,
     )
     with _synced(folder / MANIFEST) as file:
@@ -146,7 +146,7 @@ class Checkpoint(Origin):
     def leaves(self, roots: np.ndarray) -> np.ndarray:
         first, last = np.array(self.manifest.stretches).T
         between = np.searchsorted(roots, last, "right") - np.searchsorted(roots, first) + len(roots) * (first > last)
-        for rank in np.flatnonzero(between > 0):
+        for rank in np.flatnonzero(between > 0).tolist():
             with np.load(self._folder / f"{rank}.npz") as file:
                 self._files[rank] = file["patches"], file["gauges"]
         table = np.concatenate([np.zeros(0, PATCH), *(table for table, _ in self._files.values())])

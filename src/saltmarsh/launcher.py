@@ -169,10 +169,10 @@ def _be_rank(options: Options, comm: SocketCommunicator, hook: Hook | None, resu
 
 
 def _report(rank: int, error: BaseException) -> None:
-    if isinstance(error, SaltmarshError | OSError):
-        print(f"saltmarsh: rank {rank}: {error}", file=sys.stderr, flush=True)
-    else:
-        print(f"saltmarsh: rank {rank}: {''.join(traceback.format_exception(error))}", file=sys.stderr, flush=True)
+    expected = isinstance(error, SaltmarshError | OSError)
+    text = f"{error}\n" if expected else "".join(traceback.format_exception(error))
+    sys.stderr.write(f"saltmarsh: rank {rank}: {text}")  # in one piece, since other ranks write too
+    sys.stderr.flush()
 
 
 def _wait(ranks: dict[int, int]) -> None:
@@ -208,7 +208,7 @@ def _check_cores(options: Options) -> None:
 
 def _node(options: Options, rank: int, size: int) -> str:
     if options.nodes:
-        return f"node-{rank * options.nodes // size}"
+        return f"node{rank * options.nodes // size}"
     return os.environ.get("LIVESTEER_NODE") or socket.gethostname()
 
 

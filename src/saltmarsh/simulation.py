@@ -110,7 +110,7 @@ class Simulation:
         self.model = Model(options, comm, self._steered.memory if self._steered else Memory(), saved)
         if saved:
             saved.restore(self.model)
-        self._first_step = self.model.step
+        self._resumed = saved is not None
         if self._steered:
             self._steered.declare(self.model)
         self._active = self._steered  # None while --alternate has steering off
@@ -122,7 +122,7 @@ class Simulation:
             log = None
             if options.step_log and model.comm.rank == 0:
                 log = stack.enter_context(open(options.step_log, "a" if options.resume else "w", buffering=1))
-            going = self._boundary()
+            going = self._begin()
             if options.duration:
                 self._deadline = time.monotonic() + options.duration
             clock = _Clock(options.warm_up, log)
@@ -141,6 +141,12 @@ class Simulation:
         self._save()
         return self._summary(clock)
 
+    def _begin(self) -> bool:
+        if not self._resumed:
+            return self._boundary()
+        self.model.refresh_dt()  # a checkpoint is written after its step's commands, so that boundary is over
+        return True
+
     def _boundary(self) -> bool:
         """Agree on dt, apply commands and publish. Returns whether to go on, alike on all ranks."""
         options, model = self._options, self.model
@@ -156,7 +162,7 @@ class Simulation:
             model.gauges.record(model.step)
         if self._hook and self._hook(Boundary(model)):
             self._hook_is_done = True
-        if model.step > self._first_step and model.step % options.checkpoint_every == 0:
+        if model.step and model.step % options.checkpoint_every == 0:
             self._save()
         return going
 

@@ -105,10 +105,11 @@ class Steered:
             name: Param(model.breach[name], unit, low=low, high=high, doc=doc)
             for name, (unit, low, high, doc) in _BREACH.items()
         }
-        self._breach = steering.parameters("breach", **params)
+        self._breach = steering.parameters("breach", effects=(), **params)
         self._declare_water_commands(model)
         self._declare_gauge_commands(model)
         steering.react("regrid", self._refine)
+        self._show()
 
     def _declare_water_commands(self, model: Model) -> None:
         @self._water.command(effects=("regrid", "dt"))

@@ -209,7 +209,8 @@ def _update(w: np.ndarray, n: int, dt: float, width: float, stress: float) -> No
         inverse = 1.0 / (_larger(after, STILL_M) + dt * FRICTION * (abs(u) + abs(v)))
         inverse = inverse if after > STILL_M else 0.0
         w[at(_LEVEL + k)] = bed + after
-        w[at(_U + k)] = _capped((depth * u - ratio * (x[1] + y[2]) + dt * stress) * inverse)
+        blown = dt * stress * (depth if depth < 1.0 else 1.0)  # the full stress would fling thin films about
+        w[at(_U + k)] = _capped((depth * u - ratio * (x[1] + y[2]) + blown) * inverse)
         w[at(_V + k)] = _capped((depth * v - ratio * (x[2] + y[1])) * inverse)
 
 
@@ -227,16 +228,21 @@ def _pour(w: np.ndarray, n: int, x: float, y: float, width: float, breach: tuple
             w[_RAIN + (j + 1) * (n + 2) + i + 1] += rate * wide * high
 
 
+@inlined
+def _bits(value: float) -> int:
+    """Non-negative floats order as their bits do, and a maximum of integers vectorises without fast-math."""
+    return np.float64(value).view(np.int64)  # type: ignore[return-value]
+
+
 @kernel
 def _measure_row(state: State, row: int, full: int, n: int, out: np.ndarray) -> None:
-    # Non-negative floats order as their bits do, and a maximum of integers vectorises without fast-math.
     level, u, v, bed = state
     fastest, deepest, shallowest = 0, 0, np.iinfo(np.int64).max
     first, others = row * n * n, full * row * n * n
     for k in range(n * n):
         east, north = u[at(others + k)], v[at(others + k)]
-        depth = np.float64(_larger(level[at(first + k)] - bed[at(others + k)], 0.0)).view(np.int64)
-        fastest = max(fastest, np.float64(east * east + north * north).view(np.int64))
+        depth = _bits(_larger(level[at(first + k)] - bed[at(others + k)], 0.0))
+        fastest = max(fastest, _bits(east * east + north * north))
         deepest, shallowest = max(deepest, depth), min(shallowest, depth)
     out[row, SPEED_SQUARED] = np.int64(fastest).view(np.float64)
     out[row, DEEPEST] = np.int64(deepest).view(np.float64)

@@ -201,7 +201,7 @@ class SocketCommunicator(Communicator):
             for rank in sorted({*sends, *sources}):
                 (self._links.get(rank) or self._open(rank)).last_call = self._calls
             for rank, data in sends.items():
-                body = memoryview(data)
+                body = data.data if isinstance(data, np.ndarray) else memoryview(data)
                 parts = [memoryview(_LENGTH.pack(body.nbytes)), *([body.cast("B")] if body.nbytes else [])]
                 if rest := self._links[rank].write_some(parts):
                     stuck[rank] = rest
@@ -269,4 +269,4 @@ class SocketCommunicator(Communicator):
 
     def _lost(self, rank: int, error: OSError) -> PeerLost:
         host, port = self._addresses[rank]
-        return PeerLost(f"rank {self.rank} lost rank {rank} at {host}:{port}: {error}")
+        return PeerLost(f"lost rank {rank} at {host}:{port}: {error}")
