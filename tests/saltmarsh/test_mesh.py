@@ -90,23 +90,32 @@ def test_a_lake_stays_at_rest_across_levels():
     launch(small(ranks=2, closed=True), check)
 
 
-def test_a_dam_break_matches_the_exact_depth_at_the_dam():
-    depths = []
+def dam_break_error(patch_size):
+    """The distance from Ritter's exact depths after 30 s, as a share of the water that has been disturbed."""
+    depth, errors = 90.0, []  # deep, so that friction counts for little
 
     def watch(boundary):
-        model = boundary.model
-        x, y = model.grid.centres(model.patches.key, boundary.level)
+        model, level = boundary.model, boundary.fields["level"]
+        x, _ = model.grid.centres(model.patches.key, boundary.level)
         if boundary.step == 0:
             model.breach = {**boundary.breach, "inflow": 0.0, "wind": 0.0}
             boundary.fields["bed"][:] = 0.0
-            boundary.fields["level"][boundary.row] = np.where(x < 6000, 90.0, 0.0)
+            level[boundary.row] = np.where(x < 6000, depth, 0.0)
             model.refresh_dt()
-        at_dam = (np.abs(x - 6000) < 130) & (np.abs(y - 4000) < 500)
-        depths.append(boundary.fields["level"][boundary.row][at_dam].mean())
-        return boundary.time > 30
+        elif boundary.time > 30:
+            reach = boundary.time * np.sqrt(9.81 * depth)
+            exact = depth * np.clip((2 - (x - 6000) / reach) / 3, 0, 1) ** 2
+            misplaced = np.abs(level[boundary.row] - exact).mean(axis=(1, 2)) @ model.patches.side**2
+            errors.append(misplaced / (8000 * reach * depth))
+        return bool(errors)
 
-    run(small(patches=600, patch_size=16, closed=True, steps=0, regrid_every=4), watch)
-    assert depths[-1] == pytest.approx(40.0, rel=0.05)  # Ritter's 4/9; deep, so that friction counts for little
+    run(small(patches=600, patch_size=patch_size, closed=True, steps=0, regrid_every=4), watch)
+    return errors[0]
+
+
+def test_a_dam_break_converges_to_the_exact_solution():
+    coarse, fine = dam_break_error(8), dam_break_error(32)
+    assert fine < min(0.6 * coarse, 0.1)
 
 
 def test_the_water_stays_finite_under_the_wildest_commands():
