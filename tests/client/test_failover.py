@@ -1,6 +1,8 @@
 """The client's promises while gateways die, freeze, lag and refuse."""
 
 import asyncio
+import os
+from functools import partial
 from random import Random
 
 import numpy as np
@@ -137,6 +139,43 @@ async def test_pipelined_commands_are_logged_once_and_in_order_through_faults(th
     assert await logged(three) == good
     assert [answers[n].index for n in good] == list(range(1, len(good) + 1))
     assert all(isinstance(answers[n], BadRequest) for n in range(0, 900, 50))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("LIVESTEER_CLIENT_SEEDS", "3"))))
+async def test_every_answer_about_a_command_is_true_under_mixed_faults(three, seed):
+    random, loop = Random(seed), asyncio.get_running_loop()
+
+    def meddle(gateway, request, respond):
+        luck = random.random() if isinstance(request, api.Submit) else 1.0
+        if luck < 0.04:
+            error = random.choice(
+                [Overloaded("busy", 0.01), Overloaded("busy", 9), BadRequest("no"), Unavailable("no")]
+            )
+            respond(api.Failure.of(request.id, error))
+        elif luck < 0.06:  # logged, perhaps much later, while the client hears that nobody knows
+            loop.call_later(random.uniform(0, 0.3), gateway.serve, gateway.callers[-1], request, lambda lost: None)
+            respond(api.Failure.of(request.id, Unavailable("the log timed out")))
+        return luck < 0.06
+
+    for gateway in three.gateways:
+        gateway.intercept = partial(meddle, gateway)
+    async with connect(three, random=Random(seed)) as run:
+        acks = []
+        for n in range(150):
+            acks.append(run["water"].add("level", n, timeout=random.choice([0.05, 0.2, 60, 60])))
+            if random.random() < 0.3:
+                cable = random.choice(three.cables)
+                random.choice([cable.cut, cable.up.clear, cable.down.clear, cable.thaw])()
+                loop.call_later(0.15, cable.thaw)
+                await asyncio.sleep(random.uniform(0, 0.03))
+        indices = {}
+        for n, answer in enumerate(await asyncio.gather(*acks, return_exceptions=True)):
+            ticket = answer.ticket if isinstance(answer, livesteer.SteeringError) else answer
+            if ticket is not None and not await ticket.withdraw():
+                indices[n] = ticket.index
+    await asyncio.sleep(0.35)
+    assert await logged(three) == list(indices)
+    assert list(indices.values()) == list(range(1, len(indices) + 1)) and indices
 
 
 async def test_copies_held_in_a_frozen_gateway_change_nothing_when_it_wakes(three):

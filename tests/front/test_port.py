@@ -111,6 +111,18 @@ async def test_a_client_that_stops_reading_holds_bounded_memory_and_is_dropped(t
         writer.close()
 
 
+async def test_many_stalled_readers_together_hold_bounded_memory(tmp_path):
+    limits = {"unsent_bytes_total_max": 20 << 20, "stall_when_short_s": 0.05, "stall_s": 600}
+    async with serving(tmp_path, **limits) as served:
+        window = api.Query(1, "water", "window", {"shape": [1024, 2048]})
+        readers = [await raw(served, greeting(served, window)) for _ in range(6)]
+        doors = served.front.doors
+        await until(lambda: doors.counters["dropped_stalled"] >= 4)
+        assert len(doors.open) >= 1
+        for _, writer in readers:
+            writer.close()
+
+
 async def test_an_oversized_request_is_dropped_by_its_length_alone(served):
     await dropped(*await raw(served, greeting(served) + link.LENGTH.pack(served.front.limits.request_bytes_max + 1)))
     await assert_served(served)

@@ -121,6 +121,8 @@ def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, 
     from livesteer.cli import client_output as output
 
     target = run[name]
+    if (target.kind, command, len(words)) == ("parameters", "set", 2) and words[0] in target.spec.params:
+        words = ("=".join(words),)
     args = parse_arguments(words, target.command_params(command))
     try:
         ticket = target.command(command, **args)

@@ -93,6 +93,10 @@ def parse_arguments(words: tuple[str, ...], params: Mapping[str, Param]) -> dict
         elif not (equals and name.isidentifier()):
             unnamed.append(word)
             continue
+        if name not in params:
+            raise BadRequest(
+                f"there is no argument or option {name!r}; the arguments are {', '.join(params) or 'none'}"
+            )
         if name in texts:
             raise BadRequest(f"{name} was given twice")
         texts[name] = text

@@ -50,6 +50,8 @@ class Object(Declared):
     def command(self, name: str, /, *args: Any, timeout: float | None = None, **named: Any) -> asyncio.Future[Ticket]:
         """Send a command. It takes its place in this client's order now; await the result for its ticket."""
         session, spec = self.session, self.spec
+        if (spec.kind, name, len(args)) == ("parameters", "set", 2) and str(args[0]) in spec.params:
+            named, args = {args[0]: args[1], **named}, ()  # set("inflow", 300), as on a mesh
         given = arguments.named(f"{spec.name}.{name}", self.command_params(name), args, named)
         param = _bulky(given)
         array = np.array(given.pop(param)) if param else np.empty(0)

@@ -209,12 +209,12 @@ class Pipeline:
             order.setback = error
         if order is not self._flight[0]:
             return
-        wait_s = max(self._retry_s, getattr(error, "retry_after", 0.0))
-        self._retry_at = self._session.loop.time() + wait_s
+        now, wait_s = self._session.loop.time(), max(self._retry_s, getattr(error, "retry_after", 0.0))
+        self._retry_at = now + min(wait_s, OVERDUE_S)  # All later commands wait with it.
         self._retry_s = min(2 * self._retry_s, RETRY_S_MAX)
         if isinstance(error, Unavailable):
             self._session.gateways.shun(link)
-        elif isinstance(error, Overloaded) and self._retry_at < order.deadline:
+        elif isinstance(error, Overloaded) and now + wait_s < order.deadline:
             pass
         elif not order.live_copies:
             self._refuse_oldest(order.setback or error)

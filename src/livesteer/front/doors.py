@@ -5,8 +5,10 @@ from __future__ import annotations
 import asyncio
 import logging
 import resource
+import socket
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, cast
 
@@ -25,6 +27,7 @@ class Limits(Struct):
     strangers_max: int = 1024  # connections that have shown no token yet; the oldest makes way
     login_s: float = 10.0
     stall_s: float = 30.0  # for a peer that reads nothing, or sends only part of a body
+    stall_when_short_s: float = 1.0  # instead, while more than unsent_bytes_total_max is held
     request_bytes_max: int = 8 << 20
     unanswered_max: int = 1024  # on one connection
     subscriptions_max: int = 32  # on one WebSocket
@@ -130,6 +133,9 @@ class Doors:
         if grant != door.grant:
             door.grant, door.caller = grant, self._make_caller(grant.user, grant.can_steer)
             self._strangers.pop(door, None)
+            if (stream := door.transport.get_extra_info("socket")) is not None:
+                with suppress(OSError):  # So that a laptop which vanished doesn't hold its place for good.
+                    stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         return door.caller
 
     def has_room(self, door: Door, held_bytes: int = 0) -> bool:
@@ -146,12 +152,16 @@ class Doors:
         self.keyring.refresh()
         for door in [door for door in self._strangers if now - door.opened_at > self.limits.login_s]:
             self._drop(door, "no_login")
-        for door in list(self.backed_up):
+        for door in self.backed_up:
             backlog = door.transport.get_write_buffer_size()
             if backlog < door.backlog:
                 door.drained_at = now
             door.backlog = backlog
-            if now - door.drained_at > self.limits.stall_s:
+        total = sum(door.backlog for door in self.backed_up)
+        for door in sorted(self.backed_up, key=lambda door: -door.backlog):
+            short = total > self.limits.unsent_bytes_total_max
+            if now - door.drained_at > (self.limits.stall_when_short_s if short else self.limits.stall_s):
+                total -= door.backlog
                 self._drop(door, "stalled")
         for door in [
             door for door in self.open.values() if door.grant and door.grant.digest not in self.keyring.grants

@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 STATIC = Path(__file__).parent.parent / "console" / "static"
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
+STATUSES["forgotten"] = 409  # by the log: the client needs a new name
 HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": "default-src 'self'; img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; "

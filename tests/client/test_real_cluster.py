@@ -1,0 +1,76 @@
+"""The clients against real processes, and the examples in their manual pages."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from livesteer.launch import LocalCluster
+
+DOCS = Path(__file__).parents[2] / "docs"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("manual") / "run"
+    with LocalCluster(folder, nodes=2, ranks=2, saltmarsh=["--patches", "64", "--witness"]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def run(cluster):
+    with cluster.connect() as run:
+        run.timeout = 60
+        yield run
+
+
+@pytest.mark.parametrize("page", ["client.md", "http.md"])
+@pytest.mark.parametrize("language", ["python", "sh"])
+def test_the_examples_run_as_written(cluster, page, language):
+    blocks = re.findall(rf"^```{language}\n(.*?)^```", (DOCS / page).read_text(), re.MULTILINE | re.DOTALL)
+    program = [sys.executable, "-c"] if language == "python" else ["bash", "-eo", "pipefail", "-c"]
+    done = subprocess.run([*program, "\n".join(blocks)], cwd=cluster.folder.parent, capture_output=True, text=True)
+    assert done.returncode == 0 and done.stdout and not done.stderr, done.stdout + done.stderr
+
+
+def test_xarray_coordinates_are_where_the_samples_were_taken(run):
+    water, box = run["water"], (1003, 2001, 7011, 5007)
+    water.scatter("inflow", np.random.default_rng(0).uniform(size=(30, 50))).wait()
+    window = water.window("inflow", region=box, shape=(5, 7)).to_xarray()
+    line = water.line("inflow", box[:2], box[2:], samples=9).to_xarray()
+    peak = water.max("inflow", region=box).to_xarray()
+    assert window.units == "mm/h" and line.distance[-1] == pytest.approx(np.hypot(6008, 3006))
+    assert box[0] <= peak.x < box[2] and box[1] <= peak.y < box[3]
+    # Regridding may change a cell between two replies, so most samples agree rather than all.
+    samples = [*(window[row, row + 1] for row in range(5)), *line]
+    agree = [water.probe("inflow", (float(at.x), float(at.y))).value == at for at in samples]
+    assert sum(agree) > len(agree) / 2
+
+
+def test_every_view_can_be_shown_and_converted(run):
+    some = {"field": "level", "at": (10, 10), "start": (0, 0), "end": (900, 900)}
+    some["id"] = int(run["gauges"].layout().value["id"][0])
+    for target in run.objects().values():
+        for name, view in target.spec.views.items():
+            reply = target.query(name, **{key: some[key] for key, param in view.params.items() if param.required})
+            assert reply.to_xarray().step == reply.step, name
+            assert f"step {reply.step}" in repr(reply) and reply.title in reply._repr_html_()
+
+
+def test_a_subscription_gives_whole_steps_in_order(run):
+    updates = run["water"].subscribe("window", "age", shape=(8, 8), every=3)
+    replies = [next(updates) for _ in range(6)]
+    assert all((reply.value == reply.step).all() for reply in replies)
+    assert (np.diff([reply.step for reply in replies]) // 3 - 1).tolist() == [reply.skipped for reply in replies[1:]]
+
+
+def test_a_client_sees_its_commands_across_a_gateways_death(cluster, run):
+    breach = run["breach"]
+    for inflow in (11.0, 22.0):
+        ticket = breach.set("inflow", inflow)
+        cluster.kill("gateway0")
+        assert ticket.wait().status == "applied"
+        assert breach.values().value["inflow"] == inflow
