@@ -50,7 +50,7 @@ class Applier:
         if self.due and self.due[0] < step:
             raise UsageError(
                 f"command {self.ledger.applied + 1} was applied at step {self.due[0]}, which this attempt has passed; "
-                "after resuming, call apply with the checkpoint's step before advancing"
+                "call apply at the same steps in every attempt"
             )
         return bool(self.due) and self.due[0] == step
 

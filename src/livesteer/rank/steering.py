@@ -168,13 +168,12 @@ class Steering:
         Call it once a step, when the step is accepted and can't be rolled back. The answer is the same on all
         ranks, and includes "applied" if any command ran.
         """
-        if self._closed or step < self.step or (step == self.step and self._begun):
+        if self._closed or step <= self.step:
             raise UsageError(
                 "apply was called after close"
                 if self._closed
                 else f"apply({step}) follows step {self.step}; call it once a step, outside any rollback"
             )
-        resuming = step == self.step  # the checkpoint has this step's commands, except those that closed the run
         self.step, self._begun = step, True
         voter = self._voter
         self._counted, self._agreed = self._agreed or voter.vote_alone(step), False
@@ -183,7 +182,7 @@ class Steering:
             self._counted_step = step
         if not self._ledger.pending:
             return _NOTHING
-        limit = voter.budget.commands_affordable() if self._counted and not resuming else 0
+        limit = voter.budget.commands_affordable() if self._counted else 0
         return self._apply_batch(min(voter.ballot.frontier, self._ledger.applied + limit), closing=False)
 
     def publish(self, step: int, time: float) -> None:

@@ -46,9 +46,9 @@ class Voter:
         crowding, agent_s, watched, budget = 1.0, 0.0, False, math.inf
         if writer := self._writer:
             box = writer.mailbox
-            if box.ints[mailbox.STAGED] > ledger.have and not ledger.full:
-                if not ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
-                    box.rewind()
+            news = box.ints[mailbox.STAGED] > ledger.have and not ledger.full
+            if news and not ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
+                box.rewind()
             floats = box.floats
             agent_cpu_s = floats[mailbox.AGENT_CPU_S]
             agent_s, self._agent_cpu_s = max(agent_cpu_s - self._agent_cpu_s, 0.0), agent_cpu_s

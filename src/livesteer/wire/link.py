@@ -50,6 +50,7 @@ class Link(asyncio.Protocol):
         self.on_close = on_close
         self.bytes_max = GREETING_BYTES_MAX if accepted else MESSAGE_BYTES_MAX
         self.closed = False
+        self.message_bytes = 0  # of the message being handled
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
         self._clock = asyncio.get_running_loop().time
         self.heard_at = self.sent_at = self._clock()
@@ -94,6 +95,7 @@ class Link(asyncio.Protocol):
                 return self._drop(f"a message is malformed: {error}")
             rest = rest[4 + size :]
             self.received_messages += 1
+            self.message_bytes = size
             self.on_message(self, message)
         self._held = len(rest)
         self._chunks = [rest] if rest else []

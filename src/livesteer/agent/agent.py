@@ -1,0 +1,237 @@
+"""The agent's shell: it wakes on the doorbell or a message, and keeps its station up to date."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import zlib
+from time import monotonic, perf_counter
+from typing import Any
+
+import psutil
+
+from livesteer.agent.answers import Answerer
+from livesteer.agent.frames import NodeFrames
+from livesteer.agent.meter import Meter
+from livesteer.agent.staging import Stager
+from livesteer.frames import control, mailbox
+from livesteer.frames.fence import fence
+from livesteer.frames.folder import NodeFolder, sweep
+from livesteer.frames.mailbox import Mailbox
+from livesteer.frames.reader import RankReader
+from livesteer.model.cluster import Cluster
+from livesteer.tree import details, outcomes
+from livesteer.tree.pulse import Pulse
+from livesteer.tree.uplink import Uplink
+from livesteer.wire import tree
+from livesteer.wire.link import Link
+
+_WATCHED_S = 60.0
+_SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
+_WAITING_MAX = 4096
+_STALL_S, _STALL_STEPS = 1.0, 3
+
+
+class Agent:
+    def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
+        self.cluster, self.node, self.listen = cluster, node, listen
+        self._home = cluster.home_station(node)
+        self._waiting: list[tree.Ask] = []
+        self._roster: tree.Roster | None = None
+        self._vitals: tree.Vitals | None = None
+        self._objects: list[bytes] = []
+        self._reported = 0
+        self._wanted: int | None = None
+        self._want_at = 0.0
+        self._placed: tuple[int, bytes] = (0, b"")
+        self._ballots, self._moved_at, self._stall = 0, 0.0, ""
+        self.bulk_address = ""
+
+    async def start(self) -> None:
+        cluster, self._loop = self.cluster, asyncio.get_running_loop()
+        sweep(cluster.shm_dir, cluster.run_id)
+        self.folder = NodeFolder(cluster.node_dir(self.node))
+        self._box = Mailbox(self.folder.path)
+        self.frames = NodeFrames(self.folder.path)
+        self.meter = Meter(self._box, cluster.shared_cores)
+        self._stager = Stager(self._box)
+        self.answerer = Answerer(self.node, self.frames)
+        self.answerer.services.update({outcomes.PATH: self.answerer.outcomes, details.PATH: self._details})
+        # A lost station's nodes spread over all the others, so that none of them gets twice its load.
+        others = [address for number, address in enumerate(cluster.stations) if number != self._home]
+        others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
+        self._uplink = Uplink(cluster, self.node, [cluster.stations[self._home], *others], self._opened, self._receive)
+        self._loop.add_reader(self.folder.doorbell, self._rung)
+        self._pulse = Pulse(cluster.heartbeat_s, self._tick)
+
+    async def close(self) -> None:
+        self._pulse.cancel()
+        self._uplink.close()
+        self._loop.remove_reader(self.folder.doorbell)
+        self._box.close()
+        self.folder.leave()
+
+    def _opened(self, link: Link) -> None:
+        self._roster = self._vitals = self._wanted = None
+        self._reported = 0
+        self._waiting.clear()
+        self._look()
+
+    def _rung(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.read(self.folder.doorbell, 4096)
+        if not self.frames.readers:
+            self.frames.scan()
+        self._look()
+
+    def _tick(self) -> None:
+        self.frames.scan()
+        self._watch_for_stall()
+        self._look()
+
+    def _look(self) -> None:
+        """Catch up with the ranks."""
+        frames = self.frames
+        if not frames.readers:
+            return
+        if self._placed != (frames.attempt, frames.ranks):
+            if self._placed[0] != frames.attempt:
+                self._objects = []
+            self._placed, self._reported, self._vitals = (frames.attempt, frames.ranks), 0, None
+            self.meter.place(frames.readers)
+        self._arm()
+        if self._uplink.link:
+            self._report()
+            self._want()
+        self.meter.charge()
+
+    def _arm(self) -> None:
+        """Ask the rank that is furthest behind to ring. Look again afterwards, in case it has just moved on."""
+        while True:
+            last = min(self.frames.readers, key=_events)
+            events = _events(last)
+            self._box.ints[mailbox.ARMED] = last.rank
+            fence()
+            if _events(last) == events and all(_events(reader) >= events for reader in self.frames.readers):
+                return
+
+    def _report(self) -> None:
+        frames, summaries = self.frames, []
+        ended, applied = frames.least(control.ENDED), frames.least(control.APPLIED)
+        newest = frames.least(control.NEWEST)
+        for serial in range(max(self._reported + 1, newest - 1, 1), newest + 1):
+            if frame := frames.frame(frames.attempt, serial):
+                summaries.append(frames.summary(frame))
+                self._objects = frame.objects
+        self._reported = newest
+        member = tree.Member(self.node, frames.ranks, self.bulk_address, stall=self._stall)
+        first = frames.readers[0]
+        roster = tree.Roster(frames.attempt, first.ints[control.SIZE], [member], self._objects)
+        if roster != self._roster:
+            self._roster = roster
+            self._uplink.send(roster)
+        vitals = tree.Vitals(
+            frames.most(control.PROVED),
+            applied,
+            max(frames.most(control.HELD_ANYWHERE), frames.most(control.HAVE), self._stager.last),
+            bool(ended),
+            bool(first.ints[control.FORKED]),
+            self.meter.shared,
+            first.floats[control.STEP_S],
+            first.floats[control.OVERHEAD],
+        )
+        before = self._vitals
+        # That the newest frame is proved is news only if it stays the newest, and some other node is silent.
+        proof = before and vitals.proved > before.proved and self._stall
+        if summaries or not before or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
+            self._vitals = vitals
+            self._uplink.send(tree.Report(frames.attempt, summaries, vitals))
+
+    def _want(self) -> None:
+        stager = self._stager
+        if not self.frames.readers or not self._uplink.link:
+            return
+        stager.follow(self.frames.least(control.HAVE))
+        if stager.has_room and self._wanted != stager.last and self._loop.time() >= self._want_at:
+            self._wanted = stager.last
+            self._uplink.send(tree.Want(stager.last))
+
+    def _receive(self, link: Link, message: Any) -> None:
+        if isinstance(message, tree.Asks):
+            self._take_asks(message.asks)
+        elif isinstance(message, tree.Entries):
+            self._take_entries(message)
+        elif isinstance(message, tree.Settings):
+            self._box.floats[mailbox.BUDGET] = message.budget
+
+    def _take_entries(self, message: tree.Entries) -> None:
+        self._stager.stage(message.entries)
+        if message.after == self._wanted:
+            self._wanted = None
+        # Ranks look once a step, so in a storm of commands there is no point in waking much more often.
+        step_s = self.frames.readers[0].floats[control.STEP_S] if self.frames.readers else 0.0
+        gap_s = min(max(step_s / 4, 0.02), 0.2) if self.meter.shared else 0.004
+        self._want_at = self._loop.time() + gap_s - 0.002
+        self._loop.call_later(gap_s, self._want)
+
+    def _take_asks(self, asks: list[tree.Ask]) -> None:
+        self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + _WATCHED_S
+        room = _WAITING_MAX - len(self._waiting)
+        if asks[room:]:
+            self._uplink.send(tree.Parts([tree.Part(ask.id, b"", lost=True) for ask in asks[room:]]))
+        idle = not self._waiting
+        self.answerer.pin(asks[:room])
+        self._waiting += asks[:room]
+        if idle:
+            self._work()
+
+    def _work(self) -> None:
+        """Answer the oldest frame's questions first, since it expires first, and the cheap ones before the dear."""
+        waiting, until = self._waiting, perf_counter() + _SLICE_S
+        waiting.sort(key=lambda ask: (ask.serial, ask.cost_s), reverse=True)
+        answered = False
+        while waiting and not (answered and perf_counter() + waiting[-1].cost_s > until):
+            self.answerer.answer(waiting.pop())
+            answered = True
+        if answered:
+            self._uplink.send(tree.Parts(self.answerer.take_parts(), self.meter.pause_s(self.frames.readers)))
+        if waiting:
+            self._loop.call_later(0, self._work)
+
+    def _watch_for_stall(self) -> None:
+        readers, now = self.frames.readers, self._loop.time()
+        ballots = self.frames.least(control.BALLOTS)
+        if not readers or ballots != self._ballots or self.frames.least(control.ENDED):
+            self._ballots, self._moved_at, self._stall = ballots, now, ""
+        elif now - self._moved_at > max(_STALL_S, _STALL_STEPS * readers[0].floats[control.STEP_S]):
+            states = {_state(reader) for reader in readers}
+            self._stall = next(state for state in ("dead", "stopped", "working", "waiting") if state in states)
+
+    def _details(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
+        link = self._uplink.link
+        assert link
+        figures = details.process_figures() | {
+            "shared_cores": self.meter.shared,
+            "answered": self.answerer.answered,
+            "frames_lost": self.answerer.lost,
+            "dials": self._uplink.dials,
+            "messages_in": link.received_messages,
+            "messages_out": link.sent_messages,
+            "bytes_in": link.received_bytes,
+            "bytes_out": link.sent_bytes,
+        }
+        return {self.node: figures}, self.frames.ranks
+
+
+def _events(reader: RankReader) -> int:
+    return reader.ints[control.EVENTS]
+
+
+def _state(reader: RankReader) -> str:
+    try:
+        status = psutil.Process(reader.ints[control.PID]).status()
+    except psutil.Error:
+        return "dead"
+    known = {psutil.STATUS_ZOMBIE: "dead", psutil.STATUS_STOPPED: "stopped", psutil.STATUS_TRACING_STOP: "stopped"}
+    return known.get(status) or ("waiting" if reader.ints[control.VOTING] else "working")

@@ -1,0 +1,111 @@
+"""Answers questions from a node's frames."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Callable
+from time import perf_counter
+from typing import Any
+
+import numpy as np
+from msgspec import Raw
+
+from livesteer.agent.frames import NodeFrame, NodeFrames
+from livesteer.frames import control
+from livesteer.frames.fence import fence
+from livesteer.model import bits
+from livesteer.model.view import load_view
+from livesteer.wire import codec, tree
+
+PARTIAL_BYTES_MAX = 24 << 20
+_PIN_S_MIN, _PIN_COSTS = 0.25, 4
+logger = logging.getLogger(__name__)
+
+# Answers a question about the node: (ask, arguments) -> (partial or None, the packed ranks that it speaks for).
+Service = Callable[[tree.Ask, dict[str, Any]], tuple[Any, bytes]]
+
+
+class Answerer:
+    def __init__(self, node: str, frames: NodeFrames) -> None:
+        self.services: dict[str, Service] = {}  # by view path
+        self.answered = self.lost = 0
+        self._node, self._frames = node, frames
+        self._unconfirmed: list[tuple[NodeFrame, tree.Part]] = []
+        self._parts: list[tree.Part] = []
+
+    def pin(self, asks: list[tree.Ask]) -> None:
+        """Keep the frames of questions that have been too slow for one before."""
+        lease_s = max(_PIN_S_MIN, _PIN_COSTS * sum(ask.cost_s for ask in asks))
+        for ask in asks:
+            if ask.pin and (frame := self._frames.frame(ask.attempt, ask.serial)):
+                frame.pin(ask.key, min(lease_s, ask.timeout_s))
+
+    def answer(self, ask: tree.Ask) -> None:
+        started, frame = perf_counter(), None
+        part = tree.Part(ask.id, b"")
+        self._parts.append(part)
+        self.answered += 1
+        try:
+            if service := self.services.get(ask.view):
+                partial, part.ranks = service(ask, codec.decode(ask.args)) if ask.attempt == self._frames.attempt else (None, b"")  # fmt: skip
+                part.found = partial is not None
+            elif frame := self._frames.frame(ask.attempt, ask.serial):
+                self._unconfirmed.append((frame, part))
+                part.ranks, part.lost, partial = frame.ranks, frame.ranks != self._frames.ranks, None
+                if (pieces := frame.pieces(ask.key)) is not None:
+                    part.found = True
+                    partial, part.area = load_view(ask.view).answer(pieces, codec.decode(ask.args))
+            else:
+                part.lost = True
+                return
+            if partial is not None:
+                data = codec.encode(partial)
+                if len(data) > PARTIAL_BYTES_MAX:
+                    raise ValueError(f"its answer of {len(data)} bytes is over the limit of {PARTIAL_BYTES_MAX}")
+                part.partials = [Raw(data)]
+        except Exception as error:
+            logger.debug("a view raised", exc_info=True)
+            part.error = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]
+        part.cost_s = perf_counter() - started
+
+    def take_parts(self) -> list[tree.Part]:
+        """The answers so far. Any that came from a frame which has since been overwritten is withdrawn."""
+        intact: dict[NodeFrame, bool] = {}
+        for frame, part in self._unconfirmed:
+            if frame not in intact:
+                intact[frame] = frame.intact()
+            if not intact[frame]:
+                self._frames.discard(frame)
+                self.lost += 1
+                part.ranks, part.partials, part.area, part.error, part.found, part.lost = b"", [], 0, "", False, True
+        parts, self._parts, self._unconfirmed = self._parts, [], []
+        return parts
+
+    def outcomes(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
+        after, last = args["after"], args["last"]
+        oldest = last - control.OUTCOME_RING // 2
+        readers = [it for it in self._frames.readers if last <= it.ints[control.APPLIED] and after >= oldest]
+        fence()
+        places = np.arange(after + 1, last + 1) % control.OUTCOME_RING
+        rows = [reader.control.outcomes[places] for reader in readers]
+        fence()
+        if not rows or any(reader.ints[control.APPLIED] - after >= control.OUTCOME_RING for reader in readers):
+            return None, b""
+        table, troubles = np.stack(rows), []
+        troubled = np.isin(table["fate"], _TROUBLED)
+        for which, place in np.argwhere(troubled).tolist():
+            reader, index = readers[which], after + 1 + place
+            text = reader.control.read_error(index)
+            if text or table["fate"][which, place] == _TROUBLED[0]:
+                troubles.append([index, reader.rank, text])
+        partial = {
+            "hash": table["hash"][0],
+            "step": table["step"][0],
+            "pieces": table["pieces"].sum(axis=0, dtype=np.int64),
+            "fates": np.bitwise_or.reduce(1 << table["fate"]),
+            "troubles": troubles,
+        }
+        return partial, bits.pack(bits.of(reader.rank for reader in readers))
+
+
+_TROUBLED = [control.FATES.index("failed"), control.FATES.index("rejected")]

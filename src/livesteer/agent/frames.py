@@ -1,0 +1,157 @@
+"""A node's frames: those of all its ranks with one serial, seen as one."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+from functools import lru_cache
+from pathlib import Path
+from time import monotonic
+from typing import Any
+
+from livesteer.frames import control
+from livesteer.frames.control import Ref
+from livesteer.frames.fence import fence
+from livesteer.frames.reader import LazyBounds, LazyFields, RankFrame, RankReader
+from livesteer.model import bits, cover
+from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows
+from livesteer.model.pieces import make_pieces
+from livesteer.model.spec import ObjectSpec
+from livesteer.wire import codec, tree
+
+decode_spec = lru_cache(256)(codec.decoder(ObjectSpec).decode)
+
+
+class NodeFrame:
+    """It covers the ranks whose frames could be read, which need not be all of the node's."""
+
+    def __init__(self, serial: int, frames: list[RankFrame], latest: dict[str, Any]) -> None:
+        head = frames[0].head
+        self.mark = tree.Mark(serial, head.step, head.time, head.index)
+        self.frames = frames
+        self.ranks = bits.pack(bits.of(frame.reader.rank for frame in frames))
+        self.objects = list(dict.fromkeys(spec for frame in frames for spec in frame.catalogue))
+        self.specs: dict[str, ObjectSpec] = {spec.key: spec for spec in map(decode_spec, self.objects)}
+        self._pieces: dict[str, Any] = {}
+        self._latest = latest
+
+    def parts(self, key: str) -> list[Part]:
+        return [_part(frame, key) for frame in self.frames if key in frame.tables]
+
+    def pieces(self, key: str) -> Any:
+        """The object's pieces on this node, or None if no rank here has the object."""
+        if key not in self._pieces and key in self.specs:
+            made = make_pieces(self.specs[key], self.parts(key), self.mark.step, self.mark.time, self._latest.get(key))
+            self._pieces[key] = self._latest[key] = made
+        return self._pieces.get(key)
+
+    def intact(self) -> bool:
+        """Whether all that has been read from this frame so far was unchanged when it was read."""
+        fence()
+        return all(frame.reader.intact(frame.touched) for frame in self.frames)
+
+    def refs(self, key: str, fields: list[str] | None = None) -> list[tuple[RankReader, Ref]]:
+        return [
+            (frame.reader, ref)
+            for frame in self.frames
+            if key in frame.tables
+            for name, refs in frame.share(key).fields.items()
+            if fields is None or name in fields
+            for ref in refs
+        ]
+
+    def pin(self, key: str, lease_s: float, fields: list[str] | None = None) -> None:
+        """Ask the ranks not to reuse these buffers for a while. They may anyway, so still check afterwards."""
+        until = monotonic() + lease_s
+        for reader, ref in self.refs(key, fields):
+            if reader.intact([ref]):
+                reader.control.pins[ref.slot] = max(reader.control.pins[ref.slot], until)
+
+
+class NodeFrames:
+    """Finds the ranks of the newest attempt. Their files stay readable here after the ranks have gone."""
+
+    def __init__(self, folder: Path) -> None:
+        self.attempt = 0
+        self.readers: list[RankReader] = []
+        self.ranks = b""
+        self._folder = folder
+        self._frames: dict[int, NodeFrame] = {}
+        self._latest: dict[str, Any] = {}
+        self._routing: dict[str, tuple[list[Any], bytes, int]] = {}
+
+    def scan(self) -> None:
+        files = [name.split("-") for name in os.listdir(self._folder) if name.startswith("rank-")]
+        found = sorted((int(attempt), int(rank)) for _, attempt, rank in files)
+        if found and found[-1][0] > self.attempt:
+            self.attempt, self.readers = found[-1][0], []
+        known = {reader.rank for reader in self.readers}
+        for attempt, rank in found:
+            if attempt < self.attempt or rank not in known:
+                with contextlib.suppress(FileNotFoundError):
+                    self._adopt(attempt, rank)
+
+    def least(self, word: int) -> int:
+        return min([reader.ints[word] for reader in self.readers], default=0)
+
+    def most(self, word: int) -> int:
+        return max([reader.ints[word] for reader in self.readers], default=0)
+
+    def frame(self, attempt: int, serial: int) -> NodeFrame | None:
+        if attempt != self.attempt:
+            return None
+        if serial in self._frames:
+            return self._frames[serial]
+        if not self._frames:
+            self.scan()
+        whole = self.least(control.NEWEST) >= serial
+        frames = [frame for reader in self.readers if (frame := reader.frame(serial))]
+        if not frames or attempt != self.attempt:
+            return None
+        made = NodeFrame(serial, frames, self._latest)
+        if whole:
+            self._frames[serial] = made
+            if len(self._frames) > control.FRAME_RING:
+                del self._frames[min(self._frames)]
+        return made
+
+    def discard(self, frame: NodeFrame) -> None:
+        """Forget a frame that was partly overwritten. Its other fields may still be good."""
+        self._frames.pop(frame.mark.serial, None)
+
+    def summary(self, frame: NodeFrame) -> tree.Summary:
+        """Covers are worked out again only when a table has changed, so a quiet frame costs next to nothing."""
+        routing = {}
+        for key in frame.specs:
+            tables = [it.tables.get(key) for it in frame.frames]
+            if key not in self._routing or self._routing[key][0] != tables:
+                try:
+                    pieces = frame.pieces(key)
+                    self._routing[key] = (tables, bits.pack(pieces.cover()), pieces.count)
+                except Exception:  # a bad table: take every query, so that each is told what is wrong
+                    self._routing[key] = (tables, bits.pack(cover.ALL), 0)
+            routing[key] = self._routing[key]
+        self._routing = routing
+        for key in self._latest.keys() - routing.keys():
+            del self._latest[key]
+        covers = {key: it[1] for key, it in routing.items()}
+        return tree.Summary(frame.mark, frame.ranks, covers, {key: it[2] for key, it in routing.items()})
+
+    def _adopt(self, attempt: int, rank: int) -> None:
+        path = self._folder / f"rank-{attempt}-{rank}"
+        if attempt < self.attempt:
+            return path.unlink()
+        self.readers = sorted([*self.readers, RankReader(path, rank)], key=lambda reader: reader.rank)
+        self.ranks = bits.pack(bits.of(reader.rank for reader in self.readers))
+        self._frames.clear()
+
+
+def _part(frame: RankFrame, key: str) -> Part:
+    rank, table = frame.reader.rank, frame.tables[key]
+    fields: Any = LazyFields(frame, key)
+    if isinstance(table, Layout):
+        bounds: Any = LazyBounds(frame, key)
+        return MeshPart(rank, table, fields, bounds)
+    if isinstance(table, Rows):
+        return PointsPart(rank, table, fields)
+    return ParametersPart(rank, frame.share(key).values)

@@ -1,0 +1,57 @@
+"""Charges the agent's CPU time to the ranks' budget, when it runs on their cores."""
+
+from __future__ import annotations
+
+import os
+from time import monotonic, process_time
+
+from livesteer.frames import control, mailbox
+from livesteer.frames.mailbox import Mailbox
+from livesteer.frames.reader import RankReader
+
+_PAUSE_S_MAX = 2.0
+
+
+class Meter:
+    """The ranks put the greatest charge on any node into the ballot, and all agents see the credit that is left.
+
+    An agent never holds work back, since its frames would expire and its bursts would miss those of other nodes.
+    It says how long the debt takes to pay, and the gateway waits that long before it sends more.
+    """
+
+    def __init__(self, box: Mailbox, shared: bool | None) -> None:
+        self._box, self._setting = box, shared
+        self.shared = False
+        self._cpu_s = process_time()
+
+    def place(self, readers: list[RankReader]) -> None:
+        """Work out whether a core is left over for the agent."""
+        own, theirs = os.sched_getaffinity(0), set()
+        for reader in readers:
+            try:
+                theirs |= os.sched_getaffinity(reader.ints[control.PID])
+            except OSError:
+                theirs |= own
+        spare = own - theirs or len(theirs) > len(readers)
+        self.shared = not spare if self._setting is None else self._setting
+        self._box.floats[mailbox.RANKS_PER_CORE] = max(len(readers) / max(len(theirs), 1), 1.0)
+        self._cpu_s = process_time()
+
+    def charge(self) -> None:
+        if self.shared:
+            cpu_s, self._cpu_s = self._cpu_s, process_time()
+            self._box.floats[mailbox.AGENT_CPU_S] += self._cpu_s - cpu_s
+
+    def pause_s(self, readers: list[RankReader]) -> float:
+        if not self.shared or not readers:
+            return 0.0
+        self.charge()
+        floats = readers[0].floats
+        if not floats[control.SHARE] or readers[0].ints[control.ENDED]:
+            return 0.0
+        unseen_s = self._box.floats[mailbox.AGENT_CPU_S] - floats[control.AGENT_CPU_SEEN_S]
+        debt_s = unseen_s - floats[control.CREDIT_S]
+        since_s = monotonic() - floats[control.COUNTED_AT]
+        if since_s > max(4 * floats[control.STEP_S], _PAUSE_S_MAX):
+            return 0.0  # the step is stuck, so there is nothing to slow down
+        return min(max(debt_s / floats[control.SHARE] - since_s, 0.0), _PAUSE_S_MAX)

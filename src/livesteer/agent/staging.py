@@ -1,0 +1,50 @@
+"""Keeps the mailbox supplied with the entries that this node's ranks don't hold yet."""
+
+from __future__ import annotations
+
+from collections import deque
+
+from livesteer.frames import mailbox
+from livesteer.frames.mailbox import Mailbox
+from livesteer.model.entries import BACKLOG_MAX, Entry
+
+_AHEAD_BYTES_MAX = mailbox.STAGE_BYTES // 4
+_RESTART_BYTES = 1 << 20
+
+
+class Stager:
+    def __init__(self, box: Mailbox) -> None:
+        self._box = box
+        self._staged: deque[Entry] = deque()  # from the first that some rank lacks
+        self._bytes = 0
+        self.last = 0
+        box.restart()
+
+    @property
+    def has_room(self) -> bool:
+        return self._bytes < _AHEAD_BYTES_MAX and len(self._staged) < BACKLOG_MAX
+
+    def follow(self, have: int) -> None:
+        """All ranks hold up to `have`. A relay can put that ahead of the mailbox, and a new attempt behind it."""
+        if not self.last - len(self._staged) <= have <= self.last:
+            self._staged.clear()
+            self.last, self._bytes = have, 0
+            self._box.restart()
+        while self._staged and self._staged[0].index <= have:
+            self._bytes -= len(self._staged.popleft().body)
+
+    def stage(self, entries: list[Entry]) -> None:
+        entries = [entry for entry in entries if entry.index > self.last]
+        if not entries or entries[0].index != self.last + 1:
+            return
+        box = self._box
+        spent = box.ints[mailbox.END] > _RESTART_BYTES and not self._staged
+        if spent or not box.append(entries):
+            box.restart()
+            if not box.append([*self._staged, *entries]):
+                self._staged.clear()  # shared memory is full: start again from what the ranks hold
+                self.last = self._bytes = 0
+                return
+        self._staged.extend(entries)
+        self._bytes += sum(len(entry.body) for entry in entries)
+        self.last = entries[-1].index

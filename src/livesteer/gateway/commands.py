@@ -1,0 +1,116 @@
+"""Checks commands and hands them to the log, in the order in which they came. An ack is the log's answer."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from hashlib import blake2b
+from typing import TYPE_CHECKING
+
+from livesteer import commands
+from livesteer.gateway.caller import Caller, Respond
+from livesteer.gateway.picture import Picture
+from livesteer.gateway.recorder import Recorder
+from livesteer.log import Refusal, Refused, Submission
+from livesteer.model.entries import ENTRY_BYTES_MAX, Blob, Command
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
+from livesteer.model.spec import ObjectSpec
+from livesteer.wire import api, codec
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+CLIENT_ID_MAX = 128
+UNSAVED_ALLOWED = 64  # beyond this, a caller may queue only as many as have lately been applied for it
+_LATELY_S, _LATELY_STEPS = 0.5, 3
+
+
+class Commands:
+    def __init__(self, log: CommandLog, picture: Picture, recorder: Recorder, counters: Counter[str]) -> None:
+        # Raises unless the blob is safely stored and fits the command.
+        self.vouch: Callable[[ObjectSpec, str, dict, Blob], None] = _no_blobs
+        self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
+        self._loop = asyncio.get_running_loop()
+        self._refresh: asyncio.Future[None] | None = None
+
+    def submit(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
+        """Raises, with nothing logged, if the command can't be considered now."""
+        if not caller.can_steer:
+            raise Unauthorized(f"the token of {caller.user} may watch, but not steer")
+        if not 0 < len(request.client) <= CLIENT_ID_MAX or not 0 < request.seq < 2**53 or request.born < 0:
+            raise BadRequest(f"a command needs a client id of up to {CLIENT_ID_MAX} characters, and a number from 1")
+        self._check_log(request)
+        self._check_share(caller)
+        body, refusal = None, None
+        try:
+            if request.void:
+                raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
+            body = self._body(caller, request)
+        except (BadRequest, Overloaded) as error:
+            refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
+        content = (request.object, request.command, request.args, request.incarnation, request.blob)
+        digest = blake2b(codec.encode(content), digest_size=16).digest()
+        client = f"{len(caller.user)}:{caller.user}:{request.client}"
+        logged = self._log.submit(Submission(client, request.born, request.seq, digest, body, refusal))
+        caller.committing += 1
+        logged.add_done_callback(partial(self._answer, caller, request.id, respond))
+
+    def _check_log(self, request: api.Submit) -> None:
+        """A log that is behind the tree or a client would give an index out twice."""
+        log, picture = self._log, self._picture
+        if self._recorder.broken:
+            raise Unavailable(self._recorder.broken)
+        if not log.sealed and not (picture.heard and picture.mark):
+            raise Unavailable("this gateway has not heard from the simulation, so it can't check the command")
+        if max(request.acked, picture.vitals.held) > log.head:
+            if not self._refresh or self._refresh.done():
+                self._refresh = asyncio.ensure_future(log.refresh())
+                self._refresh.add_done_callback(lambda done: done.cancelled() or done.exception())
+            raise Unavailable(f"this gateway's log ends at command {log.head}, and later ones have been acked")
+
+    def _check_share(self, caller: Caller) -> None:
+        """Commands apply in log order, so one caller's backlog would be everybody's wait."""
+        now, unsaved, saved_at = self._loop.time(), caller.unsaved, caller.saved_at
+        while unsaved and unsaved[0] <= self._log.saved:
+            unsaved.popleft()
+            saved_at.append(now)
+        step_s = self._picture.vitals.step_s
+        while saved_at and saved_at[0] < now - max(_LATELY_S, _LATELY_STEPS * step_s):
+            saved_at.popleft()
+        if len(unsaved) + caller.committing >= UNSAVED_ALLOWED + len(saved_at) and not self._log.sealed:
+            raise Overloaded("many of this client's commands are still waiting to apply", max(step_s, 0.02))
+
+    def _body(self, caller: Caller, request: api.Submit) -> bytes:
+        if self._log.sealed:
+            raise BadRequest("the run has ended, and takes no more commands")
+        spec = self._picture.spec(request.object)
+        if request.incarnation not in (None, spec.incarnation):
+            raise BadRequest(f"{spec.name!r} has been deleted and made again since this client looked it up")
+        args, effects = commands.prepare(spec, request.command, request.args, request.blob)
+        if request.blob:
+            self.vouch(spec, request.command, args, request.blob)
+        checked = spec.commands[request.command].checked
+        origin = (caller.user, request.client, request.seq, time.time())
+        body = codec.encode(Command(spec.key, request.command, args, *origin, tuple(effects), checked, request.blob))
+        if len(body) > ENTRY_BYTES_MAX:
+            raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
+        return body
+
+    def _answer(self, caller: Caller, id: int, respond: Respond, logged: asyncio.Future[int]) -> None:
+        caller.committing -= 1
+        error = Unavailable("the gateway is closing") if logged.cancelled() else logged.exception()
+        self._counters["commands_refused" if error else "commands_acked"] += 1
+        if error is None:
+            caller.unsaved.append(logged.result())
+            respond(api.Ack(id, logged.result()))
+        elif isinstance(error, Refused):
+            respond(api.Failure(id, error.code, error.message, error.retry_after_s, final=True))
+        else:
+            respond(api.Failure.of(id, error if isinstance(error, SteeringError) else Unavailable(repr(error))))
+
+
+def _no_blobs(spec: ObjectSpec, name: str, args: dict, blob: Blob) -> None:
+    raise BadRequest("this gateway stores no large arrays")

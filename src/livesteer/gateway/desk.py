@@ -1,0 +1,79 @@
+"""Serves the log to the tree: entries for stations, and the start and end of an attempt for rank 0."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from typing import TYPE_CHECKING, Any
+
+from livesteer.gateway.recorder import Recorder
+from livesteer.model.entries import Script
+from livesteer.model.errors import BadRequest, SteeringError, Unavailable
+from livesteer.station.feed import BATCH_BYTES, BATCH_MAX
+from livesteer.wire import tree
+from livesteer.wire.link import Link
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+_PAGE_MAX, _PAGE_BYTES = 8192, 8 << 20
+_FINISH_S = 1.0
+
+
+class Desk:
+    def __init__(self, log: CommandLog, recorder: Recorder, run_id: str) -> None:
+        self._log, self._recorder, self._run_id = log, recorder, run_id
+        self._wants: dict[int, list[Link]] = {}  # by the index that they hold
+
+    def want(self, station: Link, after: int) -> None:
+        self._wants[after] = [*(link for link in self._wants.get(after, ()) if not link.closed), station]
+
+    def ripe(self) -> list[tuple[int, list[Link]]]:
+        """Take the wants that the log can now meet."""
+        ready = [] if self._recorder.broken else [after for after in self._wants if after < self._log.head]
+        return [(after, self._wants.pop(after)) for after in ready]
+
+    async def feed(self, after: int, stations: list[Link]) -> None:
+        while not all(link.closed for link in stations):
+            try:
+                entries = await self._log.entries(after, BATCH_MAX, BATCH_BYTES)
+            except SteeringError:
+                await asyncio.sleep(0.1)
+                continue
+            for link in stations:
+                link.send(tree.Entries(after, entries))
+            return
+
+    async def serve(self, link: Link, request: Any) -> None:
+        try:
+            verdict = await self._decide(request)
+        except SteeringError as error:
+            verdict = tree.Denied(str(error), final=isinstance(error, BadRequest))
+        link.send(verdict)
+        link.close(flush=True)
+
+    async def _decide(self, request: Any) -> tree.Verdict:
+        log = self._log
+        if self._recorder.broken:
+            raise BadRequest(self._recorder.broken)
+        match request:
+            case tree.Begin():
+                return tree.Granted(await log.begin_attempt(request.nonce, request.progress, request.skip))
+            case tree.Seal():
+                return tree.Granted(await log.seal(request.attempt))
+            case tree.Fetch():
+                await log.refresh()
+                saved = log.saved
+                entries = await log.entries(request.after, _PAGE_MAX, _PAGE_BYTES)
+                count = min(len(entries), saved - request.after)
+                known = await log.outcomes(request.after, count) if count > 0 else []
+                if len(known) < count:
+                    entries = entries[: len(known)]
+                return tree.Page(Script(self._run_id, entries, [it.step or 0 for it in known], log.skipped), saved)
+            case tree.Finish():
+                # The agents know more than rank 0 does, such as how many pieces were touched, so they go first.
+                last = request.outcomes[-1].index if request.outcomes else 0
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._recorder.until(lambda: log.saved >= last), _FINISH_S)
+                return tree.Granted(await log.save_outcomes(request.attempt, request.outcomes))
+        raise Unavailable(f"{type(request).__name__} is not a request")

@@ -1,0 +1,186 @@
+"""The gateway's shell: it routes requests and the tree's messages to the parts that deal with them."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from livesteer.gateway import status
+from livesteer.gateway.caller import Caller, Respond
+from livesteer.gateway.commands import Commands
+from livesteer.gateway.desk import Desk
+from livesteer.gateway.picture import Picture
+from livesteer.gateway.queries import Queries
+from livesteer.gateway.recorder import Recorder, ask_nodes
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Command
+from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
+from livesteer.tree import details
+from livesteer.tree.children import Child, Children
+from livesteer.tree.fanout import Fanout
+from livesteer.wire import api, codec, tree
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+HISTORY_MAX, HISTORY_BYTES_MAX = 10_000, 8 << 20
+BUDGET_MIN, BUDGET_MAX = 0.001, 1.0
+_decode_command = codec.decoder(Command).decode
+logger = logging.getLogger(__name__)
+
+
+class Gateway:
+    def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path, listen: str | None = None) -> None:
+        self.cluster, self.index, self.log, self.folder, self.listen = cluster, index, log, folder, listen
+        self.counters: Counter[str] = Counter()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._budget: float | None = None
+
+    async def start(self) -> None:
+        cluster, log, self._loop = self.cluster, self.log, asyncio.get_running_loop()
+        self.children = Children(cluster, self, lambda link, request: self.spawn(self._desk.serve(link, request)))
+        self.picture = Picture(self.children)
+        self.fanout = Fanout(self.children)
+        self.queries = Queries(cluster, self.picture, self.fanout, self.counters)
+        self.recorder = Recorder(log, self.picture, self.fanout, 2 * cluster.silence_s, len(cluster.gateways) == 1)
+        self.commands = Commands(log, self.picture, self.recorder, self.counters)
+        self._desk = Desk(log, self.recorder, cluster.run_id)
+        log.on_change = self._log_changed
+        self._log_changed()
+        await self.children.listen(cluster.gateways[self.index].tree, self.listen)
+
+    async def close(self) -> None:
+        self.children.close()
+        self.queries.close()
+        self.recorder.close()
+        for task in self._tasks:
+            task.cancel()
+
+    def handle(self, caller: Caller, request: Any, respond: Respond) -> None:
+        """Never waits or raises. `respond` is called once, perhaps at once, unless the caller has gone."""
+        try:
+            timeout_s = getattr(request, "timeout_s", 10.0)
+            if not 0 < timeout_s <= api.TIMEOUT_S_MAX:
+                raise BadRequest(f"the timeout must be above 0 and at most {api.TIMEOUT_S_MAX:g} seconds")
+            if type(request) is api.Query:
+                self.queries.submit(caller, request, respond)
+            elif type(request) is api.Submit:
+                self.commands.submit(caller, request, respond)
+            else:
+                self.spawn(self._serve(caller, request, respond, timeout_s))
+        except SteeringError as error:
+            respond(api.Failure.of(request.id, error))
+        except Exception as error:
+            logger.exception("could not handle a %s", type(request).__name__)
+            respond(api.Failure.of(request.id, BadRequest(f"the request could not be handled: {error!r}"[:300])))
+
+    def status(self) -> api.Status:
+        return status.describe(self, 0, {})
+
+    def traffic(self) -> dict[str, float]:
+        """Counts for the links that are open now."""
+        links = [child.link for child in self.children.by_name.values()]
+        names = ("sent_messages", "sent_bytes", "received_messages", "received_bytes")
+        return {f"tree_{name}": sum(getattr(link, name) for link in links) for name in names} | {
+            "registry_bytes": self.children.registry_bytes,
+            "stations_asked": self.fanout.asked,
+            "stations_skipped": self.fanout.skipped,
+        }
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def roster_changed(self, child: Child) -> None:
+        if self._budget:
+            child.link.send(tree.Settings(self._budget))
+        self.picture.take_rosters()
+        self.fanout.child_changed(child)
+        self.queries.picture_changed()
+        self.recorder.poke()
+
+    def reported(self, child: Child) -> None:
+        before = self.picture.vitals
+        self.picture.take_reports()
+        self.queries.picture_changed()
+        after = self.picture.vitals
+        news = (before.applied, before.held, before.ended, before.forked) != (after.applied, after.held, after.ended, after.forked)  # fmt: skip
+        if news or not self.picture.mark or self.picture.mark.serial < 3 or not before.proved:
+            self.recorder.poke()
+
+    def received(self, child: Child, message: Any) -> None:
+        if isinstance(message, tree.Parts):
+            if message.pause_s:
+                self.queries.pause(message.pause_s)
+            self.fanout.take(child, message.parts)
+        elif isinstance(message, tree.Want):
+            self._desk.want(child.link, message.after)
+            self._feed()
+
+    def _log_changed(self) -> None:
+        self._feed()
+        self.recorder.poke()
+        if self.log.budget and self.log.budget != self._budget:
+            self._budget = self.log.budget
+            for child in self.children.by_name.values():
+                child.link.send(tree.Settings(self._budget))
+
+    def _feed(self) -> None:
+        for after, stations in self._desk.ripe():
+            self.spawn(self._desk.feed(after, stations))
+
+    async def _serve(self, caller: Caller, request: Any, respond: Respond, timeout_s: float) -> None:
+        try:
+            async with asyncio.timeout(timeout_s):
+                response = await self._answer(caller, request)
+        except TimeoutError:
+            late = (
+                "the command has not been applied yet" if isinstance(request, api.Await) else "the run did not answer"
+            )
+            response = api.Failure.of(request.id, Unavailable(f"{late} after {timeout_s:.3g} s"))
+        except SteeringError as error:
+            response = api.Failure.of(request.id, error)
+        respond(response)
+
+    async def _answer(self, caller: Caller, request: Any) -> api.Response:
+        picture = self.picture
+        match request:
+            case api.Await():
+                outcome = await self.recorder.outcome(request.index)
+                return api.Done(request.id, self.log.attempt, outcome)
+            case api.Describe():
+                await self.recorder.until(lambda: picture.mark)
+                return api.Catalogue(request.id, list(picture.specs.values()))
+            case api.History():
+                return await self._history(request)
+            case api.Inspect():
+                found = None
+                if request.nodes:
+                    found, _ = await ask_nodes(
+                        self.fanout, picture.attempt, details.PATH, {}, 3 * self.cluster.silence_s
+                    )
+                return status.describe(self, request.id, found or {})
+            case api.SetBudget():
+                if not caller.can_steer:
+                    raise Unauthorized(f"the token of {caller.user} may watch, but not set the budget")
+                if not BUDGET_MIN <= request.budget <= BUDGET_MAX:
+                    raise BadRequest(f"the budget is a share of step time, from {BUDGET_MIN} to {BUDGET_MAX}")
+                await self.log.set_budget(request.budget)
+                return api.Ack(request.id, self.log.head)
+        raise BadRequest(f"{type(request).__name__} is not a request")
+
+    async def _history(self, request: api.History) -> api.Records:
+        log = self.log
+        if not 1 <= request.limit <= HISTORY_MAX or (request.after or 0) < 0:
+            raise BadRequest(f"history takes a limit from 1 to {HISTORY_MAX}, after an index of 0 or more")
+        await log.refresh()
+        after = max(log.head - request.limit, 0) if request.after is None else request.after
+        entries = await log.entries(after, request.limit, HISTORY_BYTES_MAX) if after < log.head else []
+        known = {it.index: it for it in await log.outcomes(after, len(entries))} if entries else {}
+        records = [api.Record(it.index, _decode_command(it.body), known.get(it.index)) for it in entries]
+        return api.Records(request.id, records, log.head)

@@ -1,0 +1,113 @@
+"""What a gateway knows of the run: its objects, its nodes, and the newest step that all ranks have published."""
+
+from __future__ import annotations
+
+import asyncio
+
+from livesteer.model import bits, cover
+from livesteer.model.errors import BadRequest
+from livesteer.model.spec import ObjectSpec
+from livesteer.tree.children import Children
+from livesteer.wire import api, codec, tree
+
+_decode_spec = codec.decoder(ObjectSpec).decode
+_REASONS = {
+    "ok": "it did not answer in time, or could not keep the step",
+    "silent": "it has fallen silent",
+    "lost": "its link to the steering network is down",
+}
+
+
+class Picture:
+    def __init__(self, children: Children) -> None:
+        self.attempt = 0
+        self.everyone = self.heard = 0  # sets of ranks
+        self.mark: tree.Mark | None = None
+        self.vitals = tree.Vitals()
+        self.specs: dict[str, ObjectSpec] = {}  # by name
+        self.disputed: set[str] = set()
+        self.epoch = 0  # grows when ranks come within reach by a new way
+        self._children = children
+        self._clock = asyncio.get_running_loop().time
+        self.shrunk_at = self.advanced_at = self._clock()
+        self._objects: dict[bytes, ObjectSpec] = {}
+        self._ways: dict[object, int] = {}
+        self._members: list[tree.Member] | None = None
+
+    @property
+    def members(self) -> list[tree.Member]:
+        if self._members is None:
+            self._members = self._children.members()
+        return self._members
+
+    def spec(self, name: str) -> ObjectSpec:
+        if name in self.disputed:
+            raise BadRequest(f"ranks have declared {name!r} differently; they must all declare it alike")
+        if name not in self.specs:
+            raise BadRequest(f"there is no object {name[:100]!r}; the run has {', '.join(self.specs) or 'none'}")
+        return self.specs[name]
+
+    def counts(self) -> dict[str, int]:
+        serial = self.mark.serial if self.mark else 0
+        holdings = [child.holdings[serial] for child in self._children.current if serial in child.holdings]
+        return {name: sum(it.counts.get(spec.key, 0) for it in holdings) for name, spec in self.specs.items()}
+
+    def take_rosters(self) -> None:
+        children = self._children
+        if children.attempt != self.attempt:
+            self.attempt, self.mark, self.everyone = children.attempt, None, (1 << children.size) - 1
+            self.shrunk_at = self._clock()
+        ways: dict[object, int] = {child: child.heard for child in children.current}
+        heard = 0
+        for child, ranks in ways.items():
+            heard |= ranks
+            self.epoch += bool(ranks & ~self._ways.get(child, 0))
+        if self.heard & ~heard:
+            self.shrunk_at = self._clock()
+        self.heard, self._ways, self._members = heard, ways, None
+        if objects := children.objects():
+            self._take_objects(objects)
+        self.take_reports()
+
+    def take_reports(self) -> None:
+        """A step is safe once the summaries account for every rank, or once any ballot has proved it."""
+        children = self._children.current
+        self.vitals = self._children.vitals()
+        newest = max([child.newest for child in children], default=0)
+        for serial in range(newest, max(self.mark.serial if self.mark else 0, newest - 4), -1):
+            ranks, mark = 0, None
+            for child in children:
+                if holding := child.holdings.get(serial):
+                    ranks, mark = ranks | holding.ranks, holding.mark
+            if mark and (ranks == self.everyone or serial <= self.vitals.proved):
+                self.mark, self.advanced_at = mark, self._clock()
+                return
+
+    def gaps(self, answered: int, spec: ObjectSpec) -> list[api.Gap]:
+        missing, gaps = self.everyone & ~answered, []
+        for member in self.members:
+            if ranks := bits.unpack(member.ranks) & missing:
+                missing &= ~ranks
+                region = cover.bounds(spec, bits.unpack(member.covers.get(spec.key, b""))) if spec.domain else None
+                gaps.append(api.Gap(member.node, bits.members(ranks), _REASONS[member.state], region))
+        if missing:
+            gaps.append(api.Gap(None, bits.members(missing), "no agent has reported these ranks"))
+        return gaps
+
+    def _take_objects(self, objects: list[bytes]) -> None:
+        if objects == list(self._objects):
+            return
+        self._objects = {data: self._objects.get(data) or _decode_spec(data) for data in objects}
+        self.specs, self.disputed = {}, set()
+        for spec in sorted(self._objects.values(), key=lambda spec: spec.incarnation):
+            before = self.specs.get(spec.name)
+            if before and before.incarnation == spec.incarnation and _shape(before) != _shape(spec):
+                self.disputed.add(spec.name)
+            elif before and before.incarnation == spec.incarnation:
+                spec = max(before, spec, key=lambda it: len(it.views) + len(it.commands))
+            self.specs[spec.name] = spec
+
+
+def _shape(spec: ObjectSpec) -> tuple[object, ...]:
+    """Views and commands can be added during a run, and nodes report that at different moments."""
+    return (spec.kind, spec.domain, spec.cells, spec.levels, spec.ratio, spec.ghosts, spec.nested, spec.fields, spec.params)  # fmt: skip

@@ -1,0 +1,348 @@
+"""A query's life at the gateway: wait for a fresh enough step, queue, fly, and end in one reply.
+
+A flight asks about one frame. It is whole when every rank has answered or been ruled out, or when the areas add
+up. If a frame was lost, or missing ranks have come back, it starts again at the newest step and drops all that it
+had, so pieces of two steps never meet. Otherwise it waits while a failover is likely, and then names the gaps.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections import Counter, deque
+from functools import partial
+from typing import Any
+
+from msgspec import Raw
+
+from livesteer.gateway.caller import Caller, Respond
+from livesteer.gateway.fair import FairQueue
+from livesteer.gateway.picture import Picture
+from livesteer.model import bits
+from livesteer.model.cluster import Cluster
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.view import Again, Plan, load_view
+from livesteer.tree.fanout import Fanout
+from livesteer.tree.tally import Tally
+from livesteer.wire import api, codec, tree
+from livesteer.wire.tree import More
+
+PARKED_MAX, FLIGHTS_MAX, WAITERS_MAX = 8192, 4096, 1024
+# Estimated CPU time in flight, on the busiest node. It must be well under the life of a frame.
+WINDOW_S, SHARED_WINDOW_S = 0.02, 0.01
+_TRIES_MAX, _ROUNDS_MAX = 6, 4
+_SWEEP_S = 0.02
+_ROUND_S_PER_NODE, _ROUND_S_MAX = 2e-5, 0.01
+_REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 18
+logger = logging.getLogger(__name__)
+
+
+class Waiter:
+    __slots__ = ("caller", "deadline", "path", "query", "respond")
+
+    def __init__(self, caller: Caller, query: api.Query, respond: Respond, deadline: float, path: str | None) -> None:
+        self.caller, self.query, self.respond, self.deadline, self.path = caller, query, respond, deadline, path
+
+
+class Flight:
+    __slots__ = ("attempt", "cost_s", "epoch", "first_plan", "key", "mark", "path", "pin", "plan", "rounds", "spec", "tally", "tries", "waiters")  # fmt: skip
+
+    def __init__(self, key: tuple[str, str, bytes], spec: ObjectSpec, path: str, plan: Plan, waiter: Waiter) -> None:
+        self.key, self.spec, self.path, self.waiters = key, spec, path, [waiter]
+        self.first_plan = self.plan = plan
+        self.tally: Tally | None = None
+        self.mark = tree.Mark(0, -1, 0.0, 0)
+        self.attempt = self.epoch = self.tries = self.rounds = 0
+        self.cost_s = 0.0  # what it takes of the window
+        self.pin = False
+
+
+class Queries:
+    def __init__(self, cluster: Cluster, picture: Picture, fanout: Fanout, counters: Counter[str]) -> None:
+        self._picture, self._fanout, self._counters = picture, fanout, counters
+        self._nodes = len(cluster.nodes)
+        self._grace_s = 3 * cluster.silence_s
+        self._loop = asyncio.get_running_loop()
+        self._parked: list[Waiter] = []
+        self._queue: FairQueue[Flight] = FairQueue()
+        self._retries: deque[Flight] = deque()
+        self._flights: dict[Flight, None] = {}  # launched and not finished, oldest first
+        self._joinable: dict[tuple[str, str, bytes], Flight] = {}  # at the newest step
+        self._remembered: dict[tuple[str, str, bytes], tuple[Flight, dict[str, Any]]] = {}
+        self._newest: tuple[int, tree.Mark | None] = (0, None)
+        self._scale: dict[str, float] = {}  # measured cost over estimated, by view
+        self._flying_s = self._resume_at = 0.0
+        self._pump_timer: asyncio.Handle | None = None
+        self._sweep_timer: asyncio.Handle | None = None
+
+    def submit(self, caller: Caller, query: api.Query, respond: Respond, path: str | None = None) -> None:
+        """`path` names a view that isn't declared, for the gateway's own use."""
+        margin_s = min(0.1 * query.timeout_s, 0.25)
+        self._admit(Waiter(caller, query, respond, self._loop.time() + query.timeout_s - margin_s, path))
+
+    def pause(self, pause_s: float) -> None:
+        self._resume_at = max(self._resume_at, self._loop.time() + pause_s)
+
+    def picture_changed(self) -> None:
+        newest = (self._picture.attempt, self._picture.mark)
+        if newest != self._newest or self._picture.vitals.ended:
+            self._newest = newest
+            self._joinable.clear()
+            self._remembered.clear()
+            parked, self._parked = self._parked, []
+            for waiter in parked:
+                self._admit(waiter)
+
+    def close(self) -> None:
+        for timer in (self._pump_timer, self._sweep_timer):
+            if timer:
+                timer.cancel()
+
+    def _fresh_enough(self, query: api.Query) -> bool:
+        picture, seen = self._picture, query.seen
+        mark = picture.mark
+        if not mark or picture.attempt < seen.attempt or mark.index < seen.index:
+            return False
+        if picture.attempt > seen.attempt > 0:
+            return True
+        return mark.step >= seen.step and (mark.step >= query.step_min or self._ended(mark))
+
+    def _ended(self, mark: tree.Mark) -> bool:
+        return self._picture.vitals.ended and mark.serial >= self._picture.vitals.proved
+
+    def _admit(self, waiter: Waiter) -> None:
+        query, now = waiter.query, self._loop.time()
+        try:
+            if not self._fresh_enough(query):
+                if len(self._parked) >= PARKED_MAX:
+                    raise Overloaded("too many queries are waiting for a later step", 1.0)
+                self._parked.append(waiter)
+                return self._keep_sweeping()
+            key = (query.object, query.view, codec.encode(query.args))
+            if self._share(key, waiter):
+                return
+            if (wait_s := self._queue.wait_s(waiter.caller, now)) is not None:
+                raise Overloaded("this client asks more than its share of what steering may cost", wait_s)
+            spec = self._picture.spec(query.object)
+            if not waiter.path and query.view not in spec.views:
+                raise BadRequest(f"{spec.name} has no view {query.view[:100]!r}; it has {', '.join(spec.views)}")
+            path = waiter.path or spec.views[query.view].path
+            flight = Flight(key, spec, path, load_view(path).plan(spec, query.args, self._nodes), waiter)
+        except Exception as error:
+            return self._fail([waiter], error)
+        self._queue.put(waiter.caller, flight, self._estimate_s(flight), now)
+        self._pump()
+
+    def _share(self, key: tuple[str, str, bytes], waiter: Waiter) -> bool:
+        """Equal queries about one step are answered once."""
+        if waiter.path:
+            return False
+        if key in self._remembered:
+            self._reply(*self._remembered[key], [], [waiter])
+        elif (flight := self._joinable.get(key)) and len(flight.waiters) < WAITERS_MAX:
+            flight.waiters.append(waiter)
+        else:
+            return False
+        self._counters["queries_shared"] += 1
+        return True
+
+    def _estimate_s(self, flight: Flight) -> float:
+        return flight.plan.cost_s * self._scale.get(flight.path, 1.0)
+
+    def _pump(self) -> None:
+        if self._pump_timer or not (self._queue or self._retries):
+            return
+        self._keep_sweeping()
+        now, launched = self._loop.time(), False
+        if now < self._resume_at - 0.001:
+            self._pump_timer = self._loop.call_later(self._resume_at - now, self._resume)
+            return
+        window_s = SHARED_WINDOW_S if self._picture.vitals.shared else WINDOW_S
+        while self._picture.mark and self._flying_s < window_s:
+            if self._retries:
+                flight = self._retries.popleft()
+                if flight not in self._flights:
+                    continue
+            elif self._queue and len(self._flights) < FLIGHTS_MAX:
+                flight = self._queue.take()
+                waiter = flight.waiters[0]
+                if waiter.deadline < now:
+                    self._fail([waiter], Overloaded("the query waited for its turn until its deadline", 1.0))
+                    continue
+                if waiter.caller.gone or self._share(flight.key, waiter):
+                    continue
+            else:
+                break
+            self._launch(flight, afresh=True)
+            launched = True
+        # In a large tree a round of messages costs more than the queries in it, so let a few gather.
+        if launched and self._nodes * _ROUND_S_PER_NODE > 0.001:
+            self.pause(min(self._nodes * _ROUND_S_PER_NODE, _ROUND_S_MAX))
+
+    def _resume(self) -> None:
+        self._pump_timer = None
+        self._pump()
+
+    def _launch(self, flight: Flight, afresh: bool) -> None:
+        picture = self._picture
+        if afresh:
+            assert picture.mark
+            flight.plan, flight.rounds, flight.tries = flight.first_plan, 0, flight.tries + 1
+            flight.attempt, flight.mark, flight.epoch = picture.attempt, picture.mark, picture.epoch
+            self._flights[flight] = None
+            if not flight.waiters[0].path:
+                self._joinable[flight.key] = flight
+        plan, cost_s = flight.plan, self._estimate_s(flight)
+        flight.cost_s = min(max(cost_s, 5e-5), WINDOW_S / 2)
+        self._flying_s += flight.cost_s
+        timeout_s = max(waiter.deadline for waiter in flight.waiters) - self._loop.time()
+        ask = tree.Ask(
+            0,
+            flight.attempt,
+            flight.mark.serial,
+            flight.spec.key,
+            flight.path,
+            Raw(codec.encode(plan.args)),
+            None if plan.cover is None else bits.pack(plan.cover),
+            plan.needed,
+            timeout_s + _SWEEP_S,
+            cost_s,
+            flight.pin or cost_s > WINDOW_S,
+        )
+        flight.tally = self._fanout.ask(ask, partial(self._news, flight))
+        if flight.tally.more != More.EXPECTED:
+            self._loop.call_soon(self._news, flight, flight.tally)
+
+    def _news(self, flight: Flight, tally: Tally) -> None:
+        if flight.tally is not tally or tally.more == More.EXPECTED:
+            return
+        self._free_window(flight)
+        if tally.cost_s and not flight.rounds:
+            scale = self._scale.get(flight.path, 1.0)
+            self._scale[flight.path] = scale + (tally.cost_s / max(flight.plan.cost_s, 1e-6) - scale) / 16
+        if tally.error:
+            self._land(flight)
+            self._fail(flight.waiters, BadRequest(tally.error))
+        elif tally.proved or (tally.ranks == self._picture.everyone and flight.attempt == self._picture.attempt):
+            self._finish(flight, tally)
+        elif tally.lost and flight.mark != self._picture.mark and flight.tries < _TRIES_MAX:
+            self._retry(flight)
+        self._pump()
+
+    def _finish(self, flight: Flight, tally: Tally) -> None:
+        try:
+            if not tally.found:
+                raise BadRequest(f"no rank has {flight.spec.name!r} at step {flight.mark.step}")
+            result = self._result(flight, tally.partials, whole=True)
+            if isinstance(result, Again):
+                if flight.rounds == _ROUNDS_MAX:
+                    raise BadRequest(f"the view asked for more than {_ROUNDS_MAX} further rounds")
+                self._fanout.close(tally)
+                flight.plan, flight.rounds = result.plan, flight.rounds + 1
+                return self._launch(flight, afresh=False)
+        except Exception as error:
+            self._land(flight)
+            return self._fail(flight.waiters, error)
+        small = sum(getattr(value, "nbytes", 0) for value in result.values()) <= 4 * _REMEMBERED_BYTES_MAX
+        if self._joinable.get(flight.key) is flight and small:
+            self._remembered[flight.key] = (flight, result)
+            if len(self._remembered) > _REMEMBERED_MAX:
+                del self._remembered[next(iter(self._remembered))]
+        self._land(flight)
+        self._reply(flight, result, [], flight.waiters)
+
+    def _finish_in_part(self, flight: Flight, waiters: list[Waiter]) -> None:
+        tally = flight.tally
+        try:
+            if not self._picture.heard or flight.attempt != self._picture.attempt:
+                raise Unavailable("this gateway can reach none of the run's nodes")
+            if not tally:
+                raise Overloaded("the query could not be tried again before its deadline", 1.0)
+            result, answered = self._result(flight, tally.partials, whole=False), tally.ranks
+            if isinstance(result, Again):  # what has come is only a first round, and answers nothing yet
+                self._fanout.close(tally)
+                if flight.rounds < _ROUNDS_MAX and len(waiters) == len(flight.waiters) and self._has_time(waiters):
+                    flight.plan, flight.rounds = result.plan, flight.rounds + 1
+                    return self._launch(flight, afresh=False)
+                result = {"value": None}
+            self._reply(flight, result, self._picture.gaps(answered, flight.spec), waiters)
+        except Exception as error:
+            self._fail(waiters, error)
+        flight.waiters = [waiter for waiter in flight.waiters if waiter not in waiters]
+        if not flight.waiters:
+            self._land(flight)
+
+    def _has_time(self, waiters: list[Waiter]) -> bool:
+        return all(waiter.deadline > self._loop.time() for waiter in waiters)
+
+    @staticmethod
+    def _result(flight: Flight, partials: list[Raw], whole: bool) -> dict[str, Any] | Again:
+        return load_view(flight.path).finish(flight.spec, list(map(codec.decode, partials)), flight.plan.args, whole)
+
+    def _retry(self, flight: Flight) -> None:
+        self._counters["queries_retried"] += 1
+        self._free_window(flight)
+        if flight.tally:
+            flight.pin |= flight.tally.lost
+            self._fanout.close(flight.tally)
+        flight.tally = None
+        self._retries.append(flight)
+
+    def _free_window(self, flight: Flight) -> None:
+        self._flying_s, flight.cost_s = max(self._flying_s - flight.cost_s, 0.0), 0.0
+
+    def _land(self, flight: Flight) -> None:
+        self._free_window(flight)
+        if flight.tally:
+            self._fanout.close(flight.tally)
+        flight.tally = None
+        self._flights.pop(flight, None)
+        if self._joinable.get(flight.key) is flight:
+            del self._joinable[flight.key]
+
+    def _reply(self, flight: Flight, result: dict[str, Any], gaps: list[api.Gap], waiters: list[Waiter]) -> None:
+        mark, ended = flight.mark, self._ended(flight.mark)
+        self._counters["queries_incomplete" if gaps else "queries_answered"] += len(waiters)
+        for waiter in waiters:
+            waiter.respond(api.Reply(waiter.query.id, flight.attempt, mark.step, mark.time, mark.index, result, gaps, ended))  # fmt: skip
+
+    def _fail(self, waiters: list[Waiter], error: Exception) -> None:
+        if not isinstance(error, SteeringError):
+            logger.warning("a view raised in the gateway", exc_info=error)
+            error = BadRequest(f"the view raised in the gateway: {type(error).__name__}: {error}"[:500])
+        self._counters[f"queries_{error.code}"] += len(waiters)
+        for waiter in waiters:
+            waiter.respond(api.Failure.of(waiter.query.id, error))
+
+    def _keep_sweeping(self) -> None:
+        if not self._sweep_timer:
+            self._sweep_timer = self._loop.call_later(_SWEEP_S, self._sweep)
+
+    def _sweep(self) -> None:
+        self._sweep_timer, now = None, self._loop.time()
+        if overdue := [waiter for waiter in self._parked if waiter.deadline < now or waiter.caller.gone]:
+            self._parked = [waiter for waiter in self._parked if not (waiter.deadline < now or waiter.caller.gone)]
+            self._fail(overdue, Unavailable(self._why_parked()))
+        for flight in list(self._flights):
+            self._attend(flight, now)
+        self._pump()
+        if self._parked or self._flights or self._queue:
+            self._keep_sweeping()
+
+    def _attend(self, flight: Flight, now: float) -> None:
+        picture, tally = self._picture, flight.tally
+        if overdue := [waiter for waiter in flight.waiters if waiter.deadline < now]:
+            self._finish_in_part(flight, overdue)
+        elif not tally or tally.more == More.EXPECTED:
+            return
+        elif flight.epoch != picture.epoch or (tally.lost and flight.tries < _TRIES_MAX) or tally.expires_at < now:
+            self._retry(flight)
+        elif now > picture.shrunk_at + self._grace_s:
+            self._finish_in_part(flight, flight.waiters)
+
+    def _why_parked(self) -> str:
+        mark = self._picture.mark
+        if not mark:
+            return "the simulation has not published a step yet, or this gateway can't reach it"
+        return f"the newest step here is {mark.step}, with {mark.index} commands; a later one did not come in time"

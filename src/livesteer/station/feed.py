@@ -1,0 +1,65 @@
+"""Passes committed entries from the gateways to the agents, asking once for what many agents want."""
+
+from __future__ import annotations
+
+from livesteer.model.entries import BACKLOG_MAX, Entry
+from livesteer.wire import tree
+from livesteer.wire.link import Link
+
+BATCH_BYTES, BATCH_MAX = 256 * 1024, 1024
+_CACHE_BYTES_MAX = 16 << 20
+
+
+class Feed:
+    """Every gateway is asked, since the one that commits an entry has it first, and any of them may be frozen."""
+
+    def __init__(self) -> None:
+        self._cache: dict[int, Entry] = {}  # oldest arrival first
+        self._bytes = 0
+        self._wants: dict[Link, int] = {}  # of agents
+        self._asked: dict[Link, set[int]] = {}  # of gateways
+
+    def add_source(self, gateway: Link) -> None:
+        self._asked[gateway] = set()
+        self._serve(list(self._wants))
+
+    def forget(self, link: Link) -> None:
+        self._asked.pop(link, None)
+        self._wants.pop(link, None)
+
+    def want(self, agent: Link, after: int) -> None:
+        self._wants[agent] = after
+        self._serve([agent])
+
+    def take(self, gateway: Link, message: tree.Entries) -> None:
+        self._asked[gateway].discard(message.after)
+        for entry in message.entries:
+            if entry.index not in self._cache:
+                self._cache[entry.index] = entry
+                self._bytes += len(entry.body)
+        self._serve(list(self._wants))
+        while self._bytes > _CACHE_BYTES_MAX or len(self._cache) > BACKLOG_MAX:
+            self._bytes -= len(self._cache.pop(next(iter(self._cache))).body)
+
+    def _serve(self, agents: list[Link]) -> None:
+        batches: dict[int, list[Entry]] = {}
+        for agent in agents:
+            after = self._wants[agent]
+            if after not in batches:
+                batches[after] = self._following(after)
+            if batches[after]:
+                del self._wants[agent]
+                agent.send(tree.Entries(after, batches[after]))
+                continue
+            for gateway, asked in self._asked.items():
+                if after not in asked:
+                    asked.add(after)
+                    gateway.send(tree.Want(after))
+
+    def _following(self, after: int) -> list[Entry]:
+        entries: list[Entry] = []
+        size = 0
+        while size < BATCH_BYTES and len(entries) < BATCH_MAX and (entry := self._cache.get(after + len(entries) + 1)):
+            entries.append(entry)
+            size += len(entry.body)
+        return entries

@@ -1,0 +1,121 @@
+"""The station's shell: it speaks for its cell to every gateway, with one roster and one summary a frame."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import Counter
+from typing import Any
+
+from livesteer.model import bits
+from livesteer.model.cluster import Cluster
+from livesteer.station.feed import Feed
+from livesteer.station.relay import Relay
+from livesteer.tree.children import Child, Children
+from livesteer.tree.fanout import Fanout
+from livesteer.tree.uplink import Uplink
+from livesteer.wire import tree
+from livesteer.wire.link import Link
+
+
+class Station:
+    def __init__(self, cluster: Cluster, index: int, listen: str | None = None) -> None:
+        self._cluster, self._index, self._listen = cluster, index, listen
+        self._children = Children(cluster, self)
+        self._feed = Feed()
+        self._settings: tree.Settings | None = None
+        self._roster = tree.Roster(0, 0, [], [])
+        self._vitals = tree.Vitals()
+        self._reported = 0
+        self._roster_stale = self._scheduled = False
+        self._uplinks: list[Uplink] = []
+
+    async def start(self) -> None:
+        cluster, self._loop = self._cluster, asyncio.get_running_loop()
+        self._fanout = Fanout(self._children)
+        self._relay = Relay(self._fanout)
+        await self._children.listen(cluster.stations[self._index], self._listen)
+        self._uplinks = [
+            Uplink(cluster, f"station{self._index}", [place.tree], self._opened, self._from_gateway, self._feed.forget)
+            for place in cluster.gateways
+        ]
+
+    async def close(self) -> None:
+        for uplink in self._uplinks:
+            uplink.close()
+        self._children.close()
+
+    def roster_changed(self, child: Child) -> None:
+        self._fanout.child_changed(child)
+        if child.link.closed:
+            self._feed.forget(child.link)
+        elif self._settings:
+            child.link.send(self._settings)
+        self._roster_stale = True
+        self.reported(child)
+
+    def reported(self, child: Child) -> None:
+        if not self._scheduled:
+            self._scheduled = True
+            self._loop.call_soon(self._speak)
+
+    def received(self, child: Child, message: Any) -> None:
+        if isinstance(message, tree.Parts):
+            self._relay.take(child, message)
+        elif isinstance(message, tree.Want):
+            self._feed.want(child.link, message.after)
+
+    def _opened(self, link: Link) -> None:
+        self._feed.add_source(link)
+        link.send(self._roster)
+        link.send(tree.Report(self._roster.attempt, self._summaries(0, self._reported), self._children.vitals()))
+
+    def _from_gateway(self, link: Link, message: Any) -> None:
+        if isinstance(message, tree.Asks):
+            self._relay.ask(link, message.asks)
+        elif isinstance(message, tree.Entries):
+            self._feed.take(link, message)
+        elif isinstance(message, tree.Settings) and message != self._settings:
+            self._settings = message
+            for child in self._children.by_name.values():
+                child.link.send(message)
+
+    def _speak(self) -> None:
+        """Report a frame when all agents that can be heard have, or when a ballot has proved it."""
+        self._scheduled = False
+        children = self._children
+        if self._roster_stale:
+            self._roster_stale = False
+            roster = tree.Roster(children.attempt, children.size, children.members(), children.objects())
+            if roster != self._roster:
+                self._roster, self._reported = roster, 0
+                self._tell(roster)
+        vitals, before = children.vitals(), self._vitals
+        heard = [child.newest for child in children.current if not child.silent]
+        newest = max(min(heard, default=0), min(vitals.proved, max(heard, default=0)))
+        summaries = self._summaries(self._reported, newest) if newest > self._reported else []
+        self._reported = max(self._reported, newest)
+        proof = vitals.proved > before.proved and vitals.proved >= self._reported and min(heard, default=0) == max(heard, default=0)  # fmt: skip
+        if summaries or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
+            self._vitals = vitals
+            self._tell(tree.Report(children.attempt, summaries, vitals))
+
+    def _summaries(self, after: int, last: int) -> list[tree.Summary]:
+        summaries = []
+        for serial in range(max(after + 1, last - 1), last + 1):
+            holdings = [child.holdings[serial] for child in self._children.current if serial in child.holdings]
+            ranks = 0
+            covers: dict[str, int] = {}
+            counts: Counter[str] = Counter()
+            for holding in holdings:
+                ranks |= holding.ranks
+                for key, cover in holding.covers.items():
+                    covers[key] = covers.get(key, 0) | cover
+                    counts[key] += holding.counts[key]
+            if holdings:
+                packed = {key: bits.pack(cover) for key, cover in covers.items()}
+                summaries.append(tree.Summary(holdings[0].mark, bits.pack(ranks), packed, dict(counts)))
+        return summaries
+
+    def _tell(self, message: tree.Message) -> None:
+        for uplink in self._uplinks:
+            uplink.send(message)

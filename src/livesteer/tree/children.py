@@ -1,0 +1,224 @@
+"""A parent's children, and what each has said about itself. Nothing here grows with the number of patches."""
+
+from __future__ import annotations
+
+import asyncio
+import hmac
+import logging
+from collections.abc import Callable
+from typing import Any, NamedTuple, Protocol
+
+from msgspec.structs import replace
+
+from livesteer.model import bits
+from livesteer.model.cluster import Cluster, split_address
+from livesteer.tree.pulse import Pulse
+from livesteer.wire import codec, tree
+from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
+
+SUMMARIES_KEPT = 4
+_DROP_AFTER_SILENCES = 5
+_GREETING_S, _STRANGERS_MAX = 10.0, 4096
+_upward = codec.decoder(tree.Upward)
+logger = logging.getLogger(__name__)
+
+
+class Holding(NamedTuple):
+    """A summary, unpacked for routing."""
+
+    mark: tree.Mark
+    ranks: int
+    covers: dict[str, int]
+    counts: dict[str, int]
+
+
+class Child:
+    def __init__(self, link: Link, name: str, number: int) -> None:
+        self.link, self.name, self._number = link, name, number
+        self.roster = tree.Roster(0, 0, [], [])
+        self.ranks = self.ranks_ok = 0
+        self.vitals = tree.Vitals()
+        self.holdings: dict[int, Holding] = {}  # by serial, oldest first
+        self.newest = 0
+        self.silent = False
+
+    @property
+    def heard(self) -> int:
+        """The ranks that can answer through this child."""
+        return 0 if self.silent else self.ranks_ok
+
+    def __hash__(self) -> int:
+        return self._number  # so that sets of children have the same order in every run
+
+    def members(self, state: str) -> list[tree.Member]:
+        """This child's nodes, as they stand if the child itself is in this state."""
+        if state == "ok":
+            return self.roster.members
+        covers = {}
+        if self.holdings and len(self.roster.members) == 1:
+            covers = {key: bits.pack(cover) for key, cover in self.holdings[self.newest].covers.items()}
+        return [replace(it, state=state, covers=it.covers or covers) for it in self.roster.members]
+
+
+class Owner(Protocol):
+    def roster_changed(self, child: Child) -> None: ...
+
+    def reported(self, child: Child) -> None: ...
+
+    def received(self, child: Child, message: Any) -> None: ...
+
+
+class Children:
+    """`on_caller` is given the requests of rank 0, which isn't a child."""
+
+    def __init__(self, cluster: Cluster, owner: Owner, on_caller: Callable[[Link, Any], None] | None = None) -> None:
+        self.by_name: dict[str, Child] = {}
+        self.current: list[Child] = []  # those with ranks of the newest attempt
+        self.attempt = self.size = self.registry_bytes = 0
+        self.lost: dict[str, tree.Member] = {}  # by node
+        self._cluster, self._owner, self._on_caller = cluster, owner, on_caller
+        self._strangers: dict[Link, float] = {}
+        self._joined = 0
+
+    async def listen(self, address: str, host: str | None) -> None:
+        self._loop = asyncio.get_running_loop()
+        advertised, port = split_address(address)
+        self._server = await self._loop.create_server(self._accept, host or advertised, port, backlog=2048)
+        self._pulse = Pulse(self._cluster.heartbeat_s / 2, self._tick)
+
+    def close(self) -> None:
+        self._server.close()
+        self._pulse.cancel()
+        for link in [*self._strangers, *(child.link for child in self.by_name.values())]:
+            link.close()
+
+    def members(self) -> list[tree.Member]:
+        """Every node of this attempt that has been heard of. One that has moved is listed where it is best off."""
+        found = dict(self.lost)
+        for child in self.current:
+            for member in child.members("silent" if child.silent else "ok"):
+                if member.node not in found or _health(member) >= _health(found[member.node]):
+                    found[member.node] = member
+        return list(found.values())
+
+    def objects(self) -> list[bytes]:
+        """The declarations of the children that can be heard; a silent one's may be out of date."""
+        heard = [child for child in self.current if child.heard] or self.current
+        return list(dict.fromkeys(spec for child in heard for spec in child.roster.objects))
+
+    def vitals(self) -> tree.Vitals:
+        all_ = [child.vitals for child in self.current]
+        heard = [child.vitals for child in self.current if child.heard]
+        if not heard:
+            return tree.Vitals()
+        newest = max(heard, key=lambda it: it.proved)
+        return tree.Vitals(
+            max(it.proved for it in all_),
+            min(it.applied for it in heard),
+            max(it.held for it in all_),
+            all(it.ended for it in heard),
+            any(it.forked for it in all_),
+            any(it.shared for it in heard),
+            newest.step_s,
+            newest.overhead,
+        )
+
+    def _accept(self) -> Link:
+        link = Link(_upward, self._greet, lambda link: self._forget_stranger(link), accepted=True)
+        self._strangers[link] = self._loop.time()
+        return link
+
+    def _forget_stranger(self, link: Link) -> None:
+        self._strangers.pop(link, None)
+
+    def _greet(self, link: Link, hello: Any) -> None:
+        if not isinstance(hello, tree.Hello) or not hmac.compare_digest(
+            hello.secret.encode(), self._cluster.secret.encode()
+        ):
+            logger.warning("refusing a link without this run's secret")
+            return link.close()
+        del self._strangers[link]
+        link.bytes_max = MESSAGE_BYTES_MAX
+        if not hello.name:
+            link.on_message = self._on_caller or (lambda link, _: link.close())
+            return
+        if earlier := self.by_name.get(hello.name):
+            earlier.link.close()
+        self._joined += 1
+        child = self.by_name[hello.name] = Child(link, hello.name, self._joined)
+        link.on_message = lambda _, message: self._receive(child, message)
+        link.on_close = lambda _: self._lose(child)
+        link.send(tree.Beat())
+        self._owner.roster_changed(child)
+
+    def _receive(self, child: Child, message: Any) -> None:
+        if child.silent:
+            child.silent = False
+            self._owner.roster_changed(child)
+        kind = type(message)
+        if kind is tree.Report or kind is tree.Roster:
+            self.registry_bytes += child.link.message_bytes
+        if kind is tree.Report:
+            self._take_report(child, message)
+        elif kind is tree.Roster:
+            self._take_roster(child, message)
+        elif kind is not tree.Beat:
+            self._owner.received(child, message)
+
+    def _take_roster(self, child: Child, roster: tree.Roster) -> None:
+        if roster.attempt != child.roster.attempt:
+            child.holdings, child.newest, child.vitals = {}, 0, tree.Vitals()
+        child.roster, child.ranks, child.ranks_ok = roster, 0, 0
+        for member in roster.members:
+            if member.state != "lost":
+                child.ranks |= bits.unpack(member.ranks)
+            if member.state == "ok":
+                child.ranks_ok |= bits.unpack(member.ranks)
+        if roster.attempt > self.attempt:
+            self.attempt, self.size, self.lost = roster.attempt, roster.size, {}
+        self._sort(child)
+
+    def _take_report(self, child: Child, report: tree.Report) -> None:
+        if report.attempt != child.roster.attempt:
+            return
+        for summary in report.summaries:
+            covers = {key: bits.unpack(cover) for key, cover in summary.covers.items()}
+            child.holdings[summary.mark.serial] = Holding(
+                summary.mark, bits.unpack(summary.ranks), covers, summary.counts
+            )
+            child.newest = max(child.newest, summary.mark.serial)
+        while len(child.holdings) > SUMMARIES_KEPT:
+            del child.holdings[min(child.holdings)]
+        child.vitals = report.vitals
+        if report.attempt == self.attempt:
+            self._owner.reported(child)
+
+    def _lose(self, child: Child) -> None:
+        del self.by_name[child.name]
+        if child in self.current:
+            logger.info("lost %s", child.name)
+            self.lost.update((member.node, member) for member in child.members("lost"))
+        self._sort(child)
+
+    def _sort(self, changed: Child) -> None:
+        self.current = [it for it in self.by_name.values() if it.ranks and it.roster.attempt == self.attempt]
+        self._owner.roster_changed(changed)
+
+    def _tick(self) -> None:
+        now, cluster = self._loop.time(), self._cluster
+        for child in list(self.by_name.values()):
+            silence_s = self._pulse.silence_s(child.link.heard_at)
+            if silence_s > cluster.silence_s * _DROP_AFTER_SILENCES:
+                child.link.close()
+            elif silence_s > cluster.silence_s and not child.silent:
+                child.silent = True
+                self._owner.roster_changed(child)
+            if now - child.link.sent_at >= cluster.heartbeat_s * 0.75:
+                child.link.send(tree.Beat())
+        for link, since in list(self._strangers.items()):
+            if self._pulse.silence_s(since) > _GREETING_S or len(self._strangers) > _STRANGERS_MAX:
+                link.close()
+
+
+def _health(member: tree.Member) -> int:
+    return ("lost", "silent", "ok").index(member.state)

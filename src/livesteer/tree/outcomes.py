@@ -1,0 +1,49 @@
+"""The question "what became of these entries?", which goes through the tree like any other view."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+
+from livesteer.frames.control import FATES
+from livesteer.model.entries import Fate, Outcome
+from livesteer.model.view import View
+
+PATH = "livesteer.tree.outcomes:Outcomes"
+_RANKS_NAMED_MAX = 64
+
+
+class Outcomes(View):
+    """A partial has columns `hash`, `step` and `pieces`, a bit for each fate seen in `fates`, and `troubles`:
+    [index, rank, text] wherever a check or a handler raised."""
+
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        troubles: dict[int, list[Any]] = {}
+        for trouble in sorted(trouble for partial in partials for trouble in partial["troubles"]):
+            troubles.setdefault(trouble[0], []).append(trouble)
+        return {
+            "hash": partials[0]["hash"],
+            "step": partials[0]["step"],
+            "pieces": np.sum([partial["pieces"] for partial in partials], axis=0, dtype=np.int64),
+            "fates": np.bitwise_or.reduce([partial["fates"] for partial in partials]),
+            "troubles": [trouble for found in troubles.values() for trouble in found[:_RANKS_NAMED_MAX]],
+        }
+
+
+def read_outcomes(merged: dict[str, Any], after: int, whole: bool) -> list[Outcome]:
+    """If some ranks weren't heard, an entry that met no target on the others may have met one there."""
+    outcomes = []
+    troubles: dict[int, list[tuple[int, str]]] = {}
+    for index, rank, text in merged["troubles"]:
+        troubles.setdefault(index, []).append((rank, text))
+    columns = zip(merged["step"].tolist(), merged["pieces"].tolist(), merged["fates"].tolist(), strict=True)
+    order: tuple[Fate, ...] = ("skipped", "rejected", "failed", "applied", "deleted")
+    for index, (step, pieces, fates) in enumerate(columns, after + 1):
+        fate = next(fate for fate in order if fates >> FATES.index(fate) & 1)
+        found = troubles.get(index, [])
+        error = next((text for _, text in found if text), "")
+        if fate == "deleted" and not whole:
+            error = "no reachable rank had the target; ranks that could not be asked may have applied it"
+        outcomes.append(Outcome(index, step, fate, pieces if whole else None, tuple(rank for rank, _ in found), error))
+    return outcomes
