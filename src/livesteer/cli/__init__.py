@@ -11,6 +11,7 @@ import click
 from livesteer.model.errors import SteeringError, UsageError
 
 _FAMILIES = ("demo", "cluster", "client", "bulk")  # modules beside this one, each with a list COMMANDS
+_LAUNCHING = ("demo", "init", "gateway", "station", "agent", "log", "ps")  # the first two families' commands
 
 
 class _Commands(click.Group):
@@ -18,7 +19,8 @@ class _Commands(click.Group):
         return [str(command.name) for family in _FAMILIES for command in _commands_of(family)]
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        commands = (command for family in _FAMILIES for command in _commands_of(family))
+        families = _FAMILIES[:2] if cmd_name in _LAUNCHING else _FAMILIES[2:]
+        commands = (command for family in families for command in _commands_of(family))
         return next((command for command in commands if command.name == cmd_name), None)
 
     def invoke(self, ctx: click.Context) -> Any:

@@ -49,6 +49,9 @@ def _pin(role: str, text: str) -> Any:
 @options.folder
 @click.option("--duration", type=options.Number(min=0), metavar="S", help="End this long after queries first work.")
 @click.option("--resume", is_flag=True, help="Carry on with the folder's last run, from Saltmarsh's checkpoint.")
+@click.option(
+    "--checkpoints/--no-checkpoints", "keep_checkpoints", default=True, help="Whether Saltmarsh writes checkpoints."
+)
 @options.budget
 @click.option("--mpi", is_flag=True, help="Run the ranks under mpiexec.")
 @_pin("ranks", "One core for each rank, such as 0-15.")

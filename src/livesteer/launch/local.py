@@ -88,6 +88,7 @@ class LocalCluster:
     command: Sequence[str] | None = None  # another simulation, instead of Saltmarsh
     mpi: bool = False
     resume: bool = False  # carry on with the folder's last run, and Saltmarsh from its checkpoint
+    keep_checkpoints: bool = True  # whether Saltmarsh writes any
     budget: float = 0.05
     pins: Pins = field(default_factory=Pins)
     held: Sequence[str] = ()  # not started until released
@@ -216,7 +217,8 @@ class LocalCluster:
         ranks = ranks or self.ranks
         argv = [*SALTMARSH, "--ranks", str(ranks), "--nodes", str(self.nodes), "--steps", "0"]
         argv += ["--pid-file", str(self.folder / roster.FOLDER / roster.RANKS)]
-        argv += ["--checkpoint-dir", str(self.checkpoints), *(["--resume"] if resume else [])]
+        argv += ["--checkpoint-dir", str(self.checkpoints)] if self.keep_checkpoints or resume else []
+        argv += ["--resume"] if resume else []
         argv += ["--pin", ",".join(map(str, self.pins.ranks))] if self.pins.ranks else []
         self.start_command([*argv, *options], ranks=ranks if self.mpi else None)
 
