@@ -135,6 +135,16 @@ def test_a_subscription_skips_survives_a_restart_and_ends_with_the_run(served, r
     assert seen == [(1, 0, 0), (1, 5, 0), (1, 22, 2), (2, 3, 0), (2, 4, 0)]
 
 
+def test_a_poll_that_runs_out_while_it_is_answered_is_not_taken_for_a_lost_node(served, run):
+    def cut_short(request, respond):
+        served.world.missing = [api.Gap("node1", [2], "late")] if request.step_min >= 0 else []
+
+    updates = run["water"].subscribe("echo")
+    next(updates)
+    served.gateway.intercept, served.world.step = cut_short, 1
+    assert next(updates).complete
+
+
 def test_history_is_fetched_in_pages(run):
     for n in range(20):
         run["water"].add("level", n)

@@ -7,7 +7,6 @@ import threading
 import time
 from collections import Counter
 from contextlib import asynccontextmanager, contextmanager
-from dataclasses import dataclass
 from hashlib import sha256
 from queue import SimpleQueue
 from types import SimpleNamespace
@@ -16,6 +15,7 @@ import numpy as np
 
 from livesteer.front import Front, tokens
 from livesteer.front.doors import Limits
+from livesteer.gateway import Caller
 from livesteer.log import CommandLog, Refused, Submission
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.model.cluster import split_address
@@ -41,13 +41,6 @@ WATER = ObjectSpec(
 )
 
 
-@dataclass
-class Caller:
-    user: str
-    can_steer: bool
-    gone: bool = False
-
-
 class World:
     """What the gateways of one run share."""
 
@@ -58,8 +51,6 @@ class World:
 
 
 class FakeGateway:
-    Caller = Caller
-
     def __init__(self, world: World, log: CommandLog) -> None:
         self.world, self.log, self.cluster = world, log, SimpleNamespace(run_id=world.run_id)
         self.counters: Counter[str] = Counter()
@@ -131,7 +122,8 @@ class FakeGateway:
         if submit.void or submit.args.get("field") != "level":
             refusal = api.Failure(0, "bad_request", "withdrawn" if submit.void else "there is no such field")
         digest = sha256(codec.encode([submit.command, submit.args])).digest()
-        submission = Submission(submit.client, submit.born, submit.seq, digest, codec.encode(command), refusal)
+        client = f"{caller.user}/{submit.client}"
+        submission = Submission(client, submit.born, submit.seq, digest, codec.encode(command), refusal)
         return api.Ack(submit.id, await self.log.submit(submission))
 
     async def _await(self, caller, request):

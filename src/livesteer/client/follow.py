@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.wire import api
@@ -42,8 +43,10 @@ class Follower:
 
     async def _poll(self) -> api.Reply:
         if self._last is not None:
-            try:
-                return await self._ask(self._last[1] + self._every, POLL_S)
-            except Unavailable:
-                pass  # Only a plain query can tell a slow step from a lost run, or one that has restarted.
+            with suppress(Unavailable):
+                reply = await self._ask(self._last[1] + self._every, POLL_S)
+                if not reply.missing:
+                    return reply
+        # Only a plain query can tell a slow step from a lost or restarted run, and a lost node from a step that came
+        # just as the poll ran out.
         return await self._ask(-1, self._timeout_s)

@@ -15,6 +15,7 @@ from typing import Any, cast
 from msgspec import Struct
 
 from livesteer.front.tokens import Grant, Keyring
+from livesteer.gateway import Caller
 from livesteer.model.errors import Overloaded, Unauthorized
 
 MAGIC_BYTES = 4
@@ -88,20 +89,13 @@ class Door(asyncio.Protocol):
 
 
 class Doors:
-    def __init__(
-        self,
-        folder: str | Path,
-        limits: Limits,
-        choose: Callable[[Door, bytes], asyncio.Protocol],
-        make_caller: Callable[[str, bool], Any],
-    ) -> None:
+    def __init__(self, folder: str | Path, limits: Limits, choose: Callable[[Door, bytes], asyncio.Protocol]) -> None:
         self.keyring, self.limits, self.choose = Keyring(folder), limits, choose
         self.clock = asyncio.get_running_loop().time
         self.open: dict[asyncio.BaseTransport | None, Door] = {}
         self.backed_up: dict[Door, None] = {}  # those with more unsent than their transport likes
         self.counters: Counter[str] = Counter()
         self._strangers: dict[Door, None] = {}  # oldest first
-        self._make_caller = make_caller
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._room = descriptors * 3 // 4 if descriptors > 0 else limits.connections_max
 
@@ -120,7 +114,7 @@ class Doors:
         if door.caller is not None:
             door.caller.gone = True
 
-    def admit(self, door: Door, token: str) -> Any:
+    def admit(self, door: Door, token: str) -> Caller:
         """The Caller for a token. The connection then counts as that token's, and is dropped if it is revoked."""
         try:
             grant = self.keyring.check(token)
@@ -131,7 +125,7 @@ class Doors:
             self.counters["turned_away"] += 1
             raise Overloaded("this gateway has as many connections as it can hold; try again, or try another", 1.0)
         if grant != door.grant:
-            door.grant, door.caller = grant, self._make_caller(grant.user, grant.can_steer)
+            door.grant, door.caller = grant, Caller(grant.user, grant.can_steer)
             self._strangers.pop(door, None)
             if (stream := door.transport.get_extra_info("socket")) is not None:
                 with suppress(OSError):  # So that a laptop which vanished doesn't hold its place for good.

@@ -12,7 +12,6 @@ import math
 import mimetypes
 import secrets
 from collections.abc import Awaitable, Callable
-from hashlib import blake2b
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
@@ -208,12 +207,11 @@ async def _command(request: web.Request) -> web.Response:
     options, args = await _call(request, CommandOptions)
     if (options.client is None) != (options.seq is None):
         raise BadRequest("client and seq go together: name yourself, and number your commands 1, 2, 3...")
-    front, caller, match = request.app[FRONT], caller_of(request), request.match_info
+    front, match = request.app[FRONT], request.match_info
     born = options.born or (0 if options.client else front.gateway.log.position)
-    again: dict[str, Any] = {"client": options.client or secrets.token_hex(12), "seq": options.seq or 1, "born": born}
-    # Two researchers may well choose the same name, and one must never get the other's ack.
-    client = blake2b(f"{again['client']}/{caller.user}".encode(), digest_size=12).hexdigest()
-    submit = api.Submit(0, client, born, again["seq"], match["object"], match["name"], args, options.incarnation)
+    client, seq = options.client or secrets.token_hex(12), options.seq or 1
+    again: dict[str, Any] = {"client": client, "seq": seq, "born": born}
+    submit = api.Submit(0, client, born, seq, match["object"], match["name"], args, options.incarnation)
     submit.void = options.void
     ack = await _ask(request, submit, options)
     if isinstance(ack, api.Failure):

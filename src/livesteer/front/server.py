@@ -16,6 +16,7 @@ from aiohttp import web
 from livesteer.front import http
 from livesteer.front.conversation import Native
 from livesteer.front.doors import Door, Doors, Limits
+from livesteer.gateway import Caller, Gateway
 from livesteer.model.cluster import split_address
 from livesteer.model.errors import Unavailable
 from livesteer.wire import api, link
@@ -32,7 +33,7 @@ class Front:
 
     def __init__(
         self,
-        gateway: Any,
+        gateway: Gateway,
         folder: str | Path,
         address: str,
         tls: ssl.SSLContext | None = None,
@@ -56,7 +57,7 @@ class Front:
 
     async def start(self) -> None:
         loop = asyncio.get_running_loop()
-        self.doors = Doors(self.folder, self.limits, self._choose, _caller_type(self.gateway))
+        self.doors = Doors(self.folder, self.limits, self._choose)
         if find_spec("livesteer.bulk") and find_spec("livesteer.bulk.service"):
             self._bulk = import_module("livesteer.bulk.service").install(self)
         await self._runner.setup()
@@ -84,11 +85,11 @@ class Front:
             raise Unavailable("the connection has closed")
         return self.doors.open[transport]
 
-    def admit(self, transport: asyncio.BaseTransport | None, token: str) -> Any:
+    def admit(self, transport: asyncio.BaseTransport | None, token: str) -> Caller:
         """The Caller for a token, or Unauthorized. A connection that isn't admitted soon after opening is dropped."""
         return self.doors.admit(self.door(transport), token)
 
-    def welcome(self, id: int, caller: Any) -> api.Session:
+    def welcome(self, id: int, caller: Caller) -> api.Session:
         return api.Session(id, self.gateway.cluster.run_id, caller.user, caller.can_steer, self.gateway.log.position)
 
     def _choose(self, door: Door, magic: bytes) -> asyncio.Protocol:
@@ -102,7 +103,3 @@ class Front:
     def _sweep(self) -> None:
         self._sweeper = asyncio.get_running_loop().call_later(self.limits.sweep_s, self._sweep)
         self.doors.sweep()
-
-
-def _caller_type(gateway: Any) -> Any:
-    return getattr(gateway, "Caller", None) or import_module("livesteer.gateway").Caller
