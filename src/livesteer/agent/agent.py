@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import importlib.util
 import os
 import zlib
 from time import monotonic, perf_counter
@@ -58,6 +59,10 @@ class Agent:
         self._stager = Stager(self._box)
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services.update({outcomes.PATH: self.answerer.outcomes, details.PATH: self._details})
+        self.bulk = None
+        if importlib.util.find_spec("livesteer.bulk.agent"):
+            self.bulk = importlib.import_module("livesteer.bulk.agent").AgentBulk(self)
+            self.bulk_address = await self.bulk.start()
         # A lost station's nodes spread over all the others, so that none of them gets twice its load.
         others = [address for number, address in enumerate(cluster.stations) if number != self._home]
         others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
@@ -69,6 +74,8 @@ class Agent:
         self._pulse.cancel()
         self._uplink.close()
         self._loop.remove_reader(self.folder.doorbell)
+        if self.bulk:
+            await self.bulk.close()
         self._box.close()
         self.folder.leave()
 
@@ -167,6 +174,8 @@ class Agent:
 
     def _take_entries(self, message: tree.Entries) -> None:
         self._stager.stage(message.entries)
+        if self.bulk:
+            self.bulk.staged(message.entries)
         if message.after == self._wanted:
             self._wanted = None
         # Ranks look once a step, so in a storm of commands there is no point in waking much more often.

@@ -13,6 +13,7 @@ from msgspec import Raw
 from livesteer.agent.frames import NodeFrame, NodeFrames
 from livesteer.frames import control
 from livesteer.frames.fence import fence
+from livesteer.frames.reader import FrameLost
 from livesteer.model import bits
 from livesteer.model.view import load_view
 from livesteer.wire import codec, tree
@@ -46,8 +47,10 @@ class Answerer:
         self._parts.append(part)
         self.answered += 1
         try:
+            if ask.attempt != self._frames.attempt:
+                raise FrameLost
             if service := self.services.get(ask.view):
-                partial, part.ranks = service(ask, codec.decode(ask.args)) if ask.attempt == self._frames.attempt else (None, b"")  # fmt: skip
+                partial, part.ranks = service(ask, codec.decode(ask.args))
                 part.found = partial is not None
             elif frame := self._frames.frame(ask.attempt, ask.serial):
                 self._unconfirmed.append((frame, part))
@@ -56,13 +59,14 @@ class Answerer:
                     part.found = True
                     partial, part.area = load_view(ask.view).answer(pieces, codec.decode(ask.args))
             else:
-                part.lost = True
-                return
+                raise FrameLost
             if partial is not None:
                 data = codec.encode(partial)
                 if len(data) > PARTIAL_BYTES_MAX:
                     raise ValueError(f"its answer of {len(data)} bytes is over the limit of {PARTIAL_BYTES_MAX}")
                 part.partials = [Raw(data)]
+        except FrameLost:
+            part.lost = True
         except Exception as error:
             logger.debug("a view raised", exc_info=True)
             part.error = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]

@@ -85,7 +85,16 @@ class Pool:
         size = dtype.itemsize
         for extent in shape:
             size *= extent
-        buffer = self.take(size)
+        return self._lend(self.take(size), shape, dtype)
+
+    def lend_again(self, buffer: Buffer, like: np.ndarray) -> np.ndarray | None:
+        """Lend a buffer with its old contents, in place of the caller's hold, if nobody else needs it."""
+        if buffer.holds > 1 or self._control.pins[buffer.slot] > monotonic():
+            return None
+        self._renew(buffer)
+        return self._lend(buffer, like.shape, like.dtype)
+
+    def _lend(self, buffer: Buffer, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
         buffer.lent = np.ndarray(shape, dtype, self._memory, buffer.offset)
         self._lent[id(buffer.lent)] = buffer
         return buffer.lent

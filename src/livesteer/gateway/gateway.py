@@ -105,12 +105,11 @@ class Gateway:
         self.recorder.poke()
 
     def reported(self, child: Child) -> None:
-        before = self.picture.vitals
+        before, shown = self.picture.vitals, self.picture.mark
         self.picture.take_reports()
         self.queries.picture_changed()
         after = self.picture.vitals
-        news = (before.applied, before.held, before.ended, before.forked) != (after.applied, after.held, after.ended, after.forked)  # fmt: skip
-        if news or not self.picture.mark or self.picture.mark.serial < 3 or not before.proved:
+        if after.progress != before.progress or not shown:
             self.recorder.poke()
 
     def received(self, child: Child, message: Any) -> None:

@@ -110,4 +110,14 @@ class Picture:
 
 def _shape(spec: ObjectSpec) -> tuple[object, ...]:
     """Views and commands can be added during a run, and nodes report that at different moments."""
-    return (spec.kind, spec.domain, spec.cells, spec.levels, spec.ratio, spec.ghosts, spec.nested, spec.fields, spec.params)  # fmt: skip
+    return (
+        spec.kind,
+        spec.domain,
+        spec.cells,
+        spec.levels,
+        spec.ratio,
+        spec.ghosts,
+        spec.nested,
+        spec.fields,
+        spec.params,
+    )

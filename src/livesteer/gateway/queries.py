@@ -46,7 +46,22 @@ class Waiter:
 
 
 class Flight:
-    __slots__ = ("attempt", "cost_s", "epoch", "first_plan", "key", "mark", "path", "pin", "plan", "rounds", "spec", "tally", "tries", "waiters")  # fmt: skip
+    __slots__ = (
+        "attempt",
+        "cost_s",
+        "epoch",
+        "first_plan",
+        "key",
+        "mark",
+        "path",
+        "pin",
+        "plan",
+        "rounds",
+        "spec",
+        "tally",
+        "tries",
+        "waiters",
+    )
 
     def __init__(self, key: tuple[str, str, bytes], spec: ObjectSpec, path: str, plan: Plan, waiter: Waiter) -> None:
         self.key, self.spec, self.path, self.waiters = key, spec, path, [waiter]
@@ -305,7 +320,9 @@ class Queries:
         mark, ended = flight.mark, self._ended(flight.mark)
         self._counters["queries_incomplete" if gaps else "queries_answered"] += len(waiters)
         for waiter in waiters:
-            waiter.respond(api.Reply(waiter.query.id, flight.attempt, mark.step, mark.time, mark.index, result, gaps, ended))  # fmt: skip
+            waiter.respond(
+                api.Reply(waiter.query.id, flight.attempt, mark.step, mark.time, mark.index, result, gaps, ended)
+            )
 
     def _fail(self, waiters: list[Waiter], error: Exception) -> None:
         if not isinstance(error, SteeringError):

@@ -90,8 +90,11 @@ class Fielded(Steerable):
         self.unchanged.discard(field)
 
     def edit(self, field: str, rows: Any = None) -> Any:
-        """The field's array, made safe to write to. A lent array that has been published is replaced by a copy."""
-        self._publisher.withdraw(self, field)
+        """The field's array, made safe to write to. A lent array that has been published is replaced by a copy.
+
+        `rows` promises that only those rows will be written, which can spare copying the others.
+        """
+        self._publisher.withdraw(self, field, rows)
         self.unchanged.discard(field)
         self.touched()
         return self.arrays[field]

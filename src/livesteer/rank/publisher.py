@@ -13,6 +13,7 @@ from livesteer.frames.control import Head, Ref, Share
 from livesteer.frames.pool import Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
+from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Mesh, Parameters, Steerable
 from livesteer.wire import codec
 
@@ -34,6 +35,7 @@ class Publisher:
         self._writer = writer
         self._copies: dict[tuple[str, str], Copy] = {}
         self._sentinel: tuple[str, str, Buffer, int, np.ndarray, bytes] | None = None
+        self._editor = Editor(writer.pool, self.empty) if writer else None
         self._warned = False
 
     def empty(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
@@ -48,31 +50,21 @@ class Publisher:
         if self._writer:
             self._writer.pool.give_back(array)
 
-    def withdraw(self, owner: Fielded, field: str) -> None:
-        """If a frame names the field's lent array, rebind every field that lives in it to a copy."""
-        array = owner.arrays[field]
-        if not self._writer or not isinstance(array, np.ndarray):
-            return
-        pool = self._writer.pool
-        buffer = pool.find(array)
-        if buffer is None or buffer.lent is None or not buffer.exposed:
-            return
-        fresh = self.empty(buffer.lent.shape, buffer.lent.dtype)
-        fresh[...] = buffer.lent
-        for name, view in owner.arrays.items():
-            if isinstance(view, np.ndarray) and pool.find(view) is buffer:
-                owner.arrays[name] = pool.same_view(buffer, view, fresh)
-        pool.give_back(array)
+    def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
+        if self._editor:
+            self._editor.withdraw(owner, field, rows)
 
     def redeclare(self) -> None:
         self._forget(("", ""))
 
     def forget(self, key: str) -> None:
+        if self._editor:
+            self._editor.forget(key)
         for name in [name for name in self._copies if name[0] in (key, "")]:
             self._forget(name)
 
     def close(self) -> None:
-        self._writer = None
+        self._writer = self._editor = None
         self._copies.clear()
 
     def publish(self, serial: int, step: int, time: float, index: int, objects: Iterable[Steerable]) -> None:

@@ -94,7 +94,7 @@ class Station:
         newest = max(min(heard, default=0), min(vitals.proved, max(heard, default=0)))
         summaries = self._summaries(self._reported, newest) if newest > self._reported else []
         self._reported = max(self._reported, newest)
-        proof = vitals.proved > before.proved and vitals.proved >= self._reported and min(heard, default=0) == max(heard, default=0)  # fmt: skip
+        proof = vitals.proved > before.proved and vitals.proved >= max(heard, default=0)
         if summaries or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
             self._vitals = vitals
             self._tell(tree.Report(children.attempt, summaries, vitals))

@@ -17,7 +17,20 @@ if TYPE_CHECKING:
 class Tally:
     """Each rank is counted once. A part that overlaps those before it is left out, and the tally marked `lost`."""
 
-    __slots__ = ("area", "ask", "cost_s", "error", "expected", "expires_at", "found", "late", "lost", "on_news", "partials", "ranks")  # fmt: skip
+    __slots__ = (
+        "area",
+        "ask",
+        "cost_s",
+        "error",
+        "expected",
+        "expires_at",
+        "found",
+        "late",
+        "lost",
+        "on_news",
+        "partials",
+        "ranks",
+    )
 
     def __init__(self, ask: Ask, expires_at: float, on_news: Callable[[Tally], None]) -> None:
         self.ask, self.expires_at, self.on_news = ask, expires_at, on_news

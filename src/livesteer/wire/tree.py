@@ -70,6 +70,11 @@ class Vitals(Struct, frozen=True, array_like=True):
     step_s: float = 0.0
     overhead: float = 0.0
 
+    @property
+    def progress(self) -> tuple[int, int, bool, bool]:
+        """The part that concerns the log."""
+        return self.applied, self.held, self.ended, self.forked
+
 
 class Report(Message):
     attempt: int

@@ -1,0 +1,71 @@
+"""Copy on write, for lent arrays that frames still name.
+
+A static field such as bathymetry changes in a few rows at each regrid. Its earlier buffers are therefore kept,
+each with the rows in which it has fallen behind, and one that no frame needs is brought up to date by copying just
+those. That is safe only where there are no ghost cells, since a solver may write to ghosts without saying so.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from livesteer.frames.pool import Buffer, Pool
+from livesteer.frames.writer import FRAMES_KEPT
+from livesteer.rank.objects import Fielded
+
+
+class Spare(NamedTuple):
+    buffer: Buffer
+    behind: np.ndarray  # bool, by row
+
+
+class Editor:
+    def __init__(self, pool: Pool, empty: Callable[[tuple[int, ...], np.dtype], np.ndarray]) -> None:
+        self._pool, self._empty = pool, empty
+        self._lineages: dict[tuple[str, str], tuple[np.ndarray, list[Spare]]] = {}  # the current array, and its spares
+
+    def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
+        """If a frame names the field's array, rebind every field that lives in its buffer to a copy."""
+        array, pool = owner.arrays[field], self._pool
+        buffer = pool.find(array) if isinstance(array, np.ndarray) else None
+        current, spares = self._lineages.pop((owner.key, field), (None, []))
+        by_rows = bool(buffer and array is buffer.lent) and rows is not None
+        by_rows = by_rows and owner.stored[field].static and not owner.spec.ghosts
+        if current is not array or not by_rows:
+            self._drop(spares, 0)
+        if buffer and buffer.lent is not None and buffer.exposed:
+            fresh = self._copy(buffer.lent, spares)
+            for name, view in owner.arrays.items():
+                if isinstance(view, np.ndarray) and pool.find(view) is buffer:
+                    owner.arrays[name] = pool.same_view(buffer, view, fresh)
+            if by_rows:
+                buffer.holds += 1
+                spares.append(Spare(buffer, np.zeros(len(array), bool)))
+                self._drop(spares, FRAMES_KEPT)
+            pool.give_back(array)
+        if spares:
+            for spare in spares:
+                spare.behind[rows] = True
+            self._lineages[owner.key, field] = (owner.arrays[field], spares)
+
+    def forget(self, key: str) -> None:
+        for name in [name for name in self._lineages if name[0] == key]:
+            self._drop(self._lineages.pop(name)[1], 0)
+
+    def _copy(self, array: np.ndarray, spares: list[Spare]) -> np.ndarray:
+        for place in reversed(range(len(spares))):
+            fresh = self._pool.lend_again(spares[place].buffer, array)
+            if fresh is not None:
+                behind = np.flatnonzero(spares.pop(place).behind)
+                fresh[behind] = array[behind]
+                return fresh
+        fresh = self._empty(array.shape, array.dtype)
+        fresh[...] = array
+        return fresh
+
+    def _drop(self, spares: list[Spare], kept: int) -> None:
+        while len(spares) > kept:
+            self._pool.drop(spares.pop(0).buffer)
