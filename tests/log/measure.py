@@ -64,8 +64,6 @@ async def offer(cluster: Cluster, folder: Path, gateway: int, rate: float, begin
 
 
 def run_gateway(*args: object) -> list[float]:
-    if os.environ.get("NO_TURNS"):
-        CommandLog._give_way = lambda self, round_s: None
     return uvloop.run(offer(*args))
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from livesteer.log import CommandLog, Refusal, command_log, state
 from livesteer.log.memory import MemoryDisk, MemoryStore
+from livesteer.model.entries import Outcome
 from livesteer.model.errors import Unavailable
 from tests.log.helpers import Sender, check_log, command
 
@@ -67,3 +68,16 @@ async def test_the_queue_and_the_client_table_are_bounded(monkeypatch):
     await asyncio.gather(*futures, return_exceptions=True)
     await log.close()
     assert len(disk.snapshot) < 101_000
+
+
+async def test_a_slow_gateway_gets_its_turn_beside_a_busy_one():
+    disk = MemoryDisk()
+    busy = await CommandLog.open(MemoryStore(disk), "run", 0)
+    slow = await CommandLog.open(MemoryStore(disk, lambda: 0.005), "run", 1)
+    answer, seq = slow.submit(command("slow", 1)), 0
+    while not answer.done():
+        seq += 1
+        await busy.submit(command("busy", seq))
+        await busy.save_outcomes(1, [Outcome(index + 1, 0) for index in range(busy.saved, busy.head)])
+    assert await answer and slow.conflicts
+    await asyncio.gather(busy.close(), slow.close())

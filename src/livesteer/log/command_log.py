@@ -26,7 +26,7 @@ from livesteer.log.history import History, outcome_bytes
 from livesteer.log.records import Damaged
 from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Submission, clip
 from livesteer.log.state import State
-from livesteer.log.store import Store
+from livesteer.log.store import Store, cancel
 from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
 
@@ -35,8 +35,8 @@ QUEUE_BYTES_MAX = 32 << 20
 BATCH_BYTES_MAX = 384 << 10  # with one more request, and the forks, still well under etcd's 1.5 MiB
 POLL_S = 0.25
 PATIENCE_S = 5.0  # for a batch that keeps losing its position to other gateways
-RIVAL_RECORDS = 6  # a gateway that wrote within this many records may be waiting for a turn
-PAUSE_S_MAX = 0.05
+LOSSES_BEFORE_CLAIM = 2
+CLAIM_S = 0.1  # the longest that a gateway is waited for after it has claimed a turn
 
 logger = logging.getLogger(__name__)
 
@@ -76,8 +76,8 @@ class CommandLog:
         self._queue_bytes = 0
         self._wake = asyncio.Event()
         self._heard = 0  # the highest position that the store's watch has named
-        self._writers: deque[int] = deque(maxlen=RIVAL_RECORDS)
-        self._turn = (0, 0.0)  # the position, or failing that the time, at which this gateway may append again
+        self._written: dict[int, int] = {}  # each writer's last position
+        self._claims: dict[int, float] = {}  # writers that want a turn, and until when they are waited for
         self._worker: asyncio.Task[None] | None = None
         self._snapshotter: asyncio.Task[None] | None = None
 
@@ -92,11 +92,8 @@ class CommandLog:
         return log
 
     async def close(self) -> None:
-        tasks = [task for task in (self._worker, self._snapshotter) if task]
-        self._worker = None
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        worker, self._worker = self._worker, None
+        await cancel(worker, self._snapshotter)
         self._fail_queue("the command log is closed")
         await self.store.close()
 
@@ -190,7 +187,9 @@ class CommandLog:
             self._wake.set()
         return future
 
-    def _hear(self, position: int) -> None:
+    def _hear(self, position: int, claimant: int | None) -> None:
+        if claimant is not None and claimant != self._writer and self._written.get(claimant, 0) <= position:
+            self._claims[claimant] = self._loop.time() + CLAIM_S
         if position > self.position:
             self._heard = position
             self._wake.set()
@@ -201,10 +200,8 @@ class CommandLog:
                 await self._sleep(POLL_S if self.store.shared else None)
             try:
                 if self._queue:
-                    await self._await_turn()
                     await self._commit()
                 else:
-                    self._heard = 0
                     await self._catch_up()
                 self.problem = ""
             except Exception as error:
@@ -220,38 +217,41 @@ class CommandLog:
             async with asyncio.timeout(timeout_s):
                 await self._wake.wait()
 
-    async def _await_turn(self) -> None:
-        position, time = self._turn
-        while max(self.position, self._heard) < position and (left_s := time - self._loop.time()) > 1e-4:
-            await self._sleep(left_s)
-
-    def _give_way(self, round_s: float) -> None:
-        """The winner of a round hears first, so under load it would win every round. It lets the others go first.
-
-        A gateway that never wins leaves no trace, so now and then a winner pauses although it has seen no rival.
-        """
-        rivals = len(set(self._writers) - {self._writer}) or int(self.position % 4 == 0)
-        self._turn = self.position + rivals, self._loop.time() + min(rivals * round_s, PAUSE_S_MAX)
+    async def _give_way(self) -> None:
+        """Catches up with what the watch has told, and lets the gateways that have claimed a turn go first."""
+        deadline = max(self._claims.values(), default=0.0)
+        waited_for = set(self._claims)
+        while True:
+            if self._heard > self.position:
+                await self._catch_up()
+            left_s = deadline - self._loop.time()
+            if waited_for.isdisjoint(self._claims) or left_s < 1e-4:
+                break
+            if self._heard <= self.position:
+                await self._sleep(left_s)
+        now = self._loop.time() + 1e-4
+        self._claims = {writer: until for writer, until in self._claims.items() if until > now}
 
     async def _commit(self) -> None:
-        """Answers the requests at the front of the queue."""
-        deadline = self._loop.time() + PATIENCE_S
+        """Answers the requests at the front of the queue.
+
+        The winner of a round hears first, so under load it would win every round. A loser therefore claims a turn.
+        """
+        await self._give_way()
+        deadline, losses = self._loop.time() + PATIENCE_S, 0
         while self._loop.time() < deadline:
-            if self._heard > self.position:
-                self._heard = 0
-                self._apply(await self.store.read(self.position + 1))
+            if claiming := losses >= LOSSES_BEFORE_CLAIM:
+                self.store.claim(self.position, self._writer)
             draft = Draft(self._state)
             answers = await self._decide(draft)
-            record, began = draft.record(self._writer), self._loop.time()
-            if await self._offer(record):
+            if await self._offer(draft.record(self._writer, even_if_empty=claiming)):  # a record ends the claim
                 for answer in answers:
                     request = self._queue.popleft()
                     self._queue_bytes -= request.size
                     _settle(request.future, answer)
-                if record and self.store.shared:
-                    self._give_way(self._loop.time() - began)
                 return
             self.conflicts += 1
+            losses += 1
         raise Unavailable("other gateways are keeping the command log busy; try again")
 
     async def _decide(self, draft: Draft) -> list[Any]:
@@ -285,6 +285,7 @@ class CommandLog:
         return found[0] == record
 
     async def _catch_up(self) -> None:
+        self._heard = 0
         while found := await self.store.read(self.position + 1):
             self._apply(found)
             if self._worker and (self._queue or len(found) == 1):
@@ -294,7 +295,8 @@ class CommandLog:
         for stored in found:
             record, entries = self._state.apply(stored)
             self._history.add(entries, record.outcomes)
-            self._writers.append(record.writer)
+            self._written[record.writer] = self.position
+            self._claims.pop(record.writer, None)
             idle = self._snapshotter is None or self._snapshotter.done()
             if self._state.unsnapped_bytes == 0 and record.writer == self._writer and self._worker and idle:
                 self._snapshotter = asyncio.create_task(self._snapshot(self.position, self._state.snapshot()))

@@ -1,6 +1,7 @@
 """The replicated store. Its keys, under `livesteer/RUN_ID/`:
 
 head                   the last position and its record's tag; an append is a transaction that compares it
+head/claim             the last gateway to ask for a turn; only watches look at it
 r/POSITION             a recent record
 p/LAST                 a pack: older records up to LAST, compressed together, so that etcd holds few keys
 s/POSITION/COUNT/PART  the parts of a snapshot
@@ -11,15 +12,15 @@ from __future__ import annotations
 
 import asyncio
 import zlib
-from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import msgspec
 
 from livesteer.log.etcd_client import Etcd, Transaction, absent, delete, get, holds, present, put
 from livesteer.log.records import Damaged, tag_of
-from livesteer.log.store import READ_RECORDS_MAX, Store, page
-from livesteer.model.errors import Unavailable
+from livesteer.log.store import READ_RECORDS_MAX, Store, Wake, cancel, page
+from livesteer.model.errors import SteeringError, Unavailable
 
 LOOSE_READ_MAX = 32  # etcd can't limit a read by bytes, and a record may have 1 MiB
 LOOSE_KEPT = 64  # a gateway that is only a little behind needn't fetch a pack
@@ -45,6 +46,7 @@ class EtcdStore(Store):
         self._head = self._prefix + b"head"
         self._pack: tuple[int, list[bytes]] = (0, [])  # the one read last: its first position, and its records
         self._watcher: asyncio.Task[None] | None = None
+        self._claimer: asyncio.Task[None] | None = None
 
     def _key(self, kind: bytes, position: int) -> bytes:
         return b"%s%s/%012d" % (self._prefix, kind, position)
@@ -142,15 +144,22 @@ class EtcdStore(Store):
                 records.append(record)
         return records
 
-    def watch(self, wake: Callable[[int], None]) -> None:
+    def watch(self, wake: Wake) -> None:
         async def follow() -> None:
-            async for head in self.etcd.watch(self._head):
-                wake(int(head.partition(b" ")[0] or 0))
+            async for pair in self.etcd.watch(self._head, self._head + b"0"):
+                position, _, rest = pair.value.partition(b" ")
+                wake(int(position or 0), int(rest) if rest and pair.key != self._head else None)
 
         self._watcher = asyncio.create_task(follow())
 
+    def claim(self, position: int, writer: int) -> None:
+        async def send() -> None:
+            with suppress(SteeringError):
+                await self._write([put(self._head + b"/claim", b"%d %d" % (position, writer))])
+
+        if self._claimer is None or self._claimer.done():
+            self._claimer = asyncio.create_task(send())
+
     async def close(self) -> None:
-        if self._watcher:
-            self._watcher.cancel()
-            await asyncio.gather(self._watcher, return_exceptions=True)
+        await cancel(self._watcher, self._claimer)
         await self.etcd.close()

@@ -173,9 +173,9 @@ class Etcd:
             return NoSpace(f"{message}; compact and defragment etcd or raise its quota, then disarm its alarm")
         return Unavailable(message)
 
-    async def watch(self, key: bytes) -> AsyncIterator[bytes]:
-        """Values put at `key`, without end. Some may be lost or repeated."""
-        body = msgspec.json.encode({"create_request": {"key": key}})
+    async def watch(self, key: bytes, end: bytes) -> AsyncIterator[Pair]:
+        """What is put in a range, without end. Some may be lost or repeated."""
+        body = msgspec.json.encode({"create_request": {"key": key, "range_end": end}})
         timeout = aiohttp.ClientTimeout(sock_connect=WATCH_SILENCE_S, sock_read=WATCH_SILENCE_S)
         while True:
             url = f"{self.endpoints[self._preferred]}/v3/watch"
@@ -184,7 +184,7 @@ class Etcd:
                     self._watching = response
                     async for line in response.content:
                         for event in msgspec.json.decode(line, type=_Notice).result.events:
-                            yield event.kv.value
+                            yield event.kv
             await asyncio.sleep(RESEND_S / 3)
 
     def _prefer(self, endpoint: int) -> None:

@@ -36,6 +36,7 @@ from livesteer.log.certificates import tls_context
 from livesteer.log.etcd import closed_key
 from livesteer.log.etcd_client import connect
 from livesteer.log.etcd_process import LOOPBACK, Disk, EtcdProcess, etcd_pid, member_folder, require_etcd
+from livesteer.log.store import cancel
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 
@@ -96,8 +97,7 @@ class Member:
         self._task = asyncio.create_task(self._supervise())
 
     async def close(self) -> None:
-        self._task.cancel()
-        await asyncio.gather(self._task, return_exceptions=True)
+        await cancel(self._task)
         await self._client.close()
 
     async def _supervise(self) -> None:

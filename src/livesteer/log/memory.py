@@ -6,7 +6,7 @@ import asyncio
 from collections.abc import Callable
 
 from livesteer.log.records import tag_of
-from livesteer.log.store import READ_RECORDS_MAX, Store, page
+from livesteer.log.store import READ_RECORDS_MAX, Store, Wake, page
 
 
 class MemoryDisk:
@@ -15,7 +15,7 @@ class MemoryDisk:
     def __init__(self) -> None:
         self.records: list[bytes] = []
         self.snapshot: bytes | None = None
-        self.watchers: dict[MemoryStore, Callable[[int], None]] = {}
+        self.watchers: dict[MemoryStore, Wake] = {}
 
 
 class MemoryStore(Store):
@@ -36,9 +36,7 @@ class MemoryStore(Store):
         records = self.disk.records
         if len(records) == position - 1 and (not records or tag_of(records[-1]) == link):
             records.append(record)
-            for store, wake in self.disk.watchers.items():
-                if store is not self:
-                    wake(position)
+            self._tell(position, None)
         return await self._answer(position, READ_RECORDS_MAX)
 
     async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
@@ -56,8 +54,16 @@ class MemoryStore(Store):
     async def save_snapshot(self, position: int, snapshot: bytes) -> None:
         self.disk.snapshot = snapshot
 
-    def watch(self, wake: Callable[[int], None]) -> None:
+    def watch(self, wake: Wake) -> None:
         self.disk.watchers[self] = wake
+
+    def claim(self, position: int, writer: int) -> None:
+        self._tell(position, writer)
+
+    def _tell(self, position: int, claimant: int | None) -> None:
+        for store, wake in self.disk.watchers.items():
+            if store is not self:
+                wake(position, claimant)
 
     async def close(self) -> None:
         self.disk.watchers.pop(self, None)

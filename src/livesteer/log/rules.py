@@ -75,10 +75,10 @@ class Draft:
         self._seqs: dict[str, int] = {}
         self._receipts: dict[tuple[str, int], Receipt] = {}
 
-    def record(self, writer: int) -> bytes | None:
+    def record(self, writer: int, even_if_empty: bool = False) -> bytes | None:
         state = self.state
         control = None if self.control == state.control else self.control
-        if not (self._verdicts or self._outcomes or control):
+        if not (self._verdicts or self._outcomes or control or even_if_empty):
             return None
         hash = state.hash if self._verdicts else b""
         return records.seal_bytes(

@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
 
 READ_RECORDS_MAX = 512
 READ_BYTES_MAX = 2 << 20
+
+
+Wake = Callable[[int, int | None], None]  # a position; and the writer, if it is a claim
 
 
 class Store(ABC):
@@ -36,11 +40,21 @@ class Store(ABC):
     async def save_snapshot(self, position: int, snapshot: bytes) -> None:
         """Keeps the state after `position`, and tidies up. A snapshot only saves time: the records stay."""
 
-    def watch(self, wake: Callable[[int], None]) -> None:  # noqa: B027
-        """Calls `wake(position)` when others append. Calls may be late, lost or repeated."""
+    def watch(self, wake: Wake) -> None:  # noqa: B027
+        """Calls `wake` when others append or claim. Calls may be late, lost or repeated."""
+
+    def claim(self, position: int, writer: int) -> None:  # noqa: B027
+        """Tells those who watch that `writer`, at `position`, wants a turn. It is a hint, and may be lost."""
 
     async def close(self) -> None:  # noqa: B027
         pass
+
+
+async def cancel(*tasks: asyncio.Task[None] | None) -> None:
+    """Ends those that were started."""
+    for task in filter(None, tasks):
+        task.cancel()
+    await asyncio.gather(*filter(None, tasks), return_exceptions=True)
 
 
 def page(records: Iterable[bytes]) -> list[bytes]:
