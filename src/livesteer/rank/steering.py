@@ -143,7 +143,7 @@ class Steering:
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64) -> np.ndarray:
         """Borrow an array that can be published with no copy. Once it is published, its interiors must not change."""
-        return self._publisher.empty(tuple(map(int, shape)) if np.iterable(shape) else (int(shape),), np.dtype(dtype))  # type: ignore[arg-type]
+        return self._publisher.empty(tuple(map(int, shape)) if np.iterable(shape) else (int(shape),), np.dtype(dtype))
 
     def release(self, array: np.ndarray) -> None:
         """Give back a borrowed array. It is reused only when no kept frame names it."""
