@@ -60,7 +60,7 @@ class Agent:
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services.update({outcomes.PATH: self.answerer.outcomes, details.PATH: self._details})
         self.bulk = None
-        if importlib.util.find_spec("livesteer.bulk.agent"):
+        if importlib.util.find_spec("livesteer.bulk") and importlib.util.find_spec("livesteer.bulk.agent"):
             self.bulk = importlib.import_module("livesteer.bulk.agent").AgentBulk(self)
             self.bulk_address = await self.bulk.start()
         # A lost station's nodes spread over all the others, so that none of them gets twice its load.
