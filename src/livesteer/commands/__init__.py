@@ -34,7 +34,10 @@ _STOCK: dict[str, dict[str, tuple[dict[str, Param], Handler]]] = {
     "points": {
         "set": (_BY_POINT, handlers.set_points),
         "add": (_BY_POINT, handlers.add_to_points),
-        "scatter": ({"field": _FIELD, "values": _VALUES, "ids": replace(_IDS, required=True, nullable=False)}, handlers.scatter_points),
+        "scatter": (
+            {"field": _FIELD, "values": _VALUES, "ids": replace(_IDS, required=True, nullable=False)},
+            handlers.scatter_points,
+        ),
     },
 }
 

@@ -142,7 +142,9 @@ def scatter_points(target: Target, field: str, values: np.ndarray, ids: np.ndarr
         return 0
     order = np.argsort(ids)
     mine = values[order[np.searchsorted(ids, target.part().rows.ids[rows], sorter=order)]]
-    return _write_points(target, field, rows, lambda f, old, new: np.broadcast_to(_replaced(f, old, new), old.shape), mine)
+    return _write_points(
+        target, field, rows, lambda f, old, new: np.broadcast_to(_replaced(f, old, new), old.shape), mine
+    )
 
 
 def set_parameters(target: Target, /, **values: Any) -> int:

@@ -214,7 +214,9 @@ def _shape(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[int]:
     if rows < 1 or columns < 1:
         raise BadRequest(f"{name} must have at least one row and one column, not {rows} x {columns}")
     if rows * columns > SAMPLES_MAX:
-        raise BadRequest(f"{name} {rows} x {columns} is over the limit of {SAMPLES_MAX} samples; gather the field instead")
+        raise BadRequest(
+            f"{name} {rows} x {columns} is over the limit of {SAMPLES_MAX} samples; gather the field instead"
+        )
     return [rows, columns]
 
 

@@ -232,7 +232,9 @@ def _check_outline(edges: np.ndarray) -> None:
     starts, ends = np.sort(edges[:, EDGE_Y0]), np.sort(edges[:, EDGE_Y1])
     crossings = int((np.arange(1, len(edges) + 1) - np.searchsorted(ends, starts, "right")).max())
     if crossings > CROSSINGS_MAX:
-        raise BadRequest(f"one line crosses the outline {crossings} times, and the limit is {CROSSINGS_MAX}; simplify it")
+        raise BadRequest(
+            f"one line crosses the outline {crossings} times, and the limit is {CROSSINGS_MAX}; simplify it"
+        )
 
 
 def _wound(edges: np.ndarray, x: np.ndarray, y: np.ndarray) -> np.ndarray:
@@ -246,7 +248,9 @@ def _wound(edges: np.ndarray, x: np.ndarray, y: np.ndarray) -> np.ndarray:
     first, last = np.searchsorted(heights, edges[:, EDGE_Y0]), np.searchsorted(heights, edges[:, EDGE_Y1])
     met = first < last
     winding = np.zeros(rows.shape, np.int16)
-    for a, b, (y0, _, x0, slope, sign) in zip(first[met].tolist(), last[met].tolist(), edges[met].tolist(), strict=True):
+    for a, b, (y0, _, x0, slope, sign) in zip(
+        first[met].tolist(), last[met].tolist(), edges[met].tolist(), strict=True
+    ):
         left = rows[a:b] < (x0 + (heights[a:b, None] - y0) * slope)
         (np.add if sign > 0 else np.subtract)(winding[a:b], left, out=winding[a:b])
     inside = np.empty(rows.shape, bool)

@@ -67,7 +67,8 @@ class Table:
             raise UsageError(f"a patch of {name} is empty: hi must be above lo")
         patches[SCALE] = grid.scales[patches[LEVEL]]
         if min(least[LO:HI]) < 0 or any(
-            (patches[HI + axis] > (count // grid.scales)[patches[LEVEL]]).any() for axis, count in enumerate(grid.counts)
+            (patches[HI + axis] > (count // grid.scales)[patches[LEVEL]]).any()
+            for axis, count in enumerate(grid.counts)
         ):
             raise UsageError(f"a patch of {name} reaches outside the domain")
         patches[LO : LO + grid.dim] *= patches[SCALE]
@@ -102,7 +103,9 @@ class Table:
 
     def _stacked(self, field: str, part: int, array: np.ndarray) -> list[int]:
         if array.shape[1:] != self._shapes[part] or len(array) < self._rows_needed[part]:
-            wanted = f"({self._rows_needed[part]} or more rows of {self._shapes[part] or 'patches that differ in size'})"
+            wanted = (
+                f"({self._rows_needed[part]} or more rows of {self._shapes[part] or 'patches that differ in size'})"
+            )
             raise self._mismatch(field, f"it has shape {array.shape}, and the layout has {wanted}")
         return self._address(field, array, array.strides[0])
 

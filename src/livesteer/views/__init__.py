@@ -1,6 +1,6 @@
 """The stock views.
 
-Only `answer` touches the compiled kernels, and it imports them on first use. So ranks, stations and gateways, which
+Only `answer` touches the compiled load_kernels, and it imports them on first use. So ranks, stations and gateways, which
 declare, plan, merge and finish, never load Numba.
 """
 
@@ -13,6 +13,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.params import typed
 from livesteer.model.spec import Kind, ViewSpec
 from livesteer.model.view import load_view
+from livesteer.views import common
 
 _STOCK = {
     "mesh": {
@@ -54,7 +55,5 @@ def describe(path: str) -> ViewSpec:
 
 
 def warm() -> None:
-    """Load the kernels, compiling them if this is their first use on the machine, so that no query waits for it."""
-    from livesteer.views import kernels
-
-    kernels.warm()
+    """Load the load_kernels, compiling them if this is their first use on the machine, so that no query waits for it."""
+    common.load_kernels()

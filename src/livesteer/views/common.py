@@ -27,7 +27,7 @@ _NO_EDGES = np.empty((0, 5))
 
 
 @cache
-def kernels() -> Any:
+def load_kernels() -> Any:
     return import_module("livesteer.views.kernels")
 
 
@@ -66,5 +66,7 @@ def select(pieces: MeshPieces, args: dict[str, Any], edges: np.ndarray) -> tuple
     if not pieces.count or args["reach"] is None:
         return np.empty((0, 8), np.int64), 0
     table = pieces.table
-    jobs, area = kernels().select(table.patches, table.groups, pieces.grid.axes, edges, *args["box"], *args["reach"])
+    jobs, area = load_kernels().select(
+        table.patches, table.groups, pieces.grid.axes, edges, *args["box"], *args["reach"]
+    )
     return jobs, area if pieces.grid.areas_fit else 0

@@ -18,7 +18,7 @@ from livesteer.model.params import check
 from livesteer.model.pieces import MeshPieces
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Again, Plan, View
-from livesteer.views.common import REGION, edges_of, kernels, plan_region, select
+from livesteer.views.common import REGION, edges_of, load_kernels, plan_region, select
 
 ROWS_MAX = 200_000
 _QUOTA_MIN = 32
@@ -119,7 +119,7 @@ class Layout(Listing):
         jobs, area = select(pieces, args, edges)
         if not len(jobs):
             return None, area
-        keys, rest = kernels().list_patches(pieces.table.patches, pieces.ranks, jobs, pieces.grid.axes, edges)
+        keys, rest = load_kernels().list_patches(pieces.table.patches, pieces.ranks, jobs, pieces.grid.axes, edges)
         total, weights = keys.shape[1], None
         if total > args["quota"] or args.get("last"):
             rows, weights = self.choose(keys[:-1], args)

@@ -161,7 +161,9 @@ def _names(spec: ObjectSpec, args: dict[str, Any]) -> list[str]:
 
 def _check_size(size: int) -> None:
     if size > REPLY_BYTES_MAX:
-        raise BadRequest(f"the reply would be over {REPLY_BYTES_MAX >> 20} MiB; lower the limit or ask for fewer fields")
+        raise BadRequest(
+            f"the reply would be over {REPLY_BYTES_MAX >> 20} MiB; lower the limit or ask for fewer fields"
+        )
 
 
 class Values(Rows):

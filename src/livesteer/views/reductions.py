@@ -22,7 +22,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import read_field
 from livesteer.model.table import HI, LEVEL, LO, SIZE
 from livesteer.model.view import Again, Plan
-from livesteer.views.common import FIELD, QUERY_S, REGION, edges_of, kernels, plan_region, select
+from livesteer.views.common import FIELD, QUERY_S, REGION, edges_of, load_kernels, plan_region, select
 from livesteer.views.tally import Extreme, Tally, Total
 
 CHUNK_CELLS = 1 << 15  # stays in a core's cache, with a derived field's temporaries
@@ -40,7 +40,7 @@ class _Scan:
 
     def __init__(self, pieces: MeshPieces, args: dict[str, Any], jobs: np.ndarray, edges: np.ndarray, sign: int):
         self._pieces, self._field, self._edges, self._sign = pieces, args["field"], edges, sign
-        self._kernels = compiled = kernels()
+        self._kernels = compiled = load_kernels()
         self._patches = pieces.table.patches
         if pieces.table.cells_max > JOB_CELLS_MAX:
             jobs = compiled.split(jobs, JOB_CELLS_MAX)
@@ -53,7 +53,7 @@ class _Scan:
             bounds = pieces.bounds(self._field, sign) if sign else np.full(pieces.count, np.inf)
             memo = pieces.memo[self._field, sign] = compiled.blank_memo(bounds)
         self._jobs, self._memo = jobs, memo
-        self._found = compiled.recall(jobs, memo)
+        self._found = compiled.recall(jobs, memo, sign)
 
     def run(self) -> Any:
         compiled, state = self._kernels, (self._patches, self._jobs, self._found)
@@ -99,7 +99,7 @@ class _OverCells(Tally):
         if not len(jobs):
             return ([None, 0, None, finer] if finer else None), area
         state = _Scan(pieces, args, jobs, edges, self.sign).run()
-        bad, *first_bad = kernels().first_bad(*state)
+        bad, *first_bad = load_kernels().first_bad(*state)
         return [self.body(pieces, state), bad, first_bad if bad else None, finer], area
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
@@ -115,7 +115,9 @@ class _OverCells(Tally):
         if "outline" in args:
             count, boxes = self.merge(partials, args) if partials else (0, b"")
             if boxes is None or len(boxes) > COVERING_BOXES_MAX * _BOX * 8:
-                raise BadRequest(f"the finer levels form over {COVERING_BOXES_MAX} boxes here; ask about a smaller region")
+                raise BadRequest(
+                    f"the finer levels form over {COVERING_BOXES_MAX} boxes here; ask about a smaller region"
+                )
             return _again(spec, args, {"covering": boxes, "finer": count}, _SCAN_S)
         if whole and "covering" in args and sum(partial[3] for partial in partials) != args["finer"]:
             # A node missed the first round, so cells that it covers have been counted.
@@ -161,7 +163,7 @@ class Max(Extreme, _OverCells):
     """The greatest finite value in a region, and where it is."""
 
     def body(self, pieces: MeshPieces, state: Any) -> Any:
-        value, *place = kernels().best(*state)
+        value, *place = load_kernels().best(*state)
         return [-value, *place] if place[-1] >= 0 else None
 
 
@@ -175,7 +177,7 @@ class Sum(Total, _OverCells):
     """The integral over a region: each finite value times its cell's area, or volume in 3-D."""
 
     def body(self, pieces: MeshPieces, state: Any) -> Any:
-        count, pairs = kernels().total(*state, pieces.grid.axes)
+        count, pairs = load_kernels().total(*state, pieces.grid.axes)
         return [count, *pairs.tolist()] if count else None
 
 

@@ -16,7 +16,7 @@ from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.stacks import read_field
 from livesteer.model.table import LEVEL, PART
 from livesteer.model.view import Plan, View
-from livesteer.views.common import FIELD, QUERY_S, SAMPLE_S, kernels
+from livesteer.views.common import FIELD, QUERY_S, SAMPLE_S, load_kernels
 
 LINE_SAMPLES_MAX = 1 << 16
 
@@ -25,7 +25,7 @@ _SAMPLE = np.dtype([("index", "<i4"), ("level", "<i4"), ("value", "<f8")])
 
 
 def _read(pieces: MeshPieces, field: str, cells: np.ndarray) -> np.ndarray:
-    read, patches = kernels().read_cells, pieces.table.patches
+    read, patches = load_kernels().read_cells, pieces.table.patches
     return read_field(pieces.spec, field, lambda name: read(patches, pieces.addresses(name), cells))
 
 
@@ -48,7 +48,7 @@ class Probe(View):
         if not pieces.count:
             return None, 0
         patches = pieces.table.patches
-        cells = kernels().locate(patches, pieces.table.groups, *args["cell"])
+        cells = load_kernels().locate(patches, pieces.table.groups, *args["cell"])
         if not len(cells):
             return None, 0
         patch = cells.item(0)
@@ -97,7 +97,9 @@ class Line(View):
         if not pieces.count:
             return None, 0
         table, start, end = pieces.table, (*args["start"], 0.0)[:3], (*args["end"], 0.0)[:3]
-        cells, found = kernels().trace(table.patches, table.groups, pieces.grid.axes, args["samples"], *start, *end)
+        cells, found = load_kernels().trace(
+            table.patches, table.groups, pieces.grid.axes, args["samples"], *start, *end
+        )
         if not len(cells):
             return None, 0
         found.view(np.float64)[:, 1] = _read(pieces, args["field"], cells)

@@ -25,7 +25,7 @@ from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.stacks import read_field
 from livesteer.model.view import Plan, View
-from livesteer.views.common import FIELD, QUERY_S, REGION, SAMPLE_S, extent, kernels
+from livesteer.views.common import FIELD, QUERY_S, REGION, SAMPLE_S, extent, load_kernels
 
 _AXES = {"z": (0, 1, 2), "y": (0, 2, 1), "x": (1, 2, 0)}  # along a row, along a column, through the plane
 _BLOCKS_MAX = 24  # a station passes on this many as they are, and joins more
@@ -70,17 +70,18 @@ class Window(View):
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count or args["depth"] is None:
             return None, 0
-        table, grid, compiled = pieces.table, pieces.grid, kernels()
+        table, grid, compiled = pieces.table, pieces.grid, load_kernels()
         geometry = (*args["frame"], *args["shape"], *args["inside"], *args["axes"], args["depth"], pieces.spec.nested)
-        samples, heads, bits, runs, offsets = compiled.cut(table.patches, table.groups, grid.axes, grid.scales, *geometry)
+        samples, heads, bits, script = compiled.cut(table.patches, table.groups, grid.axes, grid.scales, *geometry)
         if not samples:
             return None, 0
         values = read_field(
             pieces.spec,
             args["field"],
-            lambda name: compiled.read_cut(table.patches, pieces.addresses(name), heads, runs, offsets, *args["axes"]),
+            lambda name: compiled.read_cut(table.patches, pieces.addresses(name), heads, script, *args["axes"]),
         )
-        return [[*head, bits[a:b].tobytes(), values[c:d].tobytes()] for *head, a, b, c, d in heads.tolist()], samples
+        blocks = [[*head, bits[a:b].tobytes(), values[c:d].tobytes()] for *head, a, b, c, d in heads.tolist() if c < d]
+        return blocks, samples
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
         blocks = [block for partial in partials for block in partial]
@@ -165,7 +166,14 @@ def _join(blocks: list[list[Any]]) -> list[Any]:
     for block in blocks:
         _paint(canvas, block, top, left)
         _paint(held, block, top, left)
-    return [*_layer(blocks[0]), top, left, *shape, np.packbits(held, bitorder="little").tobytes(), canvas[held].tobytes()]
+    return [
+        *_layer(blocks[0]),
+        top,
+        left,
+        *shape,
+        np.packbits(held, bitorder="little").tobytes(),
+        canvas[held].tobytes(),
+    ]
 
 
 class _Axis:

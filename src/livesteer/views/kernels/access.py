@@ -1,0 +1,89 @@
+"""Declaring kernels, and reading fields by address."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numba import njit, types
+from numba.extending import intrinsic
+
+from livesteer.model.table import BASE, HI, KIND, LO, PART, ROW, ROW_STRIDE
+
+_TYPES = {
+    "bool": types.boolean,
+    "int": types.int64,
+    "float": types.float64,
+    "Ints": types.int64[::1],
+    "Floats": types.float64[::1],
+    "IntTable": types.int64[:, ::1],
+    "FloatTable": types.float64[:, ::1],
+}
+Ints = Floats = IntTable = FloatTable = np.ndarray
+
+
+def kernel(function: Callable[..., Any]) -> Any:
+    """Compile now, for the annotated types alone, so that no query ever waits for the compiler."""
+    signature = tuple(_TYPES[hint] for name, hint in function.__annotations__.items() if name != "return")
+    return njit(signature, cache=True, error_model="numpy", nogil=True)(function)
+
+
+# Helpers allocate nothing, so they can do without reference counts, which would cost more than their work.
+helper: Any = njit(error_model="numpy", _nrt=False, no_cpython_wrapper=True, no_cfunc_wrapper=True)
+
+
+@intrinsic
+def _load(typing_context: Any, address: Any, number: Any) -> Any:
+    def build(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        pointer = builder.inttoptr(args[0], context.get_value_type(signature.return_type).as_pointer())
+        return builder.load(pointer, align=1)
+
+    return number.instance_type(types.int64, number), build
+
+
+load: Any = _load
+
+
+@helper
+def value_at(kind: int, address: int) -> Any:
+    """Kinds are numbered as in `table.KINDS`."""
+    if kind == 0:
+        return load(address, np.float64)
+    if kind == 1:
+        return np.float64(load(address, np.float32))
+    if kind == 2:
+        return np.float64(load(address, np.int64))
+    if kind == 3:
+        return np.float64(load(address, np.int32))
+    if kind == 4:
+        return np.float64(load(address, np.int16))
+    if kind == 5:
+        return np.float64(load(address, np.int8))
+    if kind == 6:
+        return np.float64(load(address, np.uint64))
+    if kind == 7:
+        return np.float64(load(address, np.uint32))
+    if kind == 8:
+        return np.float64(load(address, np.uint16))
+    return np.float64(load(address, np.uint8))
+
+
+@helper
+def origin(patches: IntTable, where: IntTable, patch: int) -> tuple[int, int, int]:
+    """A patch's row in an address table, the address of its first cell, and its kind of number."""
+    slot = patch if where.shape[0] == patches.shape[1] else patches[PART, patch]
+    return slot, where[slot, BASE] + patches[ROW, patch] * where[slot, ROW_STRIDE], where[slot, KIND]
+
+
+@helper
+def meets(boxes: IntTable, column: int, reach: tuple[int, int, int, int, int, int]) -> Any:
+    """Whether a patch or a group overlaps a box of finest cells."""
+    return (
+        (boxes[LO, column] < reach[3])
+        & (boxes[HI, column] > reach[0])
+        & (boxes[LO + 1, column] < reach[4])
+        & (boxes[HI + 1, column] > reach[1])
+        & (boxes[LO + 2, column] < reach[5])
+        & (boxes[HI + 2, column] > reach[2])
+    )

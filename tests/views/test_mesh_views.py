@@ -1,0 +1,131 @@
+"""Every mesh view against plain NumPy, for random meshes, storage, placements and merge orders."""
+
+import numpy as np
+import pytest
+
+from livesteer.model.region import Region
+from livesteer.views import reductions
+from tests.views.meshes import FIELDS, Mesh, ask, on_nodes
+
+SHAPES = {
+    "tiled": {},
+    "no ghosts": {"ghosts": 0},
+    "uneven": {"uniform": False, "levels": 3},
+    "ratio 3": {"ratio": 3},
+    "nested": {"nested": True},
+    "nested uneven": {"nested": True, "uniform": False, "levels": 3},
+    "3-D": {"dim": 3},
+    "3-D nested": {"dim": 3, "nested": True},
+}
+
+
+@pytest.fixture(params=[(shape, seed) for shape in SHAPES for seed in range(2)], ids=str)
+def world(request):
+    shape, seed = request.param
+    mesh = Mesh([seed, len(shape)], **SHAPES[shape])
+    nodes = [3, 40][seed]
+    return mesh, on_nodes(mesh.spec, mesh.deal(2 * nodes + 1, bounds=len(shape) % 2 == seed), nodes)
+
+
+def same_samples(result, values, missing):
+    np.testing.assert_array_equal(result["value"], values)
+    assert ("mask" in result) == missing.any()
+    np.testing.assert_array_equal(result.get("mask", False), missing)
+
+
+def window_points(mesh, region, shape, axis="z", offset=None):
+    bounds, dim = Region.parse(region or mesh.spec.domain).bounds, mesh.spec.dim
+    low, high = mesh.low.copy(), mesh.high.copy()
+    low[: len(bounds) // 2], high[: len(bounds) // 2] = np.reshape(bounds, (2, -1))
+    u, v = [index for index in range(dim) if index != "xyz".index(axis)]
+    points = np.empty((*shape, dim))
+    points[...] = (low + high) / 2 if offset is None else offset
+    points[..., u] = low[u] + (np.arange(shape[1]) + 0.5) * ((high[u] - low[u]) / shape[1])
+    points[..., v] = low[v] + (np.arange(shape[0])[:, None] + 0.5) * ((high[v] - low[v]) / shape[0])
+    return points
+
+
+def test_probe(world):
+    mesh, nodes = world
+    for at in [mesh.low, mesh.high, *mesh.rng.uniform(mesh.low, mesh.high, (10, mesh.spec.dim))]:
+        field = mesh.rng.choice(list(FIELDS))
+        result = ask(nodes, "probe", field=str(field), at=at.tolist())
+        np.testing.assert_array_equal(result["value"], mesh.sample(field, at[None])[0][0])
+        assert (abs(result["position"] - at) <= mesh.spacing(result["level"]) * 0.500001).all()
+        assert not mesh.sample(field, at[None], {result["rank"]})[1][0]
+
+
+def test_line(world):
+    mesh, nodes = world
+    for field in FIELDS:
+        start, end = mesh.rng.permuted(np.reshape(mesh.box(), (2, -1)), axis=0)
+        start, end = {"u": (mesh.high, mesh.low), "v": (start, start)}.get(field, (start, end))
+        samples = int(mesh.rng.choice([2, 17, 800]))
+        points = start + (end - start) * (np.arange(samples) / (samples - 1))[:, None]
+        points[-1] = end
+        result = ask(nodes, "line", field=field, start=start.tolist(), end=end.tolist(), samples=samples)
+        same_samples(result, *mesh.sample(field, points))
+
+
+def test_window(world):
+    mesh, nodes = world
+    for field in [*FIELDS] * 2:
+        region, shape = mesh.region(), [[1, 1], [7, 13], [60, 90]][mesh.rng.integers(3)]
+        plane = {"axis": str(mesh.rng.choice(list("xyz")))} if mesh.spec.dim == 3 else {}
+        if plane and field == "u":
+            plane["offset"] = mesh.rng.uniform(mesh.low, mesh.high)["xyz".index(plane["axis"])]
+        points = window_points(mesh, region, shape, **plane)
+        values, missing = mesh.sample(field, points)
+        if isinstance(region, dict):
+            missing |= ~Region.parse(region).contains(*np.moveaxis(points, -1, 0))
+        result = ask(nodes, "window", field=field, region=region, shape=shape, **plane)
+        same_samples(result, np.where(missing, np.nan, values), missing)
+
+
+def check_reductions(mesh, nodes, field, region):
+    values, areas, centres = mesh.cells(field, region)
+    finite = np.isfinite(values)
+    results = {name: ask(nodes, name, field=field, region=region) for name in ("max", "min", "sum", "mean")}
+    for result in results.values():
+        assert result["nonfinite"] == (~finite).sum()
+        assert result["nonfinite_position"] == (None if finite.all() else centres[~finite][0].tolist())
+    values, areas, centres = values[finite], areas[finite], centres[finite]
+    assert results["sum"]["count"] == len(values)
+    assert results["sum"]["value"] == pytest.approx(values @ areas, abs=1e-9)
+    assert results["sum"]["plain"] == pytest.approx(values.sum(), abs=1e-9)
+    if not len(values):
+        assert [results[name]["value"] for name in ("max", "min", "mean")] == [None] * 3
+        return
+    assert results["mean"]["value"] == pytest.approx(values @ areas / areas.sum(), abs=1e-9)
+    for name, best in (("max", values.argmax()), ("min", values.argmin())):
+        assert (results[name]["value"], results[name]["position"]) == (values[best], centres[best].tolist())
+
+
+def test_reductions(world):
+    mesh, nodes = world
+    for field in FIELDS:
+        for _ in range(2):  # the second finds the first one's summaries
+            check_reductions(mesh, nodes, field, mesh.region())
+
+
+@pytest.mark.parametrize("shape", ["tiled", "nested", "3-D nested"])
+@pytest.mark.parametrize("cells_max", [5, 40])
+def test_large_patches_are_read_in_slabs(shape, cells_max, monkeypatch):
+    monkeypatch.setattr(reductions, "JOB_CELLS_MAX", cells_max)
+    monkeypatch.setattr(reductions, "CHUNK_CELLS", 100)
+    mesh = Mesh(1, **SHAPES[shape])
+    nodes = on_nodes(mesh.spec, mesh.deal(2, bounds=True), 1)
+    for field, region in [("wild", None), ("kind", mesh.polygon()), ("level", None), ("wild", mesh.box())]:
+        check_reductions(mesh, nodes, field, region)
+
+
+def test_layout(world):
+    mesh, nodes = world
+    for limit in (1, 9, 70, 4000):
+        region = mesh.region()
+        expected = [patch for patch in mesh.patches if mesh.selected(patch, region).any()]
+        expected.sort(key=lambda patch: (patch.level, *patch.lo[::-1]))
+        result = ask(nodes, "layout", region=region, limit=limit)
+        assert result["total"] == len(expected)
+        for column, values in result["value"].items():
+            assert values.tolist() == [np.asarray(getattr(patch, column)).tolist() for patch in expected[:limit]]
