@@ -10,6 +10,7 @@ import ctypes
 import gc
 import importlib
 import json
+import math
 import os
 import resource
 import signal
@@ -17,22 +18,27 @@ import socket
 import sys
 import tempfile
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
+import numpy as np
+
 from saltmarsh.comm import Communicator, rendezvous
 from saltmarsh.comm.sockets import SocketCommunicator
 from saltmarsh.errors import PeerLost, SaltmarshError
 from saltmarsh.options import Options
+from saltmarsh.quadtree import Grid
 from saltmarsh.simulation import Hook, Simulation, Summary
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _EXIT_PEER_LOST = 3
+_CAUSE_WAIT_S = 2.0
 
 
 def under_mpiexec() -> bool:
@@ -98,12 +104,11 @@ def launch(options: Options, hook: Hook | None = None) -> Summary:
 
 def _warm_up(options: Options) -> None:
     """Compile or load every kernel and module once, so that the ranks share them."""
-    Simulation(Options(patches=32, patch_size=4, steps=4, witness=True, steering=False), *_ALONE).run()
+    tiny = Options(patches=32, patch_size=4, steps=8, regrid_every=1, witness=True, steering=False)
+    Simulation(tiny, SocketCommunicator(), None, lambda: False).run()
+    Grid.holding(options.patches, options.patch_size).root_of(np.zeros(1, np.int64))
     if options.steering:
         importlib.import_module("saltmarsh.steered")
-
-
-_ALONE = (SocketCommunicator(), None, lambda: False)
 
 
 @contextmanager
@@ -176,29 +181,30 @@ def _report(rank: int, error: BaseException) -> None:
 
 
 def _wait(ranks: dict[int, int]) -> None:
-    """Reap the ranks as they end, and raise at the first that fails. Other children of this process are left alone."""
-    while ranks:
-        ended = {pid: status for pid in ranks if (status := _exit_code(pid)) is not None}
-        failed = sorted((code == _EXIT_PEER_LOST, ranks[pid], code) for pid, code in ended.items() if code)
-        for pid in ended:
-            del ranks[pid]
-        if failed:
-            _, rank, code = failed[0]
-            how = f"was killed by signal {-code}" if code < 0 else "failed, as reported above"
-            raise SaltmarshError(f"rank {rank} {how}, so the run has ended")
-        if not ended:
-            _sleep_until_one_ends(ranks)
+    """Reap the ranks as they end, and raise if one fails. Ranks that only lost a peer are a symptom, not the cause."""
+    bereaved, patience = None, math.inf
+    while ranks and time.monotonic() < patience:
+        for pid in _maybe_ended(ranks, block=bereaved is None):
+            ended, status = os.waitpid(pid, os.WNOHANG)
+            if not ended:
+                continue
+            rank, code = ranks.pop(pid), os.waitstatus_to_exitcode(status)
+            if code == _EXIT_PEER_LOST:
+                bereaved, patience = rank, min(patience, time.monotonic() + _CAUSE_WAIT_S)
+            elif code:
+                how = f"was killed by signal {-code}" if code < 0 else "failed, as reported above"
+                raise SaltmarshError(f"rank {rank} {how}, so the run has ended")
+    if bereaved is not None:
+        raise SaltmarshError(f"rank {bereaved} lost a rank elsewhere, so the run has ended; see that machine's output")
 
 
-def _sleep_until_one_ends(ranks: dict[int, int]) -> None:
-    child = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
-    if child is None or child.si_pid not in ranks:
-        threading.Event().wait(0.05)  # someone else's child is waiting to be reaped, so waitid can't block
-
-
-def _exit_code(pid: int) -> int | None:
-    ended, status = os.waitpid(pid, os.WNOHANG)
-    return os.waitstatus_to_exitcode(status) if ended else None
+def _maybe_ended(ranks: dict[int, int], block: bool) -> list[int]:
+    """The ranks worth asking. Other children of this process are not ours to reap, and may hide ours from waitid."""
+    child = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | (0 if block else os.WNOHANG))
+    if child and child.si_pid in ranks:
+        return [child.si_pid]
+    time.sleep(0.02)
+    return list(ranks)
 
 
 def _check_cores(options: Options) -> None:
@@ -233,19 +239,23 @@ def _run_joined(options: Options, comm: Communicator, hook: Hook | None) -> Summ
     return _simulate(options, comm, hook)
 
 
-def _keep_freed_memory() -> None:
-    """A regrid's temporary arrays take a few megabytes. By default glibc maps and faults them in afresh each time."""
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, 4 << 20)
-        mallopt(_M_TRIM_THRESHOLD, 16 << 20)
+def _tune_allocator() -> None:
+    """Return what the start-up used, and keep what regrids use: by default glibc faults that in afresh each time."""
+    libc = ctypes.CDLL(None)
+    if hasattr(libc, "malloc_trim"):
+        libc.malloc_trim(0)
+        libc.mallopt(_M_MMAP_THRESHOLD, 4 << 20)
+        libc.mallopt(_M_TRIM_THRESHOLD, 16 << 20)
 
 
 def _simulate(options: Options, comm: Communicator, hook: Hook | None) -> Summary:
+    comm.barrier()  # opens the links along which a failure spreads, before anything can fail
     if options.nodes:
         os.environ["LIVESTEER_NODE"] = _node(options, comm.rank, comm.size)
     if options.pin:
         os.sched_setaffinity(0, {options.pin[(comm.rank - options.first_rank) % len(options.pin)]})
-    _keep_freed_memory()
     signals: list[None] = []
     with _on_stop_signal(lambda: signals.append(None)):
-        return Simulation(options, comm, hook, lambda: bool(signals)).run()
+        simulation = Simulation(options, comm, hook, lambda: bool(signals))
+        _tune_allocator()
+        return simulation.run()

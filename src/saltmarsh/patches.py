@@ -65,7 +65,7 @@ class Patches:
 
     @staticmethod
     def _room_for(count: int) -> int:
-        return count + count // 4 + 8
+        return count + count // 10 + 8
 
     def _set_table(self, table: np.ndarray, row: np.ndarray) -> None:
         self.table, self.row = table, row

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import math
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import numpy as np
 from numba import njit
@@ -85,10 +85,11 @@ class Grid:
     roots_y: int
     patch_size: int
 
-    @classmethod
-    def holding(cls, patches: int, patch_size: int) -> Grid:
+    @staticmethod
+    @lru_cache(maxsize=4)  # forked ranks share their parent's, with its list of roots
+    def holding(patches: int, patch_size: int) -> Grid:
         scale = max(1, round(math.sqrt(patches / (6 * LEAVES_PER_ROOT))))
-        return cls(3 * scale, 2 * scale, patch_size)
+        return Grid(3 * scale, 2 * scale, patch_size)
 
     @property
     def cells(self) -> tuple[int, int]:

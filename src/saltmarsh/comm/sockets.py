@@ -166,12 +166,6 @@ class SocketCommunicator(Communicator):
             message = self._swap({}, [root])[root]
         return bytes(self._pass_down(message))
 
-    def close(self) -> None:
-        for connection in [*self._callers.values(), *(link.socket for link in self._links.values())]:
-            connection.close()
-        if self._door:
-            self._door.close()
-
     def _reduce(self, array: np.ndarray, combine: np.ufunc) -> None:
         self._count_call()
         for part in self._swap({}, self._children).values():
@@ -188,7 +182,8 @@ class SocketCommunicator(Communicator):
     def _count_call(self) -> None:
         self._calls += 1
         if self._calls % IDLE_CALLS == 0:
-            for rank in [rank for rank, link in self._links.items() if link.last_call < self._calls - IDLE_CALLS]:
+            idle = {rank for rank, link in self._links.items() if link.last_call < self._calls - IDLE_CALLS}
+            for rank in idle.difference(self._parent, self._children):
                 self._links.pop(rank).socket.close()
 
     def _swap(self, sends: Mapping[int, Buffer], sources: list[int]) -> dict[int, np.ndarray]:
@@ -259,7 +254,7 @@ class SocketCommunicator(Communicator):
         return self._links[rank]
 
     def _check_links(self) -> None:
-        """A dead rank never dials. Its death spreads along the tree, whose links are never idle, so look there."""
+        """A dead rank never dials. Its death spreads along the tree, whose links always stay open, so look there."""
         poll = select.poll()
         ranks = {self._links[r].socket.fileno(): r for r in self._parent + self._children if r in self._links}
         for descriptor in ranks:

@@ -1,0 +1,85 @@
+"""Saltmarsh's commands and views, through a real cluster and through a replay of its log."""
+
+import numpy as np
+import pytest
+
+import livesteer
+from saltmarsh import launch
+from tests.saltmarsh.helpers import COMMAND, result, small
+from tests.support import wait_until
+
+TOWN = (8000, 2000, 10000, 4000)
+
+
+def applied(ticket):
+    outcome = ticket.wait(timeout=60)
+    assert outcome.status == "applied"
+    return outcome
+
+
+def steer_water(water):
+    before = water.layout(region=TOWN).value["level"].min()
+    applied(water.command("refine", region=TOWN, levels=2))
+    assert water.layout(region=TOWN).value["level"].min() >= min(before + 2, 4)
+    applied(water.command("release", region=TOWN))
+    applied(water.command("upheaval", fraction=0.5, regrids=3))
+
+    applied(water.add("inflow", 25.0, region="marsh"))
+    applied(water.set("bed", -3.0, region="town"))
+    applied(water.set("level", 20.0, region="town"))
+    applied(water.command("reset", region="estuary"))
+    assert water.query("volume", region="town").value > 0
+    assert water.max("speed").value > 0
+    age = water.window("age", shape=(20, 30))
+    assert (age.value == age.step).all()
+
+
+def steer_gauges(gauges):
+    made = applied(gauges.command("create", at=(1000.0, 1000.0), id=77))
+    assert made.pieces == 1
+    wait_until(lambda: gauges.query("series", id=77).step > made.step + 3)
+    series = gauges.query("series", id=77)
+    assert np.isfinite(series.value).all()
+    assert len(series.value) == min(series.step - made.step + 1, 256)
+    assert series.peak >= series.value.max()
+
+    unnamed = gauges.command("create", at=(5.0, 5.0))
+    applied(unnamed)
+    assert len(gauges.query("series", id=1_000_000 + unnamed.index, steps=1).value) == 1
+    applied(gauges.command("delete", id=3))
+    with pytest.raises(livesteer.BadRequest, match="no gauge 3"):
+        gauges.query("series", id=3)
+
+
+@pytest.mark.parametrize("frames", ["lent", "copied"])
+def test_a_replay_on_other_ranks_reproduces_a_steered_run(start_cluster, frames):
+    cluster = start_cluster(nodes=2, ranks=3, saltmarsh=[*COMMAND[3:], f"--frames={frames}"])
+    with cluster.connect() as client:
+        steer_water(client["water"])
+        steer_gauges(client["gauges"])
+        applied(client["breach"].command("set", inflow=900.0, wind=5.0))
+        assert client["gauges"].command("create", at=(5.0, 5.0), id=77).wait(timeout=60).status == "rejected"
+        assert client["gauges"].command("create", at=(-5.0, 5.0)).wait(timeout=60).status == "rejected"
+    steered = cluster.end_simulation()
+    replay = small(ranks=2, placement="scattered", steps=steered["steps"], steering=True, replay=cluster.export_log())
+    assert result(launch(replay)) == result(steered)
+    assert launch(small(steps=steered["steps"]))["checksum"] != steered["checksum"]
+
+
+def test_a_resumed_run_has_every_command_once(start_cluster):
+    options = [*COMMAND[3:], "--checkpoint-every=100"]
+    cluster = start_cluster(nodes=2, ranks=2, saltmarsh=options)
+    with cluster.connect() as client:
+        water = client["water"]
+        applied(client["breach"].command("set", inflow=900.0))
+        first = applied(water.add("inflow", 1.0))
+        wait_until(lambda: water.max("age").step > first.step + 101)
+        applied(water.add("inflow", 2.0))
+        cluster.kill("rank1")
+        wait_until(lambda: not cluster.simulation_running())
+        cluster.start_saltmarsh(options, ranks=3, resume=True)
+        cluster.wait_ready()
+        applied(water.add("inflow", 4.0))
+        assert water.min("inflow").value == water.max("inflow").value == 7.0
+    steered = cluster.end_simulation()
+    assert result(launch(small(steps=steered["steps"], steering=True, replay=cluster.export_log()))) == result(steered)
