@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import threading
 from time import monotonic, process_time
 
 from livesteer.frames import control, mailbox
@@ -22,6 +23,7 @@ class Meter:
     def __init__(self, box: Mailbox, shared: bool | None) -> None:
         self._box, self._setting = box, shared
         self.shared = False
+        self._lock = threading.Lock()  # bulk streams charge from threads
         self._cpu_s = process_time()
 
     def place(self, readers: list[RankReader]) -> None:
@@ -39,10 +41,12 @@ class Meter:
 
     def charge(self) -> None:
         if self.shared:
-            cpu_s, self._cpu_s = self._cpu_s, process_time()
-            self._box.floats[mailbox.AGENT_CPU_S] += self._cpu_s - cpu_s
+            with self._lock:
+                cpu_s, self._cpu_s = self._cpu_s, process_time()
+                self._box.floats[mailbox.AGENT_CPU_S] += self._cpu_s - cpu_s
 
-    def pause_s(self, readers: list[RankReader]) -> float:
+    def pause_s(self, readers: list[RankReader], reserve_s: float = 0.0) -> float:
+        """How long until the credit is back up to `reserve_s`, which lets one kind of work yield to another."""
         if not self.shared or not readers:
             return 0.0
         self.charge()
@@ -50,7 +54,7 @@ class Meter:
         if not floats[control.SHARE] or readers[0].ints[control.ENDED]:
             return 0.0
         unseen_s = self._box.floats[mailbox.AGENT_CPU_S] - floats[control.AGENT_CPU_SEEN_S]
-        debt_s = unseen_s - floats[control.CREDIT_S]
+        debt_s = unseen_s + reserve_s - floats[control.CREDIT_S]
         since_s = monotonic() - floats[control.COUNTED_AT]
         if since_s > max(4 * floats[control.STEP_S], _PAUSE_S_MAX):
             return 0.0  # the step is stuck, so there is nothing to slow down

@@ -18,7 +18,7 @@ import numpy as np
 from livesteer.frames.control import ARENA_BYTES, CONTROL_BYTES, SLOTS, Control, Ref
 from livesteer.frames.fence import fence
 
-PINNED_MAX = 6  # of one size; beyond this a pin is overruled, and its reader finds the buffer gone
+PINNED_MAX = 6  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
 _IDLE_S, _IDLE_FRAMES = 10.0, 32
 
 
@@ -139,14 +139,16 @@ class Pool:
 
     def _choose(self, free: list[Buffer], size: int) -> Buffer | None:
         """The latest freed that is large enough, so that surplus buffers go idle; or else the largest."""
-        pins, pinned, best = self._control.pins, 0, None
+        pins, pinned, best = self._control.pins, [], None
         for buffer in reversed(free):
-            if pins[buffer.slot] and pinned < PINNED_MAX and pins[buffer.slot] > monotonic():
-                pinned += 1
+            if pins[buffer.slot] and pins[buffer.slot] > monotonic():
+                pinned.append(buffer)
             elif buffer.committed >= size:
                 return buffer
             elif best is None or buffer.committed > best.committed:
                 best = buffer
+        if best is None and len(pinned) > PINNED_MAX:
+            return min(pinned, key=lambda buffer: pins[buffer.slot])
         return best
 
     def _carve(self, span: int) -> Buffer:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -23,6 +23,7 @@ from livesteer.tree import details
 from livesteer.tree.children import Child, Children
 from livesteer.tree.fanout import Fanout
 from livesteer.wire import api, codec, tree
+from livesteer.wire.link import Link
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -37,12 +38,13 @@ class Gateway:
     def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path, listen: str | None = None) -> None:
         self.cluster, self.index, self.log, self.folder, self.listen = cluster, index, log, folder, listen
         self.counters: Counter[str] = Counter()
+        self.on_bulk: Callable[[Link, bytes], None] = lambda link, request: link.close()
         self._tasks: set[asyncio.Task[None]] = set()
         self._budget: float | None = None
 
     async def start(self) -> None:
         cluster, log, self._loop = self.cluster, self.log, asyncio.get_running_loop()
-        self.children = Children(cluster, self, lambda link, request: self.spawn(self._desk.serve(link, request)))
+        self.children = Children(cluster, self, self._called)
         self.picture = Picture(self.children)
         self.fanout = Fanout(self.children)
         self.queries = Queries(cluster, self.picture, self.fanout, self.counters)
@@ -120,6 +122,12 @@ class Gateway:
         elif isinstance(message, tree.Want):
             self._desk.want(child.link, message.after)
             self._feed()
+
+    def _called(self, link: Link, request: Any) -> None:
+        if isinstance(request, tree.Bulk):
+            self.on_bulk(link, request.request)
+        else:
+            self.spawn(self._desk.serve(link, request))
 
     def _log_changed(self) -> None:
         self._feed()

@@ -167,6 +167,12 @@ class Finish(Message):
     outcomes: list[Outcome]
 
 
+class Bulk(Message):
+    """Turns the link into one for large arrays. The request is for `livesteer.bulk` to read."""
+
+    request: bytes
+
+
 class Granted(Message):
     number: int
 
@@ -183,6 +189,6 @@ class Denied(Message):
     final: bool
 
 
-Upward = Hello | Beat | Roster | Report | Parts | Want | Begin | Seal | Fetch | Finish
+Upward = Hello | Beat | Roster | Report | Parts | Want | Begin | Seal | Fetch | Finish | Bulk
 Downward = Beat | Asks | Entries | Settings
 Verdict = Granted | Page | Denied
