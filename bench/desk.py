@@ -52,6 +52,7 @@ def livesteer_system(setting: Setting, solver: dict[str, Any], folder: Path) -> 
     agents = cores["agents"] if setting.placement == "spare" else "ranks"
     pins = Pins(ranks=cores["ranks"], agents=agents, stations=cores["stations"], gateways=cores["gateways"])
     options = flags({name: value for name, value in solver.items() if name not in ("ranks", "pin")})
+    options += ["--checkpoint-dir", ""]  # the bare run writes none
     with LocalCluster(
         folder, nodes=setting.nodes, ranks=setting.ranks, gateways=setting.gateways, saltmarsh=options, pins=pins
     ) as cluster:
@@ -99,8 +100,8 @@ class Result:
         roles = {
             role: {
                 "cpu_percent": round(statistics.fmean(row[0] for row in rows), 1),
-                "private_mb": round(max(row[1] for row in rows)),
-                "with_shared_mb": round(max(row[2] for row in rows)),
+                "anonymous_mb": round(max(row[1] for row in rows)),
+                "pss_mb": round(max(row[2] for row in rows)),
             }
             for role, rows in self.roles.items()
         }

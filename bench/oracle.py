@@ -99,14 +99,12 @@ class Held:
         if isinstance(answer, Samples):
             at, values = self.sample(question.field, *sample_points(question))
             return Share(len(at), digest(values, at))
+        patches, columns, rows = self.selected(question.box)
         if isinstance(answer, Patches):
-            low, high = self.origin + self.lo * self.cell, self.origin + self.hi * self.cell
-            patches = np.flatnonzero(((low < question.box[2:]) & (high > question.box[:2])).all(axis=1))
             keys = patch_keys(self.level[patches], self.lo[patches], self.hi[patches])
             listed = np.isin(np.frombuffer(answer.keys, np.uint64), keys)
             owned = listed & (np.frombuffer(answer.ranks, np.uint16) == self.rank)
             return Share(len(patches), listed=int(listed.sum()), owned=int(owned.sum()))
-        patches, columns, rows = self.selected(question.box)
         share = Share(len(patches))
         if len(patches):
             cells = self.values(question.field)[patches][rows[:, :, None] & columns[:, None, :]]

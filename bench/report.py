@@ -45,7 +45,7 @@ def percent(figure: dict[str, float | None] | None) -> str:
 def print_desk(summary: dict[str, Any]) -> None:
     print_waits(summary)
     rows = ([role, *figures.values()] for role, figures in summary["roles"].items())
-    print_table(["each process", "CPU, % of a core", "private MB", "with shared MB"], rows)
+    print_table(["each process", "CPU, % of a core", "anonymous MB", "PSS MB"], rows)
     times = ", ".join(f"{kind} {statistics.fmean(ms):.2f} ms" for kind, ms in summary["step_ms"].items())
     print(f"Mean step at --work {summary['setting']['work']}, {summary['ranks_per_core']:g} ranks a core: {times}.")
     if overhead := summary["overhead_percent"]:

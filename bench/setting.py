@@ -61,7 +61,6 @@ class Setting:
             "upheaval_every": self.upheaval_every,
             "work": self.work,
             "seed": seed,
-            "checkpoint_every": 2**53,
             "pin": tuple(self.cores()["ranks"]),
         } | changes
 

@@ -1,0 +1,173 @@
+"""The checker passes an honest run, and catches each planted fault, with a replay and without one.
+
+The run is a one-rank Saltmarsh whose hook answers with Livesteer's views, and cheats as it is told.
+"""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from livesteer.model.pieces import make_pieces
+from msgspec.structs import replace
+
+import saltmarsh
+from bench.answers import compact
+from bench.check import check
+from bench.peers.marsh import Marsh, repeat_commands
+from bench.record import Asked, Header, Logged, Ordered, Record
+from bench.workload import Grid, Lattice, Load, Order, Question
+from livesteer.model.parts import Layout, MeshPart
+from livesteer.model.spec import Field
+from livesteer.model.view import load_view
+
+OPTIONS = saltmarsh.Options(ranks=1, patches=64, patch_size=8, steps=7, witness=True, steering=False, seed=5)
+BOX = (0.001, 0.002, 11999.997, 7999.996)
+COMMANDS = {2: [("set", 3.5), ("add", 1.25)], 5: [("add", 7.125)]}  # by step
+QUESTIONS = [
+    *(Question("window", field, BOX, (50, 80)) for field in ("level", "age", "inflow")),
+    Question("line", "level", BOX, (100,)),
+    Question("probe", "level", (3000.1, 4000.1, 0.0, 0.0)),
+    Question("max", "speed", (1000.1, 500.1, 9000.1, 7000.1)),
+    Question("min", "age", BOX, whole=True),
+    Question("layout", "", BOX, (4000,), whole=True),
+    Question("layout", "", (1000.1, 500.1, 9000.1, 7000.1), (10,)),
+]
+
+
+def answer(spec, part, step, question):
+    kind, box, shape = question.kind, list(question.box), question.shape
+    args = {"field": question.field, "region": box}
+    if kind == "window":
+        args["shape"] = list(shape)
+    elif kind == "line":
+        args = {"field": question.field, "start": box[:2], "end": box[2:], "samples": shape[0]}
+    elif kind == "probe":
+        args = {"field": question.field, "at": box[:2]}
+    elif kind == "layout":
+        args = {"region": box, "limit": shape[0]}
+    view = load_view(spec.views[kind].path)
+    plan = view.plan(spec, args, 1)
+    partial, _ = view.answer(make_pieces(spec, [part], step, 0.0), plan.args)
+    return compact(kind, SimpleNamespace(**view.finish(spec, [] if partial is None else [partial], plan.args, True)))
+
+
+class Run:
+    def __init__(self, fault=None):
+        self.fault, self.before = fault, None
+        self.record = Record(Header(Load(seed=0), None, 0.0))
+        saltmarsh.run(OPTIONS, self.boundary)
+
+    def boundary(self, boundary):
+        marsh, step, record = Marsh(boundary), boundary.step, self.record
+        record.header.grid = Grid(tuple(boundary.domain), tuple(boundary.cells))
+        self.steer(marsh, step)
+        layout, fields = marsh.layout, {name: array.copy() for name, array in boundary.fields.items()}
+        if step == 3 and self.fault == "mixed steps":
+            for name in ("level", "age"):
+                fields[name][layout.row[::2]] = self.before[name][layout.row[::2]]
+        if step == 3 and self.fault == "a missing piece":
+            layout = Layout(layout.level[1:], layout.lo[1:], layout.hi[1:], layout.row[1:])
+        self.before = fields
+        spec = replace(marsh.spec, fields=marsh.spec.fields | {"age": Field()})
+        for question in QUESTIONS:
+            got = answer(spec, MeshPart(0, layout, fields), step, question)
+            times = (step + 0.5, step + 0.5, step + 0.6)
+            record.asked.append(Asked(0, question, *times, attempt=1, step=step, index=len(record.logged), answer=got))
+
+    def steer(self, marsh, step):
+        record, due = self.record, []
+        box = Lattice(record.header.grid).around((2000.0, 2000.0, 5000.0, 6000.0))
+        for name, value in COMMANDS.get(step, ()):
+            index, args = len(record.logged) + 1, {"field": "inflow", "value": value, "region": list(box)}
+            record.logged.append(Logged(index, "water", name, args, step, "applied"))
+            record.ordered.append(Ordered(0, index, Order(name, box, value), 0, 0, step, "applied", "", index, step))
+            due.append((name, args))
+        cheats = {"a command applied twice": due + due[-1:], "two commands swapped": due[::-1]}
+        for name, args in cheats.get(self.fault, due):
+            marsh.apply("water", name, args)
+
+
+@pytest.fixture
+def honest():
+    return Run().record
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_an_honest_run_passes_against_a_replay_on_any_number_of_ranks(honest, ranks):
+    options = saltmarsh.Options(ranks=ranks, patches=64, patch_size=8, witness=True, steering=False, seed=5)
+    verdict = check(honest, options, owners=ranks == 1, steer=repeat_commands(honest))
+    assert verdict.faults == []
+    assert verdict.checked == verdict.answers == 8 * len(QUESTIONS)
+
+
+def test_an_honest_run_passes_with_no_replay(honest):
+    verdict = check(honest)
+    assert (verdict.faults, verdict.checked) == ([], 8 * 5)
+
+
+@pytest.mark.parametrize(
+    ("fault", "by_witness", "by_replay"),
+    [
+        ("mixed steps", "window age at step 3", "window level at step 3"),
+        ("a missing piece", "leave a hole", "window level at step 3"),
+        ("a command applied twice", "what the commands add up to", "its samples differ"),
+        ("two commands swapped", "what the commands add up to", "its samples differ"),
+    ],
+)
+def test_a_planted_fault_is_caught_by_the_witness_and_by_the_replay(fault, by_witness, by_replay):
+    record = Run(fault).record
+    witnessed = check(record).faults
+    assert any(by_witness in symptom for symptom in witnessed)
+    replayed = check(record, OPTIONS, steer=repeat_commands(record)).faults
+    assert any(by_replay in symptom for symptom in replayed if symptom not in witnessed)
+
+
+def test_a_maximum_must_be_right_and_where_it_is_said_to_be(honest):
+    last, before = [asked for asked in honest.asked if asked.question.kind == "max"][:-3:-1]
+    last.answer = replace(last.answer, value=float(np.nextafter(last.answer.value, 0)))
+    before.answer = replace(before.answer, position=(8999.0, 501.0))
+    position, value = check(honest, OPTIONS, steer=repeat_commands(honest)).faults
+    assert "its position" in position
+    assert "and the replay" in value
+
+
+def log_twice(record):
+    record.logged.append(replace(record.logged[-1], index=4))
+
+
+def log_swapped(record):
+    record.ordered[0].number, record.ordered[1].number = 2, 1
+
+
+def log_a_refusal(record):
+    record.ordered[0].status, record.ordered[0].acked = "refused", None
+
+
+def go_backwards(record):
+    record.asked[0].sent = record.asked[0].done = 1.9
+
+
+def miss_own_write(record):
+    record.ordered[-1].confirmed = 4.0
+
+
+def list_twice(record):
+    asked = record.asked[-1]
+    asked.answer = replace(asked.answer, keys=asked.answer.keys[:8] + asked.answer.keys[:-8])
+
+
+@pytest.mark.parametrize(
+    ("tamper", "symptom"),
+    [
+        (log_twice, "more than once"),
+        (log_swapped, "command 2 is in the log ahead of its command 1"),
+        (log_a_refusal, "was refused, yet is in the log"),
+        (lambda record: record.logged.pop(), "was acked as entry 3"),
+        (go_backwards, "went backwards"),
+        (miss_own_write, "misses the client's own command"),
+        (list_twice, "overlap"),
+    ],
+)
+def test_a_broken_promise_is_named(honest, tamper, symptom):
+    tamper(honest)
+    assert any(symptom in fault for fault in check(honest).faults)
