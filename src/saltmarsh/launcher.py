@@ -240,10 +240,9 @@ def _run_joined(options: Options, comm: Communicator, hook: Hook | None) -> Summ
 
 
 def _tune_allocator() -> None:
-    """Return what the start-up used, and keep what regrids use: by default glibc faults that in afresh each time."""
+    """Keep the few megabytes that a regrid uses for a moment. By default glibc faults them in afresh each time."""
     libc = ctypes.CDLL(None)
-    if hasattr(libc, "malloc_trim"):
-        libc.malloc_trim(0)
+    if hasattr(libc, "mallopt"):
         libc.mallopt(_M_MMAP_THRESHOLD, 4 << 20)
         libc.mallopt(_M_TRIM_THRESHOLD, 16 << 20)
 

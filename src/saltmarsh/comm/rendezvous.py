@@ -59,7 +59,8 @@ def meet(options: Options, ports: list[int], token: bytes) -> list[Address]:
 
 def _settings(options: Options) -> dict[str, Any]:
     shared = {name: getattr(options, name) for name in _SHARED + _SHARED_MODES}
-    return options.problem | shared | {"upheaval_at": sorted(options.upheaval_at)}
+    shared |= {"upheaval_at": sorted(options.upheaval_at), "checkpoint_dir": "set" if options.checkpoint_dir else None}
+    return options.problem | shared
 
 
 def _say(connection: socket.socket, message: dict[str, Any]) -> None:

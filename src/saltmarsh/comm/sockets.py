@@ -22,7 +22,7 @@ from saltmarsh.errors import PeerLost
 Address = tuple[str, int]
 
 RADIX = 8  # of the reduction tree: four levels for 4,096 ranks, the lowest mostly within a machine
-IDLE_CALLS = 4096
+IDLE_CALLS = 512  # ownership drifts, and without this a rank would end up linked to most others
 STRANGERS_MAX = 1024
 _LENGTH = struct.Struct("<Q")
 _HELLO = struct.Struct("<32sQ")
