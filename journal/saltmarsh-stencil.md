@@ -40,7 +40,7 @@ limit. Non-temporal stores were not tried. For 5 ms steps, use fewer ranks or sm
 
 ## What the tests found
 
-- After thousands of steps the fastest water ran at 15 m/s in a calm flood. The wind's full stress was acting on films
+- In the long run the fastest water ran at 15 m/s in a calm flood. The wind's full stress was acting on films
   0.1 mm deep. It now tapers below a metre, and the 20,000-step test holds the speed under 10 m/s.
 - A dam break stood 17% too high at the dam. I blamed friction, made the water ten times deeper, and got 19%. The cause
   was the coarse cells there. The error against Ritter's solution is 0.178, 0.130, 0.092 and 0.068 for patches of 8, 16,
