@@ -98,6 +98,8 @@ def _conditions(given: dict[str, Any]) -> tuple[Setting, Load]:
     load = _load(given, duration_s=max(5.0, 0.016 * given["step_ms"]), processes=len(setting.cores()["load"]))
     if given["work"] is None:
         setting = dataclasses.replace(setting, work=calibrate(setting, given["step_ms"], load.seed))
+        if setting.work == 1:
+            click.echo("Steps can't be made faster by --work; for that, lower --patches or --patch-size.", err=True)
     return setting, load
 
 

@@ -52,9 +52,14 @@ def livesteer_system(setting: Setting, solver: dict[str, Any], folder: Path) -> 
     agents = cores["agents"] if setting.placement == "spare" else "ranks"
     pins = Pins(ranks=cores["ranks"], agents=agents, stations=cores["stations"], gateways=cores["gateways"])
     options = flags({name: value for name, value in solver.items() if name not in ("ranks", "pin")})
-    options += ["--checkpoint-dir", ""]  # the bare run writes none
     with LocalCluster(
-        folder, nodes=setting.nodes, ranks=setting.ranks, gateways=setting.gateways, saltmarsh=options, pins=pins
+        folder,
+        nodes=setting.nodes,
+        ranks=setting.ranks,
+        gateways=setting.gateways,
+        saltmarsh=options,
+        pins=pins,
+        keep_checkpoints=False,
     ) as cluster:
         roles = ("rank", "agent", "station", "gateway", "log")
         pids = {role: [cluster.pid(name) for name in cluster.names(role)] for role in roles}
