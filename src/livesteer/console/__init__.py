@@ -1,0 +1,1 @@
+"""The web console. It is the files in `static/`, which a gateway serves as they are."""

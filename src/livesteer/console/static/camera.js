@@ -1,0 +1,60 @@
+// Between the model's coordinates and the canvas's pixels. Both axes have one scale.
+
+const MARGIN = { left: 62, top: 12, right: 96, bottom: 34 };
+const ZOOM_MAX = 1e7;
+
+export class Camera {
+  home = [0, 0, 1, 1];
+  centre = [0.5, 0.5];
+  zoom = 1;
+  frame = { left: 0, top: 0, width: 1, height: 1 };
+
+  resize(width, height) {
+    const { left, top, right, bottom } = MARGIN;
+    this.frame = { left, top, width: Math.max(1, width - left - right), height: Math.max(1, height - top - bottom) };
+  }
+
+  fit(box = this.home) {
+    [this.home, this.zoom, this.centre] = [box, 1, [(box[0] + box[2]) / 2, (box[1] + box[3]) / 2]];
+  }
+
+  /** Pixels for each of the model's units. */
+  get scale() {
+    const [u0, v0, u1, v1] = this.home;
+    return this.zoom * Math.min(this.frame.width / (u1 - u0), this.frame.height / (v1 - v0));
+  }
+
+  toScreen([u, v]) {
+    const { frame, centre, scale } = this;
+    return [frame.left + frame.width / 2 + (u - centre[0]) * scale, frame.top + frame.height / 2 - (v - centre[1]) * scale];
+  }
+
+  toModel([x, y]) {
+    const { frame, centre, scale } = this;
+    return [centre[0] + (x - frame.left - frame.width / 2) / scale, centre[1] - (y - frame.top - frame.height / 2) / scale];
+  }
+
+  /** A box as x, y, width and height on the canvas. */
+  rectangle([u0, v0, u1, v1]) {
+    return [...this.toScreen([u0, v1]), (u1 - u0) * this.scale, (v1 - v0) * this.scale];
+  }
+
+  /** The part of the domain in sight. It is never empty, because the centre stays inside. */
+  get visible() {
+    const { left, top, width, height } = this.frame;
+    const seen = [...this.toModel([left, top + height]), ...this.toModel([left + width, top])];
+    return seen.map((edge, i) => (i < 2 ? Math.max : Math.min)(edge, this.home[i]));
+  }
+
+  pan(dx, dy) {
+    const moved = [this.centre[0] - dx / this.scale, this.centre[1] + dy / this.scale];
+    this.centre = moved.map((value, i) => Math.max(this.home[i], Math.min(this.home[i + 2], value)));
+  }
+
+  magnify(factor, pixel = this.toScreen(this.centre)) {
+    const fixed = this.toModel(pixel);
+    this.zoom = Math.max(0.5, Math.min(ZOOM_MAX, this.zoom * factor));
+    const [x, y] = this.toScreen(fixed);
+    this.pan(pixel[0] - x, pixel[1] - y);
+  }
+}

@@ -1,0 +1,69 @@
+// The words under the map: which step it shows, what its colours mean, and what is under the pointer.
+
+import { NOT_FINITE, ofLevel, ofRank } from "./colours.js";
+import { make } from "./dom.js";
+import { count, number, quantity } from "./format.js";
+import { distance } from "./gestures.js";
+import { holds, sampleAt } from "./scene.js";
+
+const NEAR_PIXELS = 9;
+const SWATCHES_MAX = 12;
+
+export function title({ spec, field, main }) {
+  const { unit } = spec.fields[field];
+  return `${main.columns > 1 ? `|${field}|` : field}${unit ? ` (${unit})` : ""}`;
+}
+
+/** Each layer is one step's. They are fetched together, and any that came from another step says so. */
+export function shown({ main, patches, pointSets }) {
+  const { step, time } = main.reply;
+  const notes = [`Step ${step}, time ${number(time, 6)}`];
+  for (const layer of [patches, ...pointSets].filter(Boolean)) {
+    const name = layer.spec?.name ?? "patches";
+    if (layer.listed < layer.total) notes.push(`${name}: ${layer.listed} of ${layer.total} drawn`);
+    if (layer.reply.step !== step) notes.push(`${name} from step ${layer.reply.step}`);
+  }
+  return notes.join(" · ");
+}
+
+export function key({ main, patches }, outlines) {
+  const swatch = (colour, text) => {
+    const square = make("i");
+    square.style.background = colour;
+    return make("span", {}, square, text);
+  };
+  const items = [];
+  if (main.values?.some((value, i) => !Number.isFinite(value) && !main.mask?.[i])) {
+    items.push(swatch(`rgb(${NOT_FINITE})`, "NaN or infinite"));
+  }
+  const [name, colourOf] = outlines === "rank" ? ["rank", ofRank] : ["level", ofLevel];
+  const keys = [...new Set(patches?.list.map((patch) => patch[name]))].sort((a, b) => a - b);
+  if (keys.length > SWATCHES_MAX) items.push(count(keys.length, name));
+  else if (keys.length) items.push(name, ...keys.map((each) => swatch(colourOf(each), String(each))));
+  return items;
+}
+
+export function nearestPoint(scene, camera, pixel) {
+  let nearest = null;
+  for (const set of scene.pointSets) {
+    set.list.forEach((point, i) => {
+      const away = distance(camera.toScreen(point.at), pixel);
+      if (away < (nearest?.away ?? NEAR_PIXELS)) nearest = { ...point, set, away, value: set.values?.[i] };
+    });
+  }
+  return nearest;
+}
+
+export function readout(scene, camera, pixel, at) {
+  const point = nearestPoint(scene, camera, pixel);
+  if (!holds(camera.visible, at) && !point) return "";
+  const unit = scene.spec.fields[scene.field]?.unit;
+  const parts = [scene.plane.names.map((name, i) => `${name} ${number(at[i], 12)}`).join(", ")];
+  if (point) parts.push(`${point.set.spec.name} ${point.id}`);
+  const patch = scene.patches?.list.findLast(({ box }) => holds(box, at));
+  if (patch) parts.push(`level ${patch.level} patch on rank ${patch.rank}`);
+  const value = scene.window ? sampleAt(scene.window, at) : point?.value;
+  if (value === null) parts.push(scene.window.reply.missing.length ? "missing" : "no patch here");
+  else if (value !== undefined) parts.push(`${scene.field} = ${quantity(value, unit, 5)}`);
+  return parts.join(" · ");
+}

@@ -1,0 +1,35 @@
+// Building the page. Strings become text nodes, never markup.
+
+export const byId = (id) => document.getElementById(id);
+
+export function make(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** Offer these names, and keep the choice if it is still among them. */
+export function offer(select, names) {
+  const chosen = select.value;
+  select.replaceChildren(...names.map((name) => new Option(name, name)));
+  if (names.includes(chosen)) select.value = chosen;
+}
+
+export function describe(list, pairs) {
+  list.replaceChildren(...pairs.flatMap(([term, text]) => [make("dt", {}, term), make("dd", {}, text)]));
+}
+
+export function say(element, text, tone = "") {
+  Object.assign(element, { textContent: text, className: tone, hidden: !text });
+}
+
+/** A cleared context that draws in CSS pixels, at the screen's full resolution. */
+export function surface(canvas) {
+  const { clientWidth: width, clientHeight: height } = canvas;
+  canvas.width = Math.round(width * devicePixelRatio);
+  canvas.height = Math.round(height * devicePixelRatio);
+  const pen = canvas.getContext("2d");
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.font = `11px ${getComputedStyle(canvas).fontFamily}`;
+  return { pen, width, height };
+}

@@ -1,0 +1,52 @@
+// The run's progress in the header, and the health of the steering tree beside the map.
+
+import { byId, describe, make } from "./dom.js";
+import { clip, count, number, percent, spans } from "./format.js";
+
+const TONES = { ok: "", silent: "warn" };
+const toneOf = (state) => TONES[state] ?? "bad";
+
+export function showState(state) {
+  byId("state").textContent = byId("state").dataset.state = state;
+  document.body.classList.toggle("offline", state === "reconnecting");
+}
+
+export function showStatus(status) {
+  const { step, time, step_s, attempt, overhead, budget } = status;
+  showState(status.state);
+  const progress = step === null ? [] : [["step", String(step)], ["time", number(time, 6)], ["per step", `${number(1000 * step_s, 3)} ms`]];
+  const pieces = Object.entries(status.pieces).filter(([, n]) => n > 1).slice(0, 3);
+  const sizes = pieces.map(([name, n]) => [clip(name, 20), count(n, "piece")]);
+  describe(byId("vitals"), [...progress, ...(attempt > 1 ? [["attempt", String(attempt)]] : []), ...sizes]);
+  const reach = `${status.ranks_reachable} of ${count(status.ranks, "rank")} reachable`;
+  byId("health").replaceChildren(
+    make("h2", {}, "Health", make("span", { className: status.ranks_reachable < status.ranks ? "bad" : "quiet" }, reach)),
+    make("p", { className: overhead > budget ? "warn" : "" }, `Steering adds ${percent(overhead)} to step time, of ${percent(budget)} allowed`),
+    make("meter", { max: budget, high: 0.9 * budget, value: overhead, ariaLabel: "Overhead" }),
+    tree(status),
+    ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
+  );
+}
+
+/** A row for each station, with a square for each of its nodes. */
+function tree({ stations, nodes, holding_up }) {
+  const cells = Map.groupBy(nodes, (node) => node.station);
+  const rows = [...Object.entries(stations), ...(cells.has(null) ? [[null, "lost"]] : [])].flatMap(([name, state]) => {
+    const squares = (cells.get(name) ?? []).map((node) => {
+      const tone = holding_up.includes(node.name) ? "bad" : toneOf(node.state);
+      return make("span", { className: `node ${tone}`, title: `${node.name}: ${node.state}, ranks ${spans(node.ranks)}` });
+    });
+    return [make("dt", { className: toneOf(state) }, name ?? "out of touch"), make("dd", {}, ...squares)];
+  });
+  return make("dl", { className: "cells" }, ...rows);
+}
+
+function troubles({ stations, nodes, holding_up, problems }) {
+  const members = [...Object.entries(stations), ...nodes.map((node) => [node.name, node.state])];
+  const unwell = Map.groupBy(members.filter(([, state]) => state !== "ok"), ([, state]) => state);
+  return [
+    ...(holding_up.length ? [`Holding up the step: ${holding_up.join(", ")}`] : []),
+    ...[...unwell].map(([state, group]) => `${state}: ${group.map(([name]) => name).join(", ")}`),
+    ...problems,
+  ].map((text) => clip(text, 300));
+}

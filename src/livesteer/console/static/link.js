@@ -1,0 +1,111 @@
+// The connection to the gateway. It logs in, matches answers to requests, and reconnects until the token is refused.
+
+import { decode, encode } from "./wire.js";
+
+const TIMEOUT_S = 5;
+const GRACE_S = 10; // past a request's own deadline, after which the socket counts as dead
+const RETRY_MS_MAX = 3000;
+
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+export class Failure extends Error {
+  constructor({ code, message, final = false, retry_after_s = null }) {
+    super(message);
+    Object.assign(this, { code, final, retryMs: 1000 * (retry_after_s ?? 0.5) });
+  }
+}
+
+const lost = () => new Failure({ code: "unavailable", message: "the gateway can't be reached" });
+
+/** Events: "up" once logged in, "down", and "refused" with the reason as its detail. */
+export class Link extends EventTarget {
+  session = null;
+  #token;
+  #socket = null;
+  #up = false;
+  #waiting = new Map();
+  #nextId = 1;
+  #retryMs = 0;
+  #seen = [0, -1, 0];
+
+  open(token) {
+    this.#token = token;
+    const address = new URL("api/ws", location.href);
+    address.protocol = address.protocol.replace("http", "ws");
+    const socket = (this.#socket = new WebSocket(address));
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => this.#logIn();
+    socket.onmessage = (event) => this.#receive(decode(event.data));
+    socket.onclose = () => this.#drop();
+  }
+
+  get up() {
+    return this.#up;
+  }
+
+  ask(type, fields = {}) {
+    return this.#up ? this.#send(type, fields) : Promise.reject(lost());
+  }
+
+  /** A view's reply, which may be partial but is never older than one that came before it. */
+  async query(object, view, args = {}, timeout_s = 2) {
+    const reply = await this.ask("Query", { object, view, args, timeout_s, seen: this.#seen });
+    this.note(reply.attempt, reply.step, reply.index);
+    return reply;
+  }
+
+  note(attempt, step, index) {
+    const [oldAttempt, oldStep, oldIndex] = this.#seen;
+    if (attempt > oldAttempt) this.#seen = [attempt, step, index];
+    else if (attempt === oldAttempt) this.#seen = [attempt, Math.max(step, oldStep), Math.max(index, oldIndex)];
+  }
+
+  async position() {
+    return (await this.ask("Login", { token: this.#token })).position;
+  }
+
+  async #logIn() {
+    try {
+      const session = await this.#send("Login", { token: this.#token });
+      // Nothing shown or unsent may carry over to another run.
+      if (this.session && session.run_id !== this.session.run_id) return location.reload();
+      [this.session, this.#up, this.#retryMs] = [session, true, 0];
+      this.dispatchEvent(new Event("up"));
+    } catch (error) {
+      if (error.code === "unauthorized") this.#drop(error.message);
+    }
+  }
+
+  #send(type, fields) {
+    return new Promise((resolve, reject) => {
+      const id = this.#nextId++;
+      this.#socket.send(encode({ type, id, ...fields }));
+      const timer = setTimeout(() => this.#drop(), 1000 * ((fields.timeout_s ?? TIMEOUT_S) + GRACE_S));
+      this.#waiting.set(id, { resolve, reject, timer });
+    });
+  }
+
+  #receive(message) {
+    if (message.id === 0 && message.code === "unauthorized") return this.#drop(message.message);
+    const waiter = this.#waiting.get(message.id);
+    if (!waiter) return;
+    this.#waiting.delete(message.id);
+    clearTimeout(waiter.timer);
+    if (message.type === "Failure") waiter.reject(new Failure(message));
+    else waiter.resolve(message);
+  }
+
+  #drop(refusal = null) {
+    Object.assign(this.#socket, { onopen: null, onmessage: null, onclose: null }).close();
+    this.#up = false;
+    for (const { reject, timer } of this.#waiting.values()) {
+      clearTimeout(timer);
+      reject(lost());
+    }
+    this.#waiting.clear();
+    if (refusal) return this.dispatchEvent(new CustomEvent("refused", { detail: refusal }));
+    this.dispatchEvent(new Event("down"));
+    this.#retryMs = Math.min(RETRY_MS_MAX, 2 * this.#retryMs + 200);
+    setTimeout(() => this.open(this.#token), this.#retryMs * (0.5 + Math.random() / 2));
+  }
+}

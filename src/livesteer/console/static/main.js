@@ -1,0 +1,68 @@
+// Logging in, and joining the panels to one connection.
+
+import { byId } from "./dom.js";
+import { showState, showStatus } from "./health.js";
+import { History } from "./history.js";
+import { Link } from "./link.js";
+import { MapView } from "./map.js";
+import { Plots } from "./plots.js";
+import { poll } from "./poll.js";
+import { Steer } from "./steer.js";
+import { encode } from "./wire.js";
+
+const link = new Link();
+const log = new History(link);
+const map = new MapView(link);
+const plots = new Plots(link, map);
+const steer = new Steer(link, map, () => (status.wake(), map.poller.wake()));
+let declared = "";
+
+const status = poll(link, 700, async () => {
+  const answer = await link.ask("Inspect");
+  showStatus(answer);
+  await log.follow(answer);
+});
+
+const catalogue = poll(link, 3000, async () => {
+  const { objects } = await link.ask("Describe", { timeout_s: 5 });
+  if (encode(objects) === declared) return;
+  map.setObjects(objects);
+  steer.setObjects(objects);
+  await plots.setObjects(objects);
+  declared = encode(objects);
+});
+
+function askForToken(problem) {
+  sessionStorage.removeItem("token");
+  showState("signed out");
+  document.querySelector("main").hidden = true;
+  byId("login").hidden = false;
+  byId("login-problem").textContent = problem;
+}
+
+/** The token leaves the address, where it would be bookmarked or shown on a shared screen. The tab keeps it. */
+function takeToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) sessionStorage.setItem("token", token);
+  history.replaceState(null, "", location.pathname);
+  return token;
+}
+
+link.addEventListener("up", () => {
+  const { user, can_steer } = link.session;
+  byId("user").textContent = can_steer ? user : `${user} (watching)`;
+  document.querySelector("main").hidden = false;
+  for (const poller of [status, catalogue, map.poller]) poller.wake();
+});
+link.addEventListener("down", () => showState("reconnecting"));
+link.addEventListener("refused", (event) => askForToken(event.detail));
+addEventListener("hashchange", () => takeToken() && location.reload());
+byId("login").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", byId("token").value.trim());
+  location.reload();
+};
+
+takeToken();
+if (sessionStorage.getItem("token")) link.open(sessionStorage.getItem("token"));
+else askForToken("");

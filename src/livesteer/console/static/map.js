@@ -1,0 +1,166 @@
+// The live map: its controls choose a scene, which is fetched again and again and painted.
+
+import { Camera } from "./camera.js";
+import * as caption from "./caption.js";
+import { PALETTES, Scale } from "./colours.js";
+import { byId, offer, say, surface } from "./dom.js";
+import { number, shortfall } from "./format.js";
+import { Gestures } from "./gestures.js";
+import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
+import { Plane, dimOf, spacing } from "./plane.js";
+import { poll } from "./poll.js";
+import { fetchScene, holds } from "./scene.js";
+
+const REST_MS = 200;
+const IDLE_REST_MS = 1000; // while the step stays the same
+const OVERLAYS_MAX = 4;
+
+export class MapView {
+  camera = new Camera();
+  plane = new Plane();
+  spec = null;
+  annotators = []; // functions from the plane to the shapes to draw in it
+  onPick = () => {};
+  #objects = [];
+  #scene = null;
+  #colours = {};
+  #revision = 0; // of the choices that make a scene on its way useless
+  #held = false;
+  #due = false;
+
+  constructor(link) {
+    this.link = link;
+    this.canvas = byId("map");
+    this.poller = poll(link, REST_MS, () => this.#fetch(), (error) => say(byId("map-problem"), `Not updating: ${error.message}`));
+    const moved = () => (this.poller.wake(), this.redraw());
+    this.gestures = new Gestures(this.canvas, this.camera, { moved, changed: () => this.redraw(), clicked: (pixel) => this.#pick(pixel) });
+    offer(byId("palette"), Object.keys(PALETTES));
+    byId("object").onchange = () => this.#choose();
+    byId("axis").onchange = () => this.#cut();
+    byId("offset").oninput = () => this.#slide();
+    byId("field").onchange = () => this.#changeField();
+    for (const id of ["outlines", "marks"]) byId(id).onchange = () => this.#refetch();
+    for (const id of ["palette", "low", "high"]) byId(id).oninput = () => this.#recolour();
+    byId("fit").onclick = () => (this.camera.fit(), moved());
+    byId("pause").onclick = () => this.#hold(!this.#held);
+    new ResizeObserver(() => (this.camera.resize(this.canvas.clientWidth, this.canvas.clientHeight), moved())).observe(this.canvas);
+  }
+
+  setObjects(objects) {
+    this.#objects = objects.filter((spec) => spec.kind !== "parameters" && dimOf(spec) >= 2);
+    this.#objects.sort((a, b) => (b.kind === "mesh") - (a.kind === "mesh"));
+    offer(byId("object"), this.#objects.map((spec) => spec.name));
+    this.#choose();
+  }
+
+  redraw() {
+    if (!this.#due) requestAnimationFrame(() => this.#paint());
+    this.#due = true;
+  }
+
+  #choose() {
+    const old = this.spec;
+    const spec = (this.spec = this.#objects.find(({ name }) => name === byId("object").value));
+    offer(byId("field"), Object.keys(spec?.fields ?? {}));
+    say(byId("map-problem"), spec ? "" : "This simulation has no mesh or point set to draw.");
+    byId("slicing").hidden = !spec || dimOf(spec) < 3;
+    byId("offset").hidden = byId("offset-text").hidden = byId("outlining").hidden = spec?.kind !== "mesh";
+    byId("marking").hidden = !this.#objects.some((other) => other !== spec && other.kind === "points");
+    if (spec?.name !== old?.name) this.#changeField();
+    if (spec && `${spec.domain}/${spec.cells}` !== `${old?.domain}/${old?.cells}`) this.#cut();
+  }
+
+  #changeField() {
+    byId("low").value = byId("high").value = "";
+    this.#scene = null;
+    this.#refetch();
+  }
+
+  /** The slider counts finest cells, and the plane goes through their centres. */
+  #cut() {
+    const { spec } = this;
+    if (dimOf(spec) < 3) byId("axis").value = "z";
+    const plane = new Plane(byId("axis").value);
+    const layers = (spec.cells[plane.through] ?? 1) * spec.ratio ** (spec.levels - 1);
+    Object.assign(byId("offset"), { min: 0, max: layers - 1, value: Math.floor(layers / 2) });
+    this.camera.fit(plane.flatBox(spec.domain));
+    this.gestures.cancel();
+    this.#scene = null;
+    this.#slide();
+  }
+
+  #slide() {
+    const { domain } = this.spec;
+    const plane = (this.plane = new Plane(byId("axis").value));
+    if (domain.length === 6) {
+      const cell = spacing(this.spec, this.spec.levels - 1)[plane.through] ?? domain[3 + plane.through] - domain[plane.through];
+      plane.offset = domain[plane.through] + (byId("offset").valueAsNumber + 0.5) * cell;
+    }
+    byId("offset-text").value = `= ${number(plane.offset, 5)}`;
+    this.#refetch();
+  }
+
+  #refetch() {
+    this.#revision++;
+    this.#hold(false);
+    this.redraw();
+  }
+
+  #hold(held) {
+    byId("pause").ariaPressed = this.#held = held;
+    this.poller.wake();
+  }
+
+  async #fetch() {
+    if (!this.spec || this.#held || this.camera.frame.width < 2) return IDLE_REST_MS;
+    const { spec, plane, camera } = this;
+    const [revision, started] = [this.#revision, performance.now()];
+    const others = this.#objects.filter((other) => other !== spec && other.kind === "points" && plane.suits(other));
+    const scene = await fetchScene(this.link, {
+      spec, plane, field: byId("field").value, box: camera.visible, pixelsPerUnit: camera.scale,
+      outlines: byId("outlines").value !== "none", overlays: byId("marks").checked ? others.slice(0, OVERLAYS_MAX) : [],
+    });
+    if (revision !== this.#revision || this.#held) return 0;
+    const idle = scene.main.reply.step === this.#scene?.main.reply.step;
+    this.#scene = scene;
+    say(byId("map-problem"), shortfall(scene.missing));
+    this.#recolour();
+    return idle ? IDLE_REST_MS : Math.max(REST_MS, Math.min(IDLE_REST_MS, performance.now() - started));
+  }
+
+  #recolour() {
+    if (!this.#scene) return;
+    const { main, window } = this.#scene;
+    const scale = main.values && new Scale(byId("palette").value, byId("low").valueAsNumber, byId("high").valueAsNumber, main.values, main.mask);
+    this.#colours = { scale, picture: window && scale.picture(window.value, window.mask) };
+    byId("key").replaceChildren(...caption.key(this.#scene, byId("outlines").value));
+    this.redraw();
+  }
+
+  #paint() {
+    this.#due = false;
+    const { camera, gestures } = this;
+    const [scene, { scale, picture }, { pen }] = [this.#scene, this.#colours, surface(this.canvas)];
+    say(byId("hint"), gestures.hint);
+    byId("shown").textContent = scene ? caption.shown(scene) : "";
+    byId("readout").value = scene && gestures.pixel ? caption.readout(scene, camera, gestures.pixel, gestures.here) : "";
+    if (!this.spec) return;
+    pen.save();
+    pen.rect(...camera.rectangle(camera.visible));
+    pen.clip();
+    if (scene) paintScene(pen, camera, scene, scale, picture, byId("outlines").value);
+    paintShapes(pen, camera, [...this.annotators.flatMap((shapes) => shapes(this.plane)), ...gestures.shapes]);
+    pen.restore();
+    paintAxes(pen, camera, this.plane.names);
+    if (scene && scale) paintColourBar(pen, camera, scale, caption.title(scene));
+  }
+
+  #pick(pixel) {
+    const scene = this.#scene;
+    if (!scene) return;
+    const point = caption.nearestPoint(scene, this.camera, pixel);
+    if (point) return this.onPick({ spec: point.set.spec, id: point.id, field: point.set.field });
+    const at = this.gestures.here;
+    if (scene.window && holds(this.camera.visible, at)) this.onPick({ spec: scene.spec, field: scene.field, at: scene.plane.point(scene.spec, at) });
+  }
+}

@@ -1,0 +1,130 @@
+// Drawing a scene on the map's canvas.
+
+import { ALARM, INK, QUIET, ofLevel, ofRank } from "./colours.js";
+import { clip, ticks } from "./format.js";
+
+const LABELS_MAX = 40;
+
+export function paintScene(pen, camera, scene, scale, picture, outlines) {
+  pen.fillStyle = "#eef1f4";
+  pen.fillRect(...camera.rectangle(camera.visible));
+  if (scene.window) {
+    const place = camera.rectangle(scene.window.extent);
+    if (scene.window.reply.missing.length) hatch(pen, place, "#d9dde2");
+    pen.imageSmoothingEnabled = false;
+    pen.drawImage(picture, ...place);
+  }
+  if (scene.patches) paintPatches(pen, camera, scene.patches.list, outlines, !scene.window);
+  // A flat mesh's mask says exactly what is missing. Elsewhere, all that is known is a box around it.
+  if (!scene.window || scene.spec.nested) for (const gap of scene.main.reply.missing) paintGap(pen, camera, scene, gap);
+  for (const points of scene.pointSets) paintPoints(pen, camera, points, scale);
+}
+
+function hatch(pen, place, ground) {
+  const tile = new OffscreenCanvas(10, 10);
+  const stripes = Object.assign(tile.getContext("2d"), { fillStyle: ground, strokeStyle: "#7d8794" });
+  stripes.fillRect(0, 0, 10, 10);
+  stripes.stroke(new Path2D("M0 10L10 0M-1 1L1 -1M9 11L11 9"));
+  pen.fillStyle = pen.createPattern(tile, "repeat");
+  pen.fillRect(...place);
+}
+
+function paintGap(pen, camera, scene, gap) {
+  const place = camera.rectangle(scene.plane.flatBox(gap.region ?? scene.spec.domain));
+  hatch(pen, place, "#d9dde266");
+  Object.assign(pen, { strokeStyle: ALARM, lineWidth: 1 });
+  pen.strokeRect(...place);
+  label(pen, `${gap.node ?? "unknown node"} is missing`, place[0] + 6, place[1] + place[3] - 8, ALARM);
+}
+
+function paintPatches(pen, camera, patches, outlines, bare) {
+  const byRank = outlines === "rank";
+  for (const [key, group] of Map.groupBy(patches, (patch) => (byRank ? patch.rank : patch.level))) {
+    const path = new Path2D();
+    for (const { box } of group) {
+      const [x, y, width, height] = camera.rectangle(box);
+      path.rect(Math.round(x) + 0.5, Math.round(y) + 0.5, Math.round(x + width) - Math.round(x), Math.round(y + height) - Math.round(y));
+    }
+    pen.strokeStyle = pen.fillStyle = byRank ? ofRank(key) : ofLevel(key);
+    if (bare) pen.strokeStyle = QUIET;
+    pen.lineWidth = 1;
+    pen.globalAlpha = 0.22;
+    if (byRank || bare) pen.fill(path);
+    pen.globalAlpha = byRank ? 0.85 : 0.42;
+    pen.stroke(path);
+  }
+  pen.globalAlpha = 1;
+}
+
+function paintPoints(pen, camera, { list, values }, scale) {
+  const few = list.length <= LABELS_MAX;
+  list.forEach(({ id, at }, i) => {
+    const [x, y] = camera.toScreen(at);
+    Object.assign(pen, { fillStyle: values ? `rgb(${scale.rgb(values[i])})` : "white", strokeStyle: INK, lineWidth: 1 });
+    pen.beginPath();
+    pen.arc(x, y, (few ? 4 : 2) * (values ? 1.5 : 1), 0, 2 * Math.PI);
+    pen.fill();
+    if (list.length <= 1000) pen.stroke();
+    if (few) label(pen, String(id), x + 8, y - 5);
+  });
+}
+
+function label(pen, text, x, y, colour = INK) {
+  Object.assign(pen, { textAlign: "left", textBaseline: "alphabetic", lineJoin: "round", lineWidth: 3 });
+  Object.assign(pen, { strokeStyle: "#ffffffdd", fillStyle: colour });
+  pen.strokeText(text, x, y);
+  pen.fillText(text, x, y);
+}
+
+/** Shapes are {points, closed, colour}, flat. One point is drawn as a ring. */
+export function paintShapes(pen, camera, shapes) {
+  for (const { points, closed, colour = "#ff3b30" } of shapes) {
+    const path = new Path2D();
+    const pixels = points.map((point) => camera.toScreen(point));
+    if (pixels.length === 1) path.arc(...pixels[0], 8, 0, 2 * Math.PI);
+    else for (const pixel of pixels) path.lineTo(...pixel);
+    if (closed) path.closePath();
+    for (const [strokeStyle, lineWidth] of [["white", 4], [colour, 2]]) Object.assign(pen, { strokeStyle, lineWidth }).stroke(path);
+  }
+}
+
+export function paintAxes(pen, camera, names) {
+  const box = camera.visible;
+  const [x, y, width, height] = camera.rectangle(box).map(Math.round);
+  Object.assign(pen, { fillStyle: QUIET, strokeStyle: QUIET, lineWidth: 1, textAlign: "center", textBaseline: "top" });
+  pen.strokeRect(x - 0.5, y - 0.5, width + 1, height + 1);
+  for (const [value, text] of ticks(box[0], box[2], width / 85)) {
+    const at = Math.round(camera.toScreen([value, 0])[0]);
+    pen.fillRect(at, y + height, 1, 5);
+    pen.fillText(text, at, y + height + 7);
+  }
+  pen.fillText(names[0], x + width / 2, y + height + 20);
+  Object.assign(pen, { textAlign: "right", textBaseline: "middle" });
+  for (const [value, text] of ticks(box[1], box[3], height / 60)) {
+    const at = Math.round(camera.toScreen([0, value])[1]);
+    pen.fillRect(x - 5, at, 5, 1);
+    pen.fillText(text, x - 8, at, 44);
+  }
+  pen.fillText(names[1], x - 52, y + height / 2);
+}
+
+export function paintColourBar(pen, camera, scale, title) {
+  const [left, , width] = camera.rectangle(camera.visible);
+  const [x, { top, height }] = [Math.round(left + width) + 14, camera.frame];
+  const gradient = pen.createLinearGradient(0, top + height, 0, top);
+  scale.shades.forEach((rgb, shade) => gradient.addColorStop(shade / 255, `rgb(${rgb})`));
+  pen.fillStyle = gradient;
+  pen.fillRect(x, top, 12, height);
+  Object.assign(pen, { fillStyle: QUIET, textAlign: "left", textBaseline: "middle" });
+  for (const [value, text] of ticks(scale.low, scale.high, height / 50)) {
+    const at = Math.round(top + (height - 1) * (1 - (value - scale.low) / (scale.high - scale.low)));
+    pen.fillRect(x + 12, at, 4, 1);
+    pen.fillText(text, x + 19, at, 44);
+  }
+  pen.save();
+  pen.translate(x + 70, top + height / 2);
+  pen.rotate(-Math.PI / 2);
+  Object.assign(pen, { fillStyle: INK, textAlign: "center", font: pen.font.replace("11px", "13px") });
+  pen.fillText(clip(title, 60), 0, 0);
+  pen.restore();
+}

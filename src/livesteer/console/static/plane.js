@@ -1,0 +1,42 @@
+// The plane that the map shows. A flat box or point is in its two axes; the model's own may have three.
+
+const AXES = { z: [0, 1, 2], y: [0, 2, 1], x: [1, 2, 0] }; // across, up, through
+
+export const dimOf = (spec) => spec.domain.length / 2;
+
+/** A cell's size along each axis. */
+export function spacing(spec, level) {
+  return spec.cells.map((cells, axis) => (spec.domain[dimOf(spec) + axis] - spec.domain[axis]) / (cells * spec.ratio ** level));
+}
+
+export class Plane {
+  constructor(axis = "z", offset = 0) {
+    Object.assign(this, { axis, offset });
+    [this.across, this.up, this.through] = AXES[axis];
+    this.names = ["xyz"[this.across], "xyz"[this.up]];
+  }
+
+  /** Whether an object can be drawn in this plane. */
+  suits(spec) {
+    return dimOf(spec) === 3 || (dimOf(spec) === 2 && this.axis === "z");
+  }
+
+  flatPoint(point) {
+    return [Number(point[this.across]), Number(point[this.up])];
+  }
+
+  flatBox(box) {
+    return [...this.flatPoint(box), ...this.flatPoint(box.slice(box.length / 2))];
+  }
+
+  point(spec, [u, v], w = this.offset) {
+    const point = [];
+    [point[this.across], point[this.up], point[this.through]] = [u, v, w];
+    return point.slice(0, dimOf(spec) || 2);
+  }
+
+  /** In 3-D the box goes through the whole domain, unless `depth` gives its two faces. */
+  box(spec, [u0, v0, u1, v1], depth = [spec.domain[this.through], spec.domain[3 + this.through]]) {
+    return [...this.point(spec, [u0, v0], depth[0]), ...this.point(spec, [u1, v1], depth[1])];
+  }
+}

@@ -1,0 +1,90 @@
+// What the map shows, fetched in one round: a mesh's window and patches, and the points of point sets.
+
+import { dimOf, spacing } from "./plane.js";
+
+const SAMPLES_MAX = 120_000;
+const PATCHES_MAX = 4000;
+const POINTS_MAX = 10_000;
+const MARKS_MAX = 500; // of each point set that is drawn over another object
+
+/** `wish` is {spec, field, plane, box, pixelsPerUnit, outlines, overlays}. */
+export async function fetchScene(link, wish) {
+  const { spec, field, outlines, overlays } = wish;
+  const isMesh = spec.kind === "mesh";
+  const [main, patches, ...marks] = await Promise.all([
+    isMesh && field ? fetchWindow(link, wish) : isMesh ? null : fetchPoints(link, spec, field, wish, POINTS_MAX),
+    isMesh && (outlines || !field) ? fetchPatches(link, wish) : null,
+    ...overlays.map((other) => fetchPoints(link, other, null, wish, MARKS_MAX)),
+  ]);
+  const layers = [main, patches, ...marks].filter(Boolean);
+  const gaps = new Map(layers.toReversed().flatMap((layer) => layer.reply.missing).map((gap) => [gap.node, gap]));
+  const pointSets = isMesh ? marks : [main, ...marks];
+  return { ...wish, main: layers[0], window: isMesh ? main : null, patches, pointSets, missing: [...gaps.values()] };
+}
+
+/** The box, widened to whole blocks of finest cells, so that samples stay put while the map is panned. */
+function lattice({ spec, plane, box, pixelsPerUnit }) {
+  const domain = plane.flatBox(spec.domain);
+  const size = Math.max(1 / pixelsPerUnit, Math.sqrt(((box[2] - box[0]) * (box[3] - box[1])) / SAMPLES_MAX));
+  const [across, up] = plane.flatPoint(spacing(spec, spec.levels - 1)).map((cell, i) => {
+    const step = cell * Math.max(1, Math.round(size / cell));
+    const first = Math.floor((box[i] - domain[i]) / step);
+    const samples = Math.max(1, Math.ceil((box[i + 2] - domain[i]) / step - 1e-6) - first);
+    return { low: domain[i] + first * step, high: Math.min(domain[i + 2], domain[i] + (first + samples) * step), samples };
+  });
+  return { flat: [across.low, up.low, across.high, up.high], shape: [up.samples, across.samples] };
+}
+
+async function fetchWindow(link, wish) {
+  const { spec, field, plane } = wish;
+  const { flat, shape } = lattice(wish);
+  const slice = dimOf(spec) === 3 ? { axis: plane.axis, offset: plane.offset } : {};
+  const reply = await link.query(spec.name, "window", { field, region: plane.box(spec, flat), shape, ...slice });
+  const { value, mask, extent } = reply.result;
+  return { reply, value, values: value.data, mask: mask?.data, extent };
+}
+
+async function fetchPatches(link, { spec, plane, box }) {
+  // A region selects by cell centres, so it must reach half of the coarsest cell beyond what is in sight.
+  const reach = spacing(spec, 0).map((size) => 0.51 * size);
+  const dim = dimOf(spec);
+  const region = plane.box(spec, box, [plane.offset, plane.offset]).map((edge, i) => edge + (i < dim ? -1 : 1) * reach[i % dim]);
+  const reply = await link.query(spec.name, "layout", { region, limit: PATCHES_MAX });
+  const { level, lo, hi, rank } = reply.result.value;
+  const sizes = Array.from({ length: spec.levels }, (_, each) => spacing(spec, each));
+  const list = [];
+  for (let i = 0; i < level.data.length; i++) {
+    const corner = (table) => sizes[level.data[i]].map((size, axis) => spec.domain[axis] + size * Number(table.data[i * dim + axis]));
+    const [low, high] = [corner(lo), corner(hi)];
+    if (dim === 3 && !(low[plane.through] <= plane.offset && plane.offset < high[plane.through])) continue;
+    list.push({ box: plane.flatBox([...low, ...high]), level: Number(level.data[i]), rank: Number(rank.data[i]) });
+  }
+  return { reply, list, listed: level.data.length, total: reply.result.total };
+}
+
+async function fetchPoints(link, spec, field, { plane, box }, limit) {
+  // Boxes leave out their upper edges, where a point may lie.
+  const dim = dimOf(spec);
+  const region = plane.box(spec, box).map((edge, i, all) => (i < dim ? edge : edge + 1e-6 * (edge - all[i - dim])));
+  const reply = await link.query(spec.name, field ? "values" : "layout", { region, limit, ...(field && { field }) });
+  const { value, total, ids = value.id, positions = value.position } = reply.result;
+  const list = Array.from(ids.data, (id, i) => ({ id, at: plane.flatPoint(positions.data.subarray(i * dim)) }));
+  const columns = field ? (value.shape[1] ?? 1) : 0;
+  return { reply, spec, field, list, listed: list.length, total, columns, values: field ? magnitudes(value) : null };
+}
+
+/** One number for each row: itself, or its length if it has several columns. */
+export function magnitudes({ data, shape: [rows, columns = 1] }) {
+  const numbers = Float64Array.from(data, Number);
+  if (columns === 1) return numbers;
+  return Float64Array.from({ length: rows }, (_, i) => Math.hypot(...numbers.subarray(i * columns, (i + 1) * columns)));
+}
+
+export const holds = ([u0, v0, u1, v1], [u, v]) => u0 <= u && u < u1 && v0 <= v && v < v1;
+
+/** The window's sample at a flat point: undefined outside it, and null if it is missing. */
+export function sampleAt({ value: { data, shape: [rows, columns] }, mask, extent }, at) {
+  if (!holds(extent, at)) return undefined;
+  const [column, row] = [columns, rows].map((size, i) => Math.floor((size * (at[i] - extent[i])) / (extent[i + 2] - extent[i])));
+  return mask?.[row * columns + column] ? null : data[row * columns + column];
+}
