@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from livesteer.model.parts import Layout, MeshPart, Packed
+from livesteer.model.parts import Layout, MeshPart, Packed, PointsPart, Rows
 from livesteer.model.pieces import make_pieces
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
@@ -172,6 +172,30 @@ class Mesh:
         if style == "list":
             return listed
         return np.flip(np.flip(np.stack(listed)).copy()) if style == "reversed" else np.array(listed, order=style)
+
+
+class Cloud:
+    """Points in order of id, a few of them outside the domain. Every rank also has ghosts that hold huge values."""
+
+    def __init__(self, count):
+        self.rng = rng = np.random.default_rng(count)
+        fields = {"level": Field("m"), "history": Field(dtype="int64")}
+        fields["squared"] = Field(derive="numpy:square", inputs=("level",))
+        self.spec = ObjectSpec("gauges", "points", 0, (0, 0, 10, 5), fields=fields)
+        self.ids = np.sort(rng.choice(100 * count, count, replace=False)) - 5000
+        self.positions = rng.uniform(-0.1, (10.1, 5.1), (count, 2))
+        level = np.where(rng.random(count) < 0.02, np.nan, rng.integers(-9, 9, count))
+        self.columns = {"level": level, "history": rng.integers(1000, size=(count, 3))}
+
+    def deal(self, ranks):
+        self.owners, parts = self.rng.integers(max(1, ranks - 1), size=len(self.ids)), []
+        for rank in range(ranks):
+            rows = self.rng.permutation(np.flatnonzero((self.owners == rank) | (self.rng.random(len(self.ids)) < 0.01)))
+            ghost, columns = self.owners[rows] != rank, {name: column[rows] for name, column in self.columns.items()}
+            for column in columns.values():
+                column[ghost] = 10**9
+            parts.append(PointsPart(rank, Rows(self.ids[rows], self.positions[rows], ghost), columns))
+        return parts
 
 
 def on_nodes(spec, parts, nodes):

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.model import cover
 from livesteer.model.grid import Grid, grid_of
 from livesteer.model.pieces import MeshPieces
 from livesteer.model.region import Region
@@ -22,6 +23,7 @@ REGION = Param(type="region", nullable=True, doc="The whole domain by default.")
 # For Plan.cost_s, from warm runs on one machine. Only their rough size matters.
 QUERY_S = 3e-5
 SAMPLE_S = 5e-9
+EDGE_S = 2e-6
 
 _NO_EDGES = np.empty((0, 5))
 
@@ -29,6 +31,11 @@ _NO_EDGES = np.empty((0, 5))
 @cache
 def load_kernels() -> Any:
     return import_module("livesteer.views.kernels")
+
+
+def likely_nodes(tiles: int | None, nodes: int) -> int:
+    """How many nodes hold part of a cover, if ownership is even and compact."""
+    return nodes if tiles is None else max(1, nodes * tiles.bit_count() // cover.SIDE**2)
 
 
 def extent(grid: Grid, region: Any) -> tuple[list[float], Region | None]:
@@ -39,8 +46,8 @@ def extent(grid: Grid, region: Any) -> tuple[list[float], Region | None]:
     return grid.box(grid.low + grid.high if region is None else region), None
 
 
-def plan_region(spec: ObjectSpec, args: dict[str, Any], domain_s: float) -> Plan:
-    """Put `region` in the form that `select` takes. `domain_s` is the cost of asking about the whole domain.
+def plan_region(spec: ObjectSpec, args: dict[str, Any], nodes: int, node_s: float) -> Plan:
+    """Put `region` in the form that `select` takes. `node_s` is the cost of asking about all that a node holds.
 
     The area proof is about `reach`, a box of finest cells around the region. Once patches that tile have accounted
     for all of it, no other patch can hold a selected cell.
@@ -52,9 +59,10 @@ def plan_region(spec: ObjectSpec, args: dict[str, Any], domain_s: float) -> Plan
         return Plan(args, 0, 0, QUERY_S)
     if polygon is not None:
         args["edges"] = polygon.edges.tobytes()
+        node_s += EDGE_S * len(polygon.edges)
     area = (reach[3] - reach[0]) * (reach[4] - reach[1]) * (reach[5] - reach[2])
     needed = area if grid.areas_fit and not spec.nested else None
-    return Plan(args, grid.cover(reach), needed, QUERY_S + domain_s * area / grid.area)
+    return Plan(args, grid.cover(reach), needed, 2 * QUERY_S + node_s * min(1.0, nodes * area / grid.area))
 
 
 def edges_of(args: dict[str, Any]) -> np.ndarray:

@@ -12,17 +12,16 @@ from typing import Any, ClassVar
 
 import numpy as np
 
-from livesteer.model import cover
 from livesteer.model.grid import grid_of
 from livesteer.model.params import check
 from livesteer.model.pieces import MeshPieces
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Again, Plan, View
-from livesteer.views.common import REGION, edges_of, load_kernels, plan_region, select
+from livesteer.views.common import REGION, edges_of, likely_nodes, load_kernels, plan_region, select
 
 ROWS_MAX = 200_000
 _QUOTA_MIN = 32
-_LAYOUT_S = 2e-4
+_LAYOUT_S = 1e-4
 
 # A partial answer is [rows that match, whether any node sent a ladder, sheets]. A sheet is a list of arrays with a
 # column for each row: its int64 keys, most significant first and with the weight last, then whatever else is listed.
@@ -52,8 +51,7 @@ def _within(keys: np.ndarray, last: list[int]) -> np.ndarray:
 class Listing(View):
     def share(self, plan: Plan, nodes: int) -> Plan:
         """Give each node a quota, so that those likely to answer send a few times the limit between them."""
-        tiles = cover.SIDE**2 if plan.cover is None else plan.cover.bit_count()
-        limit, likely = plan.args["limit"], max(1, nodes * tiles // cover.SIDE**2)
+        limit, likely = plan.args["limit"], likely_nodes(plan.cover, nodes)
         plan.args["quota"] = min(limit, max(_QUOTA_MIN, 8 * limit // likely))
         return plan
 
@@ -107,7 +105,7 @@ class Layout(Listing):
     params: ClassVar = {"region": REGION, "limit": Param(4000, low=1, high=ROWS_MAX, type="int")}
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        plan = plan_region(spec, check(spec, self.params, args), _LAYOUT_S)
+        plan = plan_region(spec, check(spec, self.params, args), nodes, _LAYOUT_S)
         plan.args["needed"] = plan.needed
         return self.share(plan, nodes)
 

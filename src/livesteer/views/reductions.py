@@ -29,7 +29,7 @@ CHUNK_CELLS = 1 << 15  # stays in a core's cache, with a derived field's tempora
 JOB_CELLS_MAX = 1 << 18  # larger patches are read in slabs
 COVERING_BOXES_MAX = 50_000
 _BATCHES = (3, 16, 1 << 62)  # how many of the most promising patches each pass of a maximum reads
-_SCAN_S = 2e-3
+_SEARCH_S, _SCAN_S = 1e-4, 2e-3  # for all of a node's cells: with the solver's bounds, and reading every one
 
 _BOX = 7  # numbers in a covering box: its low and high corners in finest cells, and its level
 _NO_BOXES = np.empty((0, _BOX), np.int64)
@@ -84,7 +84,7 @@ class _OverCells(Tally):
         raise NotImplementedError
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        plan = plan_region(spec, check(spec, self.params, args), _SCAN_S / (4 if self.sign else 1))
+        plan = plan_region(spec, check(spec, self.params, args), nodes, _SEARCH_S if self.sign else _SCAN_S)
         if spec.nested and spec.levels > 1 and plan.cover:
             plan.args["outline"] = True
         return plan

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import math
+from bisect import bisect_left
 from typing import Any, ClassVar
 
 import numpy as np
 
 from livesteer.model import cover
 from livesteer.model.errors import BadRequest
-from livesteer.model.grid import grid_of
+from livesteer.model.grid import Grid, grid_of
 from livesteer.model.params import check
 from livesteer.model.pieces import MeshPieces
 from livesteer.model.spec import ObjectSpec, Param
@@ -69,6 +70,42 @@ class Probe(View):
         return {"value": value, "level": level, "rank": rank, "position": position, "unit": unit}
 
 
+class _Path:
+    """A line's samples. Along each axis their cells only rise or only fall, so a few tell where all the rest are."""
+
+    def __init__(self, grid: Grid, start: list[float], end: list[float], samples: int) -> None:
+        self._grid, self._start, self._end, self._last = grid, start, end, samples - 1
+
+    def cell(self, axis: int, sample: int) -> int:
+        start, end = self._start[axis], self._end[axis]
+        return self._grid.index(axis, start + (end - start) * (sample / self._last) if sample < self._last else end)
+
+    def inside(self) -> tuple[int, int]:
+        """The range of samples that are in the domain."""
+        grid, first, end = self._grid, 0, self._last + 1
+        for axis, count in enumerate(grid.counts):
+            low, high = sorted((self._start[axis], self._end[axis]))
+            if low < grid.low[axis] or high > grid.high[axis]:
+                rising = self._start[axis] == low
+
+                def ahead(sample: int, axis: int = axis, count: int = count, rising: bool = rising) -> int:
+                    return self.cell(axis, sample) if rising else count - 1 - self.cell(axis, sample)
+
+                first, end = [bisect_left(range(end), cell, first, key=ahead) for cell in (0, count)]
+        return first, end
+
+    def cover(self, first: int, end: int, boxes: int) -> int:
+        """The tiles of a chain of boxes. More boxes hug the line more closely."""
+        boxes, tiles = min(boxes, cover.SIDE // 2), 0
+        x0, y0 = self.cell(0, first), self.cell(1, first)
+        for box in range(1, boxes + 1):
+            sample = first + (end - 1 - first) * box // boxes
+            x1, y1 = self.cell(0, sample), self.cell(1, sample)
+            tiles |= self._grid.cover((min(x0, x1), min(y0, y1), 0, max(x0, x1) + 1, max(y0, y1) + 1, 1))
+            x0, y0 = x1, y1
+        return tiles
+
+
 class Line(View):
     """Evenly spaced samples from one point to another, both included."""
 
@@ -81,17 +118,10 @@ class Line(View):
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid = check(spec, self.params, args), grid_of(spec)
-        shares = np.arange(args["samples"]) / (args["samples"] - 1)
-        cells = []
-        for axis, (start, end) in enumerate(zip(args["start"], args["end"], strict=True)):
-            positions = start + (end - start) * shares
-            positions[-1] = end
-            cells.append(grid.indices(axis, positions))
-        if not all(0 <= i[0] < count and 0 <= i[-1] < count for i, count in zip(cells, grid.counts, strict=True)):
-            inside = np.logical_and.reduce([(i >= 0) & (i < n) for i, n in zip(cells, grid.counts, strict=True)])
-            cells = [indices[inside] for indices in cells]
-        tiles = cover.of_tiles(cells[0] * cover.SIDE // grid.counts[0], cells[1] * cover.SIDE // grid.counts[1])
-        return Plan(args, tiles, None if spec.nested else len(cells[0]), QUERY_S + 5 * SAMPLE_S * len(cells[0]))
+        path = _Path(grid, args["start"], args["end"], args["samples"])
+        first, end = path.inside()
+        tiles = path.cover(first, end, math.isqrt(nodes)) if first < end else 0
+        return Plan(args, tiles, None if spec.nested else end - first, QUERY_S + 8 * SAMPLE_S * (end - first))
 
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count:

@@ -76,6 +76,6 @@ class Total(Tally):
         return [sum(body[0] for body in bodies), *pairs]
 
     def report(self, spec: ObjectSpec, body: Any) -> dict[str, Any]:
-        count, weighted, weight, plain = (body[0], body[1][0], body[2][0], body[3][0]) if body else (0, 0.0, 0.0, 0.0)
+        count, weighted, weight, plain = (body[0], *map(sum, body[1:])) if body else (0, 0.0, 0.0, 0.0)
         value = weighted if not self.average else weighted / weight if weight else None
         return {"value": value, "count": count} | ({"area": weight, "plain": plain} if spec.kind == "mesh" else {})

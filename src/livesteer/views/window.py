@@ -5,8 +5,8 @@ the samples form a smaller grid, called a layer. A node sends one block for each
 bit for each of its cells that says whether the node holds it, and the values of those that it holds. So the work
 above an agent grows with the number of nodes, not of patches, however ownership is scattered.
 
-The gateway paints the coarsest layer, stretches it to the next, and so on. That also lets the finest of nested
-levels win.
+The picture is made by painting the coarsest layer, stretching it to the next, and so on. That also lets the finest
+of nested levels win. A client that asks for a packed reply does this itself, and spares the gateway.
 """
 
 from __future__ import annotations
@@ -25,7 +25,7 @@ from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.stacks import read_field
 from livesteer.model.view import Plan, View
-from livesteer.views.common import FIELD, QUERY_S, REGION, SAMPLE_S, extent, load_kernels
+from livesteer.views.common import FIELD, QUERY_S, REGION, SAMPLE_S, extent, likely_nodes, load_kernels
 
 _AXES = {"z": (0, 1, 2), "y": (0, 2, 1), "x": (1, 2, 0)}  # along a row, along a column, through the plane
 _BLOCKS_MAX = 24  # a station passes on this many as they are, and joins more
@@ -43,6 +43,7 @@ class Window(View):
         "shape": Param((200, 320), type="shape", doc="Rows and columns."),
         "axis": Param("z", choices=tuple(_AXES), type="str", doc="In 3-D, the axis that the plane cuts."),
         "offset": Param(type="float", nullable=True, doc="In 3-D, where it cuts; the region's middle by default."),
+        "packed": Param(False, type="bool", doc="Reply with the nodes' blocks, for a client that can unpack them."),
     }
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
@@ -57,6 +58,8 @@ class Window(View):
         samples = 0 if depth is None else (i1 - i0) * (j1 - j0)
         planned = {"field": args["field"], "shape": args["shape"], "frame": frame, "axes": axes}
         planned |= {"depth": depth if samples else None, "inside": [j0, j1, i0, i1]}
+        if args["packed"]:
+            planned["packed"] = True
         if polygon is not None:
             planned |= {"polygon": args["region"], "offset": offset}
         if depth is None or not samples:
@@ -64,8 +67,9 @@ class Window(View):
         cells = [0] * 6
         cells[u], cells[v], cells[w] = left, bottom, depth
         cells[u + 3], cells[v + 3], cells[w + 3] = right + 1, top + 1, depth + 1
-        cost_s = 2 * QUERY_S + SAMPLE_S * min(samples, (right - left + 1) * (top - bottom + 1)) / nodes**0.5
-        return Plan(planned, grid.cover(cells), None if spec.nested else samples, cost_s)
+        tiles, distinct = grid.cover(cells), min(samples, (right - left + 1) * (top - bottom + 1))
+        cost_s = 3 * QUERY_S + SAMPLE_S * distinct / likely_nodes(tiles, nodes)
+        return Plan(planned, tiles, None if spec.nested else samples, cost_s)
 
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count or args["depth"] is None:
@@ -90,18 +94,30 @@ class Window(View):
         return [_join(list(same)) for _, same in groupby(sorted(blocks, key=_layer), _layer)]
 
     def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> dict[str, Any]:
-        blocks = sorted([block for partial in partials for block in partial], key=_layer)
-        grid = grid_of(spec)
-        value, gaps = _picture(grid, blocks, args, values=True)
-        result = {"value": value, "extent": args["frame"], "unit": spec.fields[args["field"]].unit}
-        missing = ~_picture(grid, blocks, args, values=False)[0] if gaps else None
-        if "polygon" in args:
-            outside = _outside(args)
-            value[outside] = np.nan
-            missing = outside if missing is None else missing | outside
-        if missing is not None and missing.any():
-            result["mask"] = missing
-        return result
+        blocks = [block for partial in partials for block in partial]
+        result = {
+            "value": None,
+            "extent": args["frame"],
+            "unit": spec.fields[args["field"]].unit,
+            "packed": [args, blocks],
+        }
+        return result if "packed" in args else unpack(spec, result)
+
+
+def unpack(spec: ObjectSpec, packed: dict[str, Any]) -> dict[str, Any]:
+    """The usual result of a window, from a packed one."""
+    result, grid = dict(packed), grid_of(spec)
+    args, blocks = result.pop("packed")
+    blocks = sorted(blocks, key=_layer)
+    result["value"], gaps = _picture(grid, blocks, args, values=True)
+    missing = ~_picture(grid, blocks, args, values=False)[0] if gaps else None
+    if "polygon" in args:
+        outside = _outside(args)
+        result["value"][outside] = np.nan
+        missing = outside if missing is None else missing | outside
+    if missing is not None and missing.any():
+        result["mask"] = missing
+    return result
 
 
 def _plane(spec: ObjectSpec, grid: Grid, args: dict[str, Any], middle: float) -> tuple[float, int | None]:

@@ -3,12 +3,16 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from hashlib import blake2b
+from pathlib import Path
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
 from numba import njit, types
 from numba.extending import intrinsic
 
+from livesteer.model import grid, region, table
 from livesteer.model.table import BASE, HI, KIND, LO, PART, ROW, ROW_STRIDE
 
 _TYPES = {
@@ -23,10 +27,21 @@ _TYPES = {
 Ints = Floats = IntTable = FloatTable = np.ndarray
 
 
+def _fingerprint() -> str:
+    """Numba's cache notices changes only in a function's own file, and kernels inline code and constants of others."""
+    sources = [path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py"))]
+    constants = [item for module in (grid, region, table) for item in vars(module).items() if type(item[1]) is int]
+    return blake2b(b"".join(sources) + repr(constants).encode(), digest_size=4).hexdigest()
+
+
+_FINGERPRINT = _fingerprint()
+
+
 def kernel(function: Callable[..., Any]) -> Any:
     """Compile now, for the annotated types alone, so that no query ever waits for the compiler."""
     signature = tuple(_TYPES[hint] for name, hint in function.__annotations__.items() if name != "return")
-    return njit(signature, cache=True, error_model="numpy", nogil=True)(function)
+    function.__qualname__ += f"_{_FINGERPRINT}"  # names its files in the cache
+    return njit(signature, cache=True, error_model="numpy", no_cfunc_wrapper=True)(function)
 
 
 # Helpers allocate nothing, so they can do without reference counts, which would cost more than their work.
@@ -42,7 +57,23 @@ def _load(typing_context: Any, address: Any, number: Any) -> Any:
     return number.instance_type(types.int64, number), build
 
 
+@intrinsic
+def _prefetch(typing_context: Any, address: Any) -> Any:
+    def build(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        word, pointer = ir.IntType(32), builder.inttoptr(args[0], ir.IntType(8).as_pointer())
+        shape = ir.FunctionType(ir.VoidType(), [pointer.type, word, word, word])
+        for_reading, keep_close, of_data = word(0), word(3), word(1)
+        builder.call(
+            builder.module.declare_intrinsic("llvm.prefetch.p0", fnty=shape),
+            [pointer, for_reading, keep_close, of_data],
+        )
+        return context.get_dummy_value()
+
+    return types.none(types.int64), build
+
+
 load: Any = _load
+prefetch: Any = _prefetch
 
 
 @helper

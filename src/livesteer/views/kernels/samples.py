@@ -6,10 +6,22 @@ from typing import Any
 
 import numpy as np
 from numba import njit
+from numba.cpython.unsafe.numbers import trailing_zeros
 
 from livesteer.model.grid import COUNT, DENSITY, END, ORIGIN
 from livesteer.model.table import GROUP, HI, LEVEL, LO, SCALE, STRIDE
-from livesteer.views.kernels.access import FloatTable, Ints, IntTable, helper, kernel, load, meets, origin, value_at
+from livesteer.views.kernels.access import (
+    FloatTable,
+    Ints,
+    IntTable,
+    helper,
+    kernel,
+    load,
+    meets,
+    origin,
+    prefetch,
+    value_at,
+)
 
 _allocating: Any = njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True)
 
@@ -89,6 +101,21 @@ def _crossed(boxes: IntTable, column: int, path: IntTable, falling: Any, first: 
     return first + start, first + stop
 
 
+@helper
+def _around(axes: FloatTable, start: Any, end: Any) -> Any:
+    x0, y0, z0 = _index(axes, 0, start[0]), _index(axes, 1, start[1]), _index(axes, 2, start[2])
+    x1, y1, z1 = _index(axes, 0, end[0]), _index(axes, 1, end[1]), _index(axes, 2, end[2])
+    return min(x0, x1), min(y0, y1), min(z0, z1), max(x0, x1) + 1, max(y0, y1) + 1, max(z0, z1) + 1
+
+
+@helper
+def _meets_any(groups: IntTable, reach: Any) -> bool:
+    met = False
+    for group in range(groups.shape[1]):
+        met |= meets(groups, group, reach)
+    return met
+
+
 @kernel
 def trace(
     patches: IntTable,
@@ -104,6 +131,9 @@ def trace(
 ) -> Any:
     """A line's samples on this node: rows of (patch, i, j, k), and of (sample | level << 32, room for the value)."""
     start, end, falling = (x0, y0, z0), (x1, y1, z1), (x1 < x0, y1 < y0, z1 < z0)
+    reach = _around(axes, start, end)
+    if not _meets_any(groups, reach):
+        return np.empty((0, 4), np.int64), np.empty((0, 2), np.int64)
     path, owners = np.empty((3, samples), np.int64), np.empty(samples, np.int64)
     first, last = samples, 0
     for n in range(samples):
@@ -116,7 +146,7 @@ def trace(
             first, last = min(first, n), n + 1
     count = 0
     for group in range(groups.shape[1] if first < last else 0):
-        low, high = _crossed(groups, group, path, falling, first, last)
+        low, high = _crossed(groups, group, path, falling, first, last) if meets(groups, group, reach) else (0, 0)
         for patch in range(group * GROUP, min(group * GROUP + GROUP, patches.shape[1]) if low < high else 0):
             a, b = _crossed(patches, patch, path, falling, low, high)
             for n in range(a, b):
@@ -133,6 +163,10 @@ def trace(
             count += 1
     return cells, found
 
+
+# A layer of its own costs a pass when the window is put together, so a level that saves fewer values joins the finest.
+LAYER_SAVES_MIN = 4096
+_AHEAD = 64  # entries of a script that are fetched before they are read
 
 # Columns of a hit: a patch, the window's columns and rows that fall in it, and its layer.
 _PATCH, _LEFT, _RIGHT, _TOP, _BOTTOM, _LAYER = range(6)
@@ -183,7 +217,13 @@ def _layers(cells: Ints, scales: Ints) -> Any:
 
 @helper
 def _cell(offset: int, scale: int) -> int:
-    return offset if scale == 1 else offset // scale
+    return offset // scale if scale & (scale - 1) else offset >> trailing_zeros(scale)
+
+
+@helper
+def _slots_in(hits: IntTable, hit: int, columns: IntTable, rows: IntTable, layer: int) -> int:
+    width = columns[layer, hits[hit, _RIGHT] - 1] + 1 - columns[layer, hits[hit, _LEFT]]
+    return width * (rows[layer, hits[hit, _BOTTOM] - 1] + 1 - rows[layer, hits[hit, _TOP]])
 
 
 @_allocating
@@ -198,11 +238,13 @@ def _blocks(patches: IntTable, hits: IntTable, columns: IntTable, rows: IntTable
             columns[level, -1] + 1,
         )
         heads[level, _ROW0], heads[level, _COLUMN0] = rows.shape[1], columns.shape[1]
-    finest = heads[-1, _ROWS] * heads[-1, _COLUMNS]
+    saved = np.zeros(levels, np.int64)
+    for n in range(len(hits)):
+        level = patches[LEVEL, hits[n, _PATCH]]
+        saved[level] += _slots_in(hits, n, columns, rows, levels - 1) - _slots_in(hits, n, columns, rows, level)
     for n in range(len(hits)):
         layer = patches[LEVEL, hits[n, _PATCH]]
-        # A layer of its own costs the gateway a pass, which pays only if it saves most of the bytes.
-        if not nested and (finest <= 4096 or 3 * heads[layer, _ROWS] * heads[layer, _COLUMNS] > finest):
+        if not nested and saved[layer] < LAYER_SAVES_MIN:
             layer = levels - 1
         left, right = columns[layer, hits[n, _LEFT]], columns[layer, hits[n, _RIGHT] - 1] + 1
         top, bottom = rows[layer, hits[n, _TOP]], rows[layer, hits[n, _BOTTOM] - 1] + 1
@@ -326,10 +368,27 @@ def _read_row(kind: int, row: int, stride: int, script: Ints, at: int, count: in
             out[n] = value_at(kind, row + columns[n] * stride)
 
 
+@helper
+def _fetch(patches: IntTable, where: IntTable, script: Ints, at: int, u: int, v: int, w: int) -> int:
+    """Start loading a patch whose rows are too short for the CPU to foresee. Returns where the next one begins."""
+    slot, plane, _ = origin(patches, where, script[at])
+    along, between, width, height = where[slot, STRIDE + u], where[slot, STRIDE + v], script[at + 2], script[at + 3]
+    first, span = script[at + 4] * along, (script[at + 3 + width] - script[at + 4]) * along
+    plane += script[at + 1] * where[slot, STRIDE + w] + first
+    at += 4 + width
+    for row in range(height if 0 <= span <= 512 and height <= 64 else 0):
+        for offset in range(0, span, 64):
+            prefetch(plane + script[at + 2 * row] * between + offset)
+        prefetch(plane + script[at + 2 * row] * between + span)
+    return at + 2 * height
+
+
 @kernel
 def read_cut(patches: IntTable, where: IntTable, heads: IntTable, script: Ints, u: int, v: int, w: int) -> Any:
-    values, at = np.empty(heads[-1, _VALUES_END], np.float64), 0
+    values, at, ahead = np.empty(heads[-1, _VALUES_END], np.float64), 0, 0
     while at < len(script):
+        while ahead < min(at + _AHEAD, len(script)):
+            ahead = _fetch(patches, where, script, ahead, u, v, w)
         slot, plane, kind = origin(patches, where, script[at])
         plane += script[at + 1] * where[slot, STRIDE + w]
         width, height = script[at + 2], script[at + 3]

@@ -1,0 +1,166 @@
+"""The stock commands against plain NumPy."""
+
+import copy
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from livesteer import commands
+from livesteer.model import params
+from livesteer.model.entries import Blob
+from livesteer.model.errors import BadRequest
+from livesteer.model.parts import Layout, MeshPart, Packed
+from livesteer.model.pieces import interior
+from livesteer.model.spec import Field, ObjectSpec, Param
+from tests.views.meshes import Cloud, Mesh, carried
+
+
+class Target(dict):
+    def __init__(self, spec, part):
+        self.spec, self._part, self.edited = spec, part, []
+
+    def part(self):
+        return self._part
+
+    def edit(self, field, rows):
+        self.edited += rows.tolist()
+        return self._part.fields[field]
+
+
+def declared(spec):
+    return replace(spec, commands={name: command for name, (command, _) in commands.stock_commands(spec).items()})
+
+
+def apply(spec, parts, name, upload=None, **args):
+    """Returns each rank's target, and the pieces that it touched."""
+    blob = None if upload is None else Blob("values", "", upload.dtype.str, upload.shape)
+    wire, _ = commands.prepare(declared(spec), name, carried(args), blob)
+    command, handler = commands.stock_commands(spec)[name]
+    bound = params.bind(spec, command.params, carried(wire)) | ({} if upload is None else {"values": upload})
+    targets = [Target(spec, part) for part in parts]
+    return targets, [handler(target, **bound) for target in targets]
+
+
+def everything(storage):
+    return np.concatenate([array.ravel() for array in ([storage.flat] if isinstance(storage, Packed) else storage)])
+
+
+@pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}, {"ratio": 3}])
+@pytest.mark.parametrize("name", ["set", "add", "scatter"])
+@pytest.mark.parametrize("field", ["level", "v", "kind"])
+def test_a_command_changes_the_selected_cells_and_nothing_else(shape, name, field):
+    mesh = Mesh([len(name), len(field), len(shape)], **shape)
+    parts, region = mesh.deal(7), mesh.box() if name == "scatter" else mesh.region()
+    values, before = mesh.rng.integers(-9, 9, (3, 5, 4)[-mesh.spec.dim :]), copy.deepcopy(parts)
+    given = {"values": values.tolist()} if name == "scatter" else {"value": 3}
+    targets, counts = apply(mesh.spec, parts, name, field=field, region=region, **given)
+    for part, old, target, count in zip(parts, before, targets, counts, strict=True):
+        touched = []
+        for index, patch in enumerate(patch for patch in mesh.patches if patch.rank == part.rank):
+            cells, selected = interior(mesh.spec, old.layout, old.fields[field], index), mesh.selected(patch, region)
+            if name == "scatter":
+                low, high = np.reshape(region, (2, -1))
+                at = ((mesh.centres(patch)[selected] - low) / (high - low) * values.shape[::-1]).astype(int)
+                cells[selected] = values[tuple(at.T[::-1])]
+            else:
+                cells[selected] = 3 + (cells[selected] if name == "add" else 0)
+            touched += [part.layout.row[index]] * int(selected.any())
+        assert (count, sorted(target.edited)) == (len(touched), sorted(touched))
+        for stored in part.fields:
+            np.testing.assert_array_equal(everything(part.fields[stored]), everything(old.fields[stored]))
+
+
+def row_of(field, values):
+    spec = ObjectSpec("water", "mesh", 0, (0, 0, len(values), 1), (len(values), 1), fields={"f": field})
+    layout = Layout(np.array([0]), np.array([[0, 0]]), np.array([[len(values), 1]]), np.array([0]))
+    array = np.array([[values]], field.dtype)
+    return spec, [MeshPart(0, layout, {"f": array})], array[0, 0]
+
+
+@pytest.mark.parametrize(
+    ("field", "old", "value", "new"),
+    [
+        (Field(low=0, high=10), [1, 8, 50, np.nan, -20], 5, [6, 10, 50, np.nan, -15]),
+        (Field(low=0, high=10), [1, 8, 50, -20], -5, [0, 3, 45, -20]),
+        (Field(dtype="int8"), [-128, 100], 200, [72, 127]),
+        (Field(dtype="uint8"), [3, 200], -5, [0, 195]),
+        (Field(dtype="int64"), [2**62 + 1, 2**63 - 2], 2, [2**62 + 3, 2**63 - 1]),
+        (Field(dtype="float32"), [3e38], 3e38, [np.finfo("f4").max]),
+        (Field(), [1.7e308], 1.7e308, [np.finfo("f8").max]),
+    ],
+)
+def test_adding_stops_at_the_limits(field, old, value, new):
+    spec, parts, cells = row_of(field, old)
+    apply(spec, parts, "add", field="f", value=value)
+    np.testing.assert_array_equal(cells, np.array(new, field.dtype))
+
+
+def test_an_upload_is_checked_and_can_do_no_harm_unchecked():
+    spec, parts, cells = row_of(Field(low=0, high=10), [1, 2, 3])
+    upload = np.array([[np.nan, 99, 5]], "f4")
+    for bad, cause in [(upload, "finite"), (upload[:, 1:], "at most 10")]:
+        with pytest.raises(BadRequest, match=cause):
+            commands.check_blob(declared(spec), "scatter", {"field": "f"}, bad)
+    apply(spec, parts, "scatter", upload, field="f")
+    assert cells.tolist() == [1, 10, 5]
+
+
+@pytest.mark.parametrize(
+    ("name", "args", "cause"),
+    [
+        ("sett", {}, "commands are set, add, scatter"),
+        ("set", {"field": "level"}, "value is required"),
+        ("set", {"field": "level", "value": 101}, "level must be at most 100 m"),
+        ("set", {"field": "level", "value": float("nan")}, "finite"),
+        ("set", {"field": "speed", "value": 1}, "cannot be written"),
+        ("set", {"field": "kind", "value": 1.5}, "whole numbers"),
+        ("set", {"field": "kind", "value": 40000}, "at most 32767"),
+        ("set", {"field": "v", "value": 1e39}, "at most"),
+        ("add", {"field": "level", "value": -201}, "at least -200"),
+        ("scatter", {"field": "level", "values": [1, 2]}, "2-D array"),
+        ("scatter", {"field": "level", "values": [[]]}, "no empty axis"),
+        ("scatter", {"field": "level", "values": [[1, 200]]}, "at most 100"),
+    ],
+)
+def test_a_command_that_could_fail_is_refused(name, args, cause):
+    with pytest.raises(BadRequest, match=cause):
+        commands.prepare(declared(Mesh(0).spec), name, args, None)
+
+
+def test_a_command_has_its_fields_effects():
+    spec = declared(Mesh(0).spec)
+    assert [commands.prepare(spec, "set", {"field": f, "value": 1}, None)[1] for f in ("level", "u")] == [("dt",), ()]
+
+
+def test_commands_on_points():
+    cloud = Cloud(200)
+    parts, level, history = cloud.deal(4), cloud.columns["level"], cloud.columns["history"]
+    left, ids = (cloud.positions[:, 0] < 5), cloud.ids[[7, 3]].tolist()
+    assert sum(apply(cloud.spec, parts, "add", field="level", value=0.5, region=[-1, -1, 5, 9])[1]) == left.sum()
+    assert sum(apply(cloud.spec, parts, "scatter", field="history", values=[70, 30, 1], ids=[*ids, 1 << 40])[1]) == 2
+    assert sum(apply(cloud.spec, parts, "set", field="history", value=-1, ids=cloud.ids[:2])[1]) == 2
+    level[left] += 0.5
+    history[7], history[3], history[:2] = 70, 30, -1
+    for part in parts:
+        owned = ~part.rows.ghost
+        for name, column in cloud.columns.items():
+            np.testing.assert_array_equal(
+                part.fields[name][owned], column[cloud.ids.searchsorted(part.rows.ids[owned])]
+            )
+    with pytest.raises(BadRequest, match="repeat"):
+        apply(cloud.spec, parts, "scatter", field="level", values=[1, 2], ids=[5, 5])
+
+
+def test_setting_one_parameter_keeps_the_others():
+    spec = ObjectSpec("breach", "parameters", params={"inflow": Param(120.0, high=5000), "open": Param(True)})
+    assert apply(spec, [None], "set", inflow=7)[0] == [{"inflow": 7.0}]
+    assert apply(spec, [None], "set", field="open", value=False)[0] == [{"open": False}]
+    for args, cause in [
+        ({}, "at least one"),
+        ({"inflow": 5001}, "at most"),
+        ({"inflow": None}, "required"),
+        ({"x": 1}, "'x'"),
+    ]:
+        with pytest.raises(BadRequest, match=cause):
+            apply(spec, [None], "set", **args)

@@ -1,0 +1,82 @@
+"""Views of point sets and parameters."""
+
+import numpy as np
+import pytest
+
+from livesteer.model.errors import BadRequest
+from livesteer.model.parts import ParametersPart
+from livesteer.model.region import Region
+from livesteer.model.spec import ObjectSpec, Param
+from tests.views.meshes import Cloud, ask, on_nodes
+
+REGIONS = [None, [2, 1, 7.5, 4], [20, 20, 30, 30], {"type": "Polygon", "coordinates": [[[0, 0], [10, 1], [3, 5]]]}]
+
+
+@pytest.fixture(params=[1, 4, 60])
+def world(request):
+    cloud = Cloud(3000)
+    return cloud, on_nodes(cloud.spec, cloud.deal(2 * request.param), request.param)
+
+
+def inside(cloud, region):
+    return (
+        np.arange(len(cloud.ids)) if region is None else Region.parse(region).contains(*cloud.positions.T).nonzero()[0]
+    )
+
+
+@pytest.mark.parametrize("region", REGIONS)
+def test_reductions_leave_out_ghosts(world, region):
+    cloud, nodes = world
+    rows = inside(cloud, region)
+    good = rows[np.isfinite(cloud.columns["level"][rows])]
+    values = cloud.columns["level"][good]
+    total = ask(nodes, "sum", field="level", region=region)
+    assert (total["value"], total["count"], total["nonfinite"]) == (values.sum(), len(good), len(rows) - len(good))
+    assert ask(nodes, "mean", field="level", region=region)["value"] == (values.mean() if len(good) else None)
+    for name, pick in (("max", np.argmax), ("min", np.argmin)):
+        result = ask(nodes, name, field="level", region=region)
+        row = good[pick(values)] if len(good) else None
+        expected = (
+            [None] * 3 if row is None else [cloud.columns["level"][row], cloud.ids[row], list(cloud.positions[row])]
+        )
+        assert [result["value"], result["id"], result["position"]] == expected
+
+
+@pytest.mark.parametrize("region", REGIONS)
+@pytest.mark.parametrize("limit", [40, 10_000])
+def test_rows_come_in_order_of_id(world, region, limit):
+    cloud, nodes = world
+    rows = inside(cloud, region)[:limit]
+    result = ask(nodes, "rows", region=region, limit=limit)
+    assert result["total"] == len(inside(cloud, region))
+    expected = {"id": cloud.ids, "position": cloud.positions, "rank": cloud.owners}
+    expected |= {"level": cloud.columns["level"], "squared": np.square(cloud.columns["level"])}
+    for name, column in expected.items():
+        np.testing.assert_array_equal(result["value"][name], column[rows])
+    assert not len(rows) or "history" not in result["value"]
+    assert list(ask(nodes, "layout", region=region, limit=limit)["value"]) == ["id", "position", "rank"]
+
+
+def test_values_by_id(world):
+    cloud, nodes = world
+    result = ask(nodes, "values", field="history", ids=[*cloud.ids[[9, 2]].tolist(), 1 << 40])
+    assert result["ids"].tolist() == cloud.ids[[2, 9]].tolist()
+    assert result["value"].tolist() == cloud.columns["history"][[2, 9]].tolist()
+    assert ask(nodes, "max", field="history")["value"] == cloud.columns["history"].max()
+    with pytest.raises(BadRequest, match="whole numbers"):
+        ask(nodes, "values", field="level", ids=[1.5])
+    with pytest.raises(BadRequest, match="no field 'depth'"):
+        ask(nodes, "rows", fields="level, depth")
+
+
+def test_a_reply_that_would_be_too_large_is_refused(monkeypatch):
+    monkeypatch.setattr("livesteer.views.points.REPLY_BYTES_MAX", 10_000)
+    cloud = Cloud(3000)
+    with pytest.raises(BadRequest, match="lower the limit"):
+        ask(on_nodes(cloud.spec, cloud.deal(2), 2), "values", field="history")
+
+
+def test_any_one_node_answers_for_parameters():
+    spec = ObjectSpec("breach", "parameters", params={"inflow": Param(1.0, "m3/s")})
+    nodes = on_nodes(spec, [ParametersPart(rank, {"inflow": 5.0}) for rank in range(4)], 2)
+    assert ask(nodes, "values", silent=[{0}]) == {"value": {"inflow": 5.0}, "units": {"inflow": "m3/s"}}
