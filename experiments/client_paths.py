@@ -72,9 +72,9 @@ def time_case(cluster, runner, async_run, run, web, case):
     is_view, repeats = call in run[name].spec.views, 5 if "1000x" in label else 31
     body = json.dumps(args, default=np.ndarray.tolist)
 
-    def over_http():
+    def over_http(accept):
         path = f"/api/objects/{name}/{'views' if is_view else 'commands'}/{call}"
-        web.request("POST", path, body.encode(), {"Authorization": f"Bearer {cluster.token}"})
+        web.request("POST", path, body.encode(), {"Authorization": f"Bearer {cluster.token}", "Accept": accept})
         response = web.getresponse()
         text = response.read()
         assert response.status == 200, text
@@ -90,7 +90,8 @@ def time_case(cluster, runner, async_run, run, web, case):
     figures = (
         runner.run(median_async_ms(getattr(async_run[name], call), args, repeats)),
         median_ms(lambda: method(**args), repeats),
-        median_ms(over_http, repeats),
+        median_ms(lambda: over_http("application/json"), repeats),
+        median_ms(lambda: over_http("application/octet-stream"), repeats),
         median_ms(lambda: subprocess.run(argv, check=True, stdout=subprocess.DEVNULL), 3),
     )
     if not is_view:
@@ -105,7 +106,7 @@ def time_paths(cluster):
     web = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"))
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner, cluster.connect() as run:
         async_run = runner.run(connect())
-        print("| Median ms | asyncio | blocking | HTTP | command line |\n|---|---|---|---|---|")
+        print("| Median ms | asyncio | blocking | HTTP | HTTP, binary | command line |\n|---|---|---|---|---|---|")
         for case in CASES:
             time_case(cluster, runner, async_run, run, web, case)
         print(f"Step time {run.status().step_s * 1e3:.1f} ms")

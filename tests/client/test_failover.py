@@ -232,6 +232,15 @@ async def test_overload_delays_commands_and_keeps_their_order(one):
     assert await logged(one) == list(range(6))
 
 
+async def test_a_burst_that_meets_lasting_overload_is_refused_and_not_resent_whole(one):
+    refuse_submits(one.gateway, Overloaded("busy", 0.01))
+    async with connect(one) as run:
+        acks = [run["water"].add("level", float(n), timeout=2) for n in range(600)]
+        answers = await asyncio.gather(*acks, return_exceptions=True)
+    assert {type(answer) for answer in answers} == {Overloaded}
+    assert one.gateway.counters["Submit"] < 1200 and await logged(one) == []
+
+
 async def test_a_command_turned_away_at_the_door_never_applies_and_its_successors_do(one):
     refuse_submits(one.gateway, Overloaded("busy", 99.0), lambda request: request.args["value"] == 1)
     async with connect(one) as run:

@@ -27,6 +27,13 @@ async def test_numbers_that_are_not_finite_stay_distinct(web):
     assert body["result"]["value"] == [[0, "NaN", "Infinity", "-Infinity"], [4, 5, 6, 7]]
 
 
+async def test_arrays_come_as_bytes_on_request(web):
+    async with web.get(WINDOW, headers={"Accept": http.BINARY}) as response:
+        assert response.content_type == http.BINARY
+        np.testing.assert_array_equal(np.frombuffer((await response.read())[-64:])[2:5], [np.inf, -np.inf, 4])
+    assert (await ask(web, "GET", ECHO, headers={"Accept": http.BINARY}))[0] == 200
+
+
 @pytest.mark.parametrize("shape", [(0,), (3, 0), (9000,), (300, 70), (2, 9000), (2, 3, 5000)])
 async def test_a_large_array_is_written_in_slices_to_the_same_text(shape):
     array = np.random.default_rng(1).normal(size=shape)

@@ -9,11 +9,20 @@ from pathlib import Path
 
 import click
 
-from livesteer.cli import launch_options as options
 from livesteer.cli.client_options import json_option
 from livesteer.front import tokens
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import UsageError
+
+_folder = click.option(
+    "--dir",
+    "-d",
+    "folder",
+    type=click.Path(path_type=Path),
+    default="run",
+    envvar="LIVESTEER_DIR",
+    help="The run's folder.",
+)
 
 
 @click.group()
@@ -25,7 +34,7 @@ def token() -> None:
 @click.argument("user")
 @click.option("--steer/--watch", default=False, help="Whether they may send commands, or only look.")
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write it in a connection file for them.")
-@options.folder
+@_folder
 def add(folder: Path, user: str, steer: bool, out: Path | None) -> None:
     """Make a token and print it. Only its hash is kept, so it can't be shown again. USER appears in the history."""
     load_cluster(folder)
@@ -48,7 +57,7 @@ def add(folder: Path, user: str, steer: bool, out: Path | None) -> None:
 
 
 @token.command("list")
-@options.folder
+@_folder
 @json_option
 def list_(folder: Path, as_json: bool) -> None:
     """List the valid tokens."""
@@ -68,7 +77,7 @@ def list_(folder: Path, as_json: bool) -> None:
 
 @token.command()
 @click.argument("who", metavar="USER_OR_ID")
-@options.folder
+@_folder
 def revoke(folder: Path, who: str) -> None:
     """Revoke all of a user's tokens, or one by its id. Connections that use them are closed."""
     load_cluster(folder)

@@ -5,6 +5,7 @@ whichever gateways the copies pass through, and this file only has to see that e
 
 - An Ack or a final Failure settles a command.
 - After any other Failure, or a move to another gateway, the unsettled commands are sent again from the oldest.
+- Overloaded cuts the number of commands in flight, and acks raise it again, so a refused burst isn't resent whole.
 - A command whose deadline passes is in doubt. Its caller gets Unavailable with the ticket, it is still sent until it
   is settled, and no new command is sent before then.
 - If every copy of the oldest command was turned away at the door, none can reach the log, so it may be refused here.
@@ -18,6 +19,7 @@ from __future__ import annotations
 import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine
+from itertools import islice
 from typing import TYPE_CHECKING, Any
 
 from livesteer.model.entries import Blob
@@ -66,6 +68,8 @@ class Pipeline:
         self._retry_at: float | None = None  # set after a setback, until the oldest command is settled
         self._retry_s = RETRY_S_MIN
         self._progress_at = 0.0
+        self._window = api.PIPELINE_MAX
+        self._overload: Overloaded | None = None  # the last that cut the window
 
     @property
     def busy(self) -> bool:
@@ -106,7 +110,7 @@ class Pipeline:
             if not order.acked.done():
                 blocked = self._retry_at is not None or (flight and flight[0].acked.done())
                 blocked = blocked or self._session.gateways.welcome is self._outdated
-                full = len(flight) >= api.PIPELINE_MAX or self._flight_bytes > FLIGHT_BYTES_MAX
+                full = len(flight) >= self._window or self._flight_bytes > FLIGHT_BYTES_MAX
                 if link is None or blocked or full or (order.upload and not order.upload.done()):
                     return
             self._waiting_bytes -= self._waiting.popleft().size
@@ -124,7 +128,7 @@ class Pipeline:
         if link is None:
             return
         self._retry_at, self._progress_at = None, self._session.loop.time()
-        for order in self._flight:
+        for order in list(islice(self._flight, self._window)):
             if order.link is not link and not order.settled.is_set():
                 self._send(order, link)
         self.pump()
@@ -137,6 +141,7 @@ class Pipeline:
         order.ids.remove(response.id)
         if isinstance(response, api.Ack):
             self._acked = max(self._acked, response.index)
+            self._window = min(self._window + 1, api.PIPELINE_MAX)
             self._settle(order, response.index)
         elif response.final:
             self._settle(order, order.setback if order.submit.void and order.setback else response.error())
@@ -207,6 +212,8 @@ class Pipeline:
         order.link = None
         if not order.submit.void:
             order.setback = error
+        if isinstance(error, Overloaded):
+            self._window, self._overload = 1, error
         if order is not self._flight[0]:
             return
         now, wait_s = self._session.loop.time(), max(self._retry_s, getattr(error, "retry_after", 0.0))
@@ -223,7 +230,10 @@ class Pipeline:
 
     def _expire(self, order: Order, error: SteeringError) -> None:
         if not order.submit.seq:
-            self._settle(order, Unavailable(f"the command was not sent, and will never apply: {error}"))
+            unsent = "the command was not sent, and will never apply"
+            if self._overload and self._window < api.PIPELINE_MAX and self._session.gateways.link:
+                return self._settle(order, Overloaded(f"{unsent}: {self._overload}", self._overload.retry_after))
+            self._settle(order, Unavailable(f"{unsent}: {error}"))
         elif order is self._flight[0] and not order.live_copies:
             self._refuse_oldest(error)
         else:
@@ -260,7 +270,7 @@ class Pipeline:
             moved = True
         if moved:
             self._retry_s, self._progress_at = RETRY_S_MIN, self._session.loop.time()
-            if self._retry_at is not None or (flight and flight[0].link is None):
+            if self._retry_at is not None or self._window < api.PIPELINE_MAX or (flight and flight[0].link is None):
                 self._retry_at = None
                 return self.rewind()
         self.pump()

@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     from livesteer.front.server import Front
 
 STATIC = Path(__file__).parent.parent / "console" / "static"
+BINARY = "application/octet-stream"
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
 STATUSES["forgotten"] = 409  # by the log: the client needs a new name
@@ -200,7 +201,10 @@ async def _view(request: web.Request) -> web.Response:
     if reply.missing and not options.allow_partial:
         message = f"{shortfall(reply)}; allow_partial=1 accepts what arrived"
         return await _failure(api.Failure(0, Incomplete.code, message), reply=body)
-    return await _json(body)
+    if request.headers.get(hdrs.ACCEPT) != BINARY:
+        return await _json(body)
+    data, binary = text.to_frame(body)
+    return web.Response(body=data, content_type=BINARY if binary else "application/json")
 
 
 async def _command(request: web.Request) -> web.Response:

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from livesteer.log.sqlite import sync_folder
 from livesteer.model.errors import BadRequest, Unauthorized
 
 FOLDER_NAME = "tokens"
@@ -47,7 +48,7 @@ def issue(folder: str | Path, user: str, can_steer: bool) -> str:
         file.flush()
         os.fsync(file.fileno())
     draft.rename(draft.with_suffix(".json"))
-    _sync(home)
+    sync_folder(home)
     return token
 
 
@@ -64,7 +65,7 @@ def revoke(folder: str | Path, who: str) -> list[Grant]:
     revoked = [grant for grant in grants(folder) if who in (grant.user, grant.id)]
     for grant in revoked:
         (home / f"{grant.digest}.json").unlink(missing_ok=True)
-        _sync(home)
+        sync_folder(home)
     return revoked
 
 
@@ -114,11 +115,3 @@ class Keyring:
 def _digest(token: str) -> str:
     """A token is 192 random bits, so a fast hash with no salt is enough."""
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
-
-
-def _sync(home: Path) -> None:
-    descriptor = os.open(home, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
