@@ -28,7 +28,7 @@ class Process(Struct, frozen=True):
 class _Record(Struct):
     process: Process
     host: str
-    started: int | None  # tells the process from a later one with the same pid
+    started: int  # tells the process from a later one with the same pid
 
 
 class _Rank(Struct):
@@ -38,10 +38,19 @@ class _Rank(Struct):
 
 
 def enrol(folder: Path, process: Process) -> None:
-    """A folder that can't be written to costs only the listing."""
-    record = _Record(process, socket.gethostname(), started_at(process.pid))
+    """A second start by mistake doesn't hide the first. A folder that can't be written to costs only the listing."""
+    path = folder / FOLDER / f"{process.name}.process"
     with suppress(OSError):
-        write_json(folder / FOLDER / f"{process.name}.process", record)
+        if _read_if_live(path) is None:
+            write_json(path, _Record(process, socket.gethostname(), started_at(process.pid) or -1))
+
+
+def _read_if_live(path: Path) -> _Record | None:
+    try:
+        record = msgspec.json.decode(path.read_bytes(), type=_Record)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+    return record if record.host == socket.gethostname() and record.started == started_at(record.process.pid) else None
 
 
 def started_at(pid: int) -> int | None:
@@ -56,18 +65,14 @@ def started_at(pid: int) -> int | None:
 def live_processes(folder: Path) -> list[Process]:
     """Those on this machine, stopped ones included."""
     found = []
-    for path in (folder / FOLDER).glob("*.process"):
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            record = msgspec.json.decode(path.read_bytes(), type=_Record)
-            started = started_at(record.process.pid) if record.host == socket.gethostname() else None
-            if started is None or started != record.started:
-                continue
-            if record.process.role == "log":
-                found += _live_etcd(record.process)
-            elif record.process.role in ROLES:
-                found.append(record.process)
-            elif record.process.name == SIMULATION:
-                found += _live_ranks(folder, started)
+    for record in filter(None, map(_read_if_live, (folder / FOLDER).glob("*.process"))):
+        if record.process.role == "log":
+            found += _live_etcd(record.process)
+        elif record.process.role in ROLES:
+            found.append(record.process)
+        elif record.process.name == SIMULATION:
+            with suppress(FileNotFoundError):
+                found += _live_ranks(folder, record.started)
     return sorted(found, key=lambda process: (ROLES.index(process.role), len(process.name), process.name))
 
 

@@ -1,0 +1,35 @@
+"""A stand-in for srun: one task for each host, on this machine. It knows only the options that the script uses."""
+
+import argparse
+import os
+import signal
+import subprocess
+import sys
+
+from livesteer.launch.hosts import expand_hosts
+from livesteer.launch.simulation import under_mpi
+
+parser = argparse.ArgumentParser(allow_abbrev=False)
+for flag in ("overlap", "no-kill", "label"):
+    parser.add_argument(f"--{flag}", action="store_true")
+for option in "mpi cpu-bind kill-on-bad-exit wait nodelist nodes ntasks ntasks-per-node output open-mode".split():  # noqa: SIM905
+    parser.add_argument(f"--{option}")
+parser.add_argument("command", nargs=argparse.REMAINDER)
+given = parser.parse_args()
+
+allocation = expand_hosts(os.environ["SLURM_JOB_NODELIST"])
+hosts = expand_hosts(given.nodelist) if given.nodelist else allocation
+assert set(hosts) <= set(allocation) and given.overlap
+
+if given.mpi != "none":
+    argv = under_mpi(given.command, len(hosts), hosts)
+    os.execv(argv[0], [word.replace("LIVESTEER_NODE=1", "SLURMD_NODENAME=1") for word in argv])
+
+assert int(given.nodes) == int(given.ntasks) == len(hosts)
+output = open(given.output, "a") if given.output else None  # noqa: SIM115
+tasks = [
+    subprocess.Popen(given.command, env=os.environ | {"SLURMD_NODENAME": host}, stdout=output, stderr=output)
+    for host in hosts
+]
+signal.signal(signal.SIGTERM, lambda *_: [task.terminate() for task in tasks])
+sys.exit(max(abs(task.wait()) for task in tasks))

@@ -1,0 +1,106 @@
+"""A real cluster's commands, with loopback addresses for its hosts."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+import livesteer
+from livesteer.launch.claims import Claims
+from livesteer.launch.roster import started_at
+from livesteer.model.cluster import load_cluster, split_address
+from tests.support import wait_until
+from tests.system.support import CHURN, LIVESTEER, TIMEOUT_S, ps, running, wait_for_step
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.fixture
+def hosts():
+    """A port that is ours on 127.0.0.1, and three loopback addresses named after it, which no other test uses."""
+    with Claims() as claims:
+        port = split_address(claims.port("127.0.0.1"))[1]
+        yield port, [f"127.{port >> 8}.{port & 255}.{number}" for number in (1, 2, 3)]
+
+
+def certificate(folder, host):
+    argv = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", "1", "-subj", "/CN=gateway"]
+    argv += ["-addext", f"subjectAltName=IP:{host}", "-keyout", "key.pem", "-out", "cert.pem"]
+    subprocess.run(argv, cwd=folder, check=True, capture_output=True)
+    return ["--tls-cert", folder / "cert.pem", "--tls-key", folder / "key.pem"]
+
+
+def test_roles_run_from_copies_of_the_folder_under_supervision_and_tls(tmp_path, hosts):
+    port, (gateway, station, _) = hosts
+    tls, folder, copy = certificate(tmp_path, gateway), tmp_path / "run", tmp_path / "copy"
+    init = ["--nodes", "a", "--gateway-hosts", gateway, "--station-hosts", station, "--port", str(port)]
+    init += ["--dir", folder, "--shm-dir", tmp_path, "--ca", tmp_path / "cert.pem", "--own-cores"]
+    subprocess.run([*LIVESTEER, "init", *init], check=True)
+    shutil.copytree(folder, copy)
+    env = os.environ | {"LIVESTEER_DIR": str(copy), "LIVESTEER_NODE": "a"}
+    commands = {
+        "saltmarsh": [sys.executable, "-m", "saltmarsh", "--ranks", 2, "--steps", 0, *CHURN],
+        "agent": [*LIVESTEER, "agent"],
+        "station": [*LIVESTEER, "station"],
+        "gateway": [*LIVESTEER, "gateway", "--dir", folder, "--supervise", "--data", tmp_path / "disk", *tls],
+    }
+    with ExitStack() as stack:
+        started = {
+            name: stack.enter_context(running(argv, tmp_path / name, env=env)) for name, argv in commands.items()
+        }
+        with livesteer.connect(folder / "connection.json", timeout=180) as run:
+            wait_for_step(run)
+            ticket = run["water"].add("inflow", 3.0)
+            killed = ps(folder)["gateway0"]["pid"]
+            os.kill(killed, signal.SIGKILL)
+            wait_for_step(run, ticket.wait().step)
+            assert run["water"].min("inflow").value == 3
+        last = ps(folder)["gateway0"]["pid"]
+        assert last != killed and set(ps(copy)) == {"station0", "agent0"}
+        assert list((tmp_path / "disk").rglob("*.sqlite")) and not list(folder.rglob("*.sqlite"))
+
+        second = subprocess.run([*LIVESTEER, "station"], env=env, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert second.returncode == 1 and "already in use" in second.stderr and "Traceback" not in second.stderr
+        assert ps(copy)["station0"]["pid"] == started["station"].pid
+
+        for name, process in started.items():
+            process.terminate()
+            assert process.wait(TIMEOUT_S) == 0
+            assert "Traceback" not in (tmp_path / name).read_text()
+        assert started_at(last) is None
+
+
+def test_the_slurm_script_runs_and_resumes_a_job_with_a_stand_in_for_srun(tmp_path, hosts):
+    port, names = hosts
+    srun = tmp_path / "bin" / "srun"
+    srun.parent.mkdir()
+    srun.write_text(f'#!/bin/sh\nexec "{sys.executable}" "{Path(__file__).with_name("fake_srun.py")}" "$@"\n')
+    srun.chmod(0o700)
+    (tmp_path / "shm").mkdir()
+    env = os.environ | {"PATH": f"{srun.parent}:{os.environ['PATH']}", "SHM": str(tmp_path / "shm")}
+    env |= {"PORT": str(port), "CELL_SIZE": "1", "RUN": "run"}
+    model = ["saltmarsh", *CHURN, "--steps", 0, "--checkpoint-dir", "saved", "--pid-file", "ranks.json"]
+
+    for job, (nodes, words) in enumerate([("[1-2]", []), ("[2-3]", ["--resume"])], start=1):
+        env |= {"SLURM_JOB_ID": str(job), "SLURM_JOB_NODELIST": names[0][:-1] + nodes}
+        argv = ["bash", ROOT / "examples" / "steered.sbatch", *model, *words]
+        with running(argv, tmp_path / "job.out", env=env, cwd=tmp_path) as script:
+            wait_until(lambda: "From elsewhere" in (tmp_path / "job.out").read_text() or script.poll() is not None)
+            assert len(load_cluster(tmp_path / "run").stations) == 2
+            with livesteer.connect(tmp_path / "run" / "connection.json", timeout=180) as run:
+                wait_for_step(run)
+                wait_for_step(run, run["water"].add("inflow", 1.0).wait().step)
+                assert run["water"].min("inflow").value == job
+                assert {node.name: node.ranks for node in run.status().nodes} == {names[job - 1]: [0], names[job]: [1]}
+            pids = [process["pid"] for process in ps(tmp_path / "run").values()]
+            for rank in json.loads((tmp_path / "ranks.json").read_text()):
+                os.kill(rank["pid"], signal.SIGKILL)
+            assert script.wait(TIMEOUT_S) != 0
+        assert len(pids) == 5 and not any(map(started_at, pids))
+        assert list((tmp_path / "shm").iterdir()) == []
