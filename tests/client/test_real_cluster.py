@@ -50,6 +50,17 @@ def test_xarray_coordinates_are_where_the_samples_were_taken(run):
     assert sum(agree) > len(agree) / 2
 
 
+def test_a_window_is_the_same_whether_the_client_or_the_gateway_paints_it(run):
+    region = {"type": "Polygon", "coordinates": [[[-500, 0], [7000, 900], [3000, 7000], [-500, 0]]]}
+    for _ in range(2000):
+        here, there = (run["water"].window("level", region, **how) for how in ({}, {"packed": False}))
+        if here.step == there.step:
+            break
+    assert here.result.keys() == there.result.keys() and 0 < here.mask.sum() < here.mask.size
+    np.testing.assert_array_equal(here.value.mask, there.value.mask)
+    np.testing.assert_array_equal(here.value.data, there.value.data)
+
+
 def test_every_view_can_be_shown_and_converted(run):
     some = {"field": "level", "at": (10, 10), "start": (0, 0), "end": (900, 900)}
     some["id"] = int(run["gauges"].layout().value["id"][0])

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from contextlib import suppress
 from functools import partial
 from importlib import import_module
+from pkgutil import resolve_name
 from random import Random, SystemRandom
 from typing import Any
 
@@ -18,7 +19,7 @@ from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import Order
 from livesteer.client.places import Target, locate
-from livesteer.client.reply import Reply, shortfall
+from livesteer.client.reply import STOCK_WINDOW, Reply, shortfall
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
 from livesteer.model.entries import ENTRY_BYTES_MAX, Outcome
@@ -95,6 +96,8 @@ class Object(Declared):
     def _view_args(self, view: str, args: tuple[Any, ...], named: dict[str, Any]) -> dict[str, Any]:
         given = arguments.named(f"{self.spec.name}.{view}", self.view_params(view), args, named)
         arguments.encoded(given)
+        if self.spec.views[view].path == STOCK_WINDOW:
+            given.setdefault("packed", True)  # Each distinct cell is sent once, and the picture is made here.
         return given
 
 
@@ -239,6 +242,7 @@ async def open_run(
         await session.log_in(timeout_s)
         run = Run(session, timeout_s)
         if describe:
+            resolve_name(STOCK_WINDOW)  # Imported now, and not while the loop has queries to serve.
             with suppress(Unavailable):  # The run may not have begun. Its status and history can still be read.
                 await run.objects()
     except BaseException:

@@ -10,6 +10,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api
 
 GAPS_NAMED_MAX = 5
+STOCK_WINDOW = "livesteer.views.window:Window"
 
 
 def spans(numbers: list[int]) -> str:
@@ -45,8 +46,12 @@ class Reply:
         self.attempt, self.step, self.time, self.index = answer.attempt, answer.step, answer.time, answer.index
         self.result, self.missing, self.ended = answer.result, answer.missing, answer.ended
         self.complete = not answer.missing
-        self.value: Any = answer.result.get("value")
-        mask = answer.result.get("mask")
+        if "packed" in self.result and spec.views[view].path == STOCK_WINDOW:
+            from livesteer.views.window import unpack
+
+            self.result = unpack(spec, self.result)
+        self.value: Any = self.result.get("value")
+        mask = self.result.get("mask")
         if isinstance(self.value, np.ndarray) and isinstance(mask, np.ndarray) and mask.shape == self.value.shape:
             self.value = np.ma.masked_array(
                 self.value, mask, fill_value=np.nan if self.value.dtype.kind == "f" else None
