@@ -60,6 +60,7 @@ class Members:
     def kill(self, *indices: int) -> None:
         """As if the machines stopped, all at once."""
         supervisors = [self.supervisors.pop(index) for index in indices]
+        supervisors = [supervisor for supervisor in supervisors if supervisor.poll() is None]
         for supervisor in supervisors:
             supervisor.send_signal(signal.SIGSTOP)
         children = [child for supervisor in supervisors for child in psutil.Process(supervisor.pid).children()]

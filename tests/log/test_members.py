@@ -183,6 +183,7 @@ async def test_only_the_runs_credentials_are_let_in(members, tmp_path):
     await log.close()
 
     members.supervisors[0].kill()
+    members.supervisors[0].wait()
 
     async def ended():
         return members.pid(0) is None

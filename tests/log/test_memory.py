@@ -81,3 +81,14 @@ async def test_a_slow_gateway_gets_its_turn_beside_a_busy_one():
         await busy.save_outcomes(1, [Outcome(index + 1, 0) for index in range(busy.saved, busy.head)])
     assert await answer and slow.conflicts
     await asyncio.gather(busy.close(), slow.close())
+
+
+async def test_a_snapshot_that_its_writer_never_saved_is_made_on_opening(frequent_snapshots):
+    disk = MemoryDisk()
+    log = await CommandLog.open(MemoryStore(disk), "run")
+    for seq in range(1, 121):
+        await log.submit(command("a", seq))
+    await log.close()
+    lost, disk.snapshot = disk.snapshot, None
+    await (await CommandLog.open(MemoryStore(disk), "run", 1)).close()
+    assert lost and disk.snapshot == lost

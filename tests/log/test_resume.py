@@ -25,8 +25,8 @@ async def test_an_attempt_begins_once_and_unseals(log, reopen):
 
 async def test_steps_that_only_the_checkpoint_knows_are_saved(log):
     await fill(log, 5, [10])
-    await log.begin_attempt("n", await checkpoint(log, 20, [10, 12, 20]), [])
-    assert await steps(log) == [10, 12, 20]
+    await log.begin_attempt("n", replace(await checkpoint(log, 20, [10, 12, 20]), rejected=[2]), [])
+    assert await log.outcomes(0, 9) == [Outcome(1, 10), Outcome(2, 12, "rejected"), Outcome(3, 20)]
 
 
 async def test_contradicting_checkpoints_are_refused_and_change_nothing(log):

@@ -86,7 +86,11 @@ class CommandLog:
         """Reads the store to its end. The log then owns the store. `writer` tells gateways apart."""
         snapshot = await store.load_snapshot()
         log = cls(store, State.restore(snapshot) if snapshot else State.empty(run_id), run_id, writer)
-        await log._catch_up()
+        try:
+            await log._catch_up()
+        except BaseException:
+            await cancel(log._snapshotter)
+            raise
         store.watch(log._hear)
         log._worker = asyncio.create_task(log._work())
         return log
@@ -298,7 +302,8 @@ class CommandLog:
             self._written[record.writer] = self.position
             self._claims.pop(record.writer, None)
             idle = self._snapshotter is None or self._snapshotter.done()
-            if self._state.unsnapped_bytes == 0 and record.writer == self._writer and self._worker and idle:
+            owed = record.writer == self._writer or self._worker is None  # one met while opening was never saved
+            if self._state.unsnapped_bytes == 0 and owed and idle:
                 self._snapshotter = asyncio.create_task(self._snapshot(self.position, self._state.snapshot()))
         if found:
             try:

@@ -79,7 +79,8 @@ async def _check_steps(history: History, progress: Progress) -> list[Outcome]:
     lacking = range(saved + 1, progress.index + 1)
     if any(index not in steps for index in lacking):
         raise _contradiction(f"neither says at which steps commands {saved + 1} to {progress.index} applied")
-    return [Outcome(index, steps[index]) for index in lacking]
+    rejected = set(progress.rejected)
+    return [Outcome(index, steps[index], "rejected" if index in rejected else "applied") for index in lacking]
 
 
 async def _last_at_same_step(history: History, progress: Progress) -> int:

@@ -4,7 +4,7 @@ etcd has no tool for either. Its --force-new-cluster throws away the entries tha
 committed, and those can include acked ones: a follower hears of a commit only after the client does.
 
 A file is a series of frames: 8 bytes of length (the top byte counts padding), then a protobuf record of a kind, a
-running CRC-32C and data. The format is the same in etcd 3.4 to 3.6.
+running CRC-32C and data.
 """
 
 from __future__ import annotations

@@ -1,0 +1,61 @@
+# The log: etcd members whose disks may be old
+
+## Problem
+
+Raft is safe only if disks never forget. I tried it on etcd 3.4.23: ack 10 commands, copy member 1's disk, stop member
+0, ack 20 more, stop the rest, restore member 1's copy, and start 0 and 1 on their disks. They elected a leader and
+served a log of 10. One bad disk of three lost 20 acked commands, with no error.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Recognise an old disk, by a counter or file times | A restored image restores the evidence too |
+| Remove and re-add every returning member | Right while the others have a quorum, and used then. After a power loss nobody has one |
+| With no quorum, start whoever is there on their disks | The failure above |
+| Wait for all three, then start all on their disks | The old disk can still vote for the lagging one before the good one campaigns. Also, an old disk may hold an identity that has since been removed |
+| Wait for all three, and `--force-new-cluster` on the furthest | It drops entries that the disk doesn't know to be committed, and followers learn of a commit after the client does. Killing all three just after an ack and wiping the leader lost that command in 1 trial of 6 |
+| **The same, after marking the furthest disk's whole log committed** | Chosen. No loss in 6 trials, nor in the soak below |
+
+The last needs about 100 lines that read etcd's write-ahead log, and append one record to it. That ties us to an
+internal format, which I have tried only on 3.4.16 and 3.4.23. Committing the furthest log's tail is what a leader
+elected with that log would do. The record also sets a term above any that a member has seen, so that disks from
+before the restart never rank above disks from after it.
+
+A founder is at first the only voter, and an ack then would rest on one disk. So it starts on a private port, writes a
+`closed` key that every gateway transaction checks, restarts on the real port, and removes the key once a second voter
+has caught up. A new run starts in the same way, from three empty disks, so this path is used daily.
+
+Waiting supervisors answer on etcd's own client port. That needs no third port, and holding the port shows that the
+member's earlier etcd is dead.
+
+## What it costs
+
+- With one machine gone, a restart of a second stops commands until the third member is started again, if only with an
+  empty disk. Plain Raft would carry on, and would be right only if the restarted disk was current.
+- Every restart copies the whole log.
+- On an idle machine with a small log: 1.3 s to start, 0.6 s for one member to rejoin, and 2.0 s after all three were killed.
+
+## What went wrong
+
+- Two members that asked to join at once cost 3 s, because Raft silently drops a membership change proposed during
+  another. They now go in index order.
+- Killing the leader five times in 3 s made a healthy member conclude that the quorum was lost. Each election failed
+  the one read that had waited for it, and the next read ran into the next election. The result was a needless but safe
+  restart of all three. A failed read is now repeated at once.
+- Not fixed: a joining etcd sometimes answers nothing for 5.8 s. That is etcd's request timeout here, so I believe its
+  first proposal is dropped and retried. If it is the first joiner after a restart of all three, commands wait that much longer.
+
+## Soak
+
+Three seeds of 90 s, with three gateways appending throughout. Each round killed one to three members, wiped or rolled
+back at most one disk, and often killed members again in mid-recovery: 71 faults, 34 of them during a recovery. Every
+acked command was in the final log once, in order, at its index. The slowest return to three voters took 15.7 s; the
+two slow cases that I traced both had the pause above.
+
+These were process kills, which keep unsynced writes. Real power loss has not been tried.
+
+## Credentials
+
+etcd's passwords don't protect the peer port, so both ports use mutual TLS. The authority's Ed25519 key is derived from
+the run's secret, so each process makes its own certificate, and `cluster.json` stays the only file to distribute.
