@@ -39,7 +39,7 @@ export function key({ main, patches }, outlines) {
   const [name, colourOf] = outlines === "rank" ? ["rank", ofRank] : ["level", ofLevel];
   const keys = [...new Set(patches?.list.map((patch) => patch[name]))].sort((a, b) => a - b);
   if (keys.length > SWATCHES_MAX) items.push(count(keys.length, name));
-  else if (keys.length) items.push(name, ...keys.map((each) => swatch(colourOf(each), String(each))));
+  else if (keys.length) items.push(`patch ${name}`, ...keys.map((each) => swatch(colourOf(each), String(each))));
   return items;
 }
 
@@ -61,7 +61,7 @@ export function readout(scene, camera, pixel, at) {
   const parts = [scene.plane.names.map((name, i) => `${name} ${number(at[i], 12)}`).join(", ")];
   if (point) parts.push(`${point.set.spec.name} ${point.id}`);
   const patch = scene.patches?.list.findLast(({ box }) => holds(box, at));
-  if (patch) parts.push(`level ${patch.level} patch on rank ${patch.rank}`);
+  if (patch) parts.push(`patch level ${patch.level}, rank ${patch.rank}`);
   const value = scene.window ? sampleAt(scene.window, at) : point?.value;
   if (value === null) parts.push(scene.window.reply.missing.length ? "missing" : "no patch here");
   else if (value !== undefined) parts.push(`${scene.field} = ${quantity(value, unit, 5)}`);

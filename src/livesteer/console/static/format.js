@@ -46,14 +46,15 @@ export function limits(values, mask = null) {
   return [Math.floor(low / step) * step, Math.ceil(high / step) * step];
 }
 
-/** [0, 1, 2, 7] as "0–2, 7". */
-export function spans(numbers) {
+/** [0, 1, 2, 7] as "ranks 0–2, 7". */
+export function rankList(numbers) {
   const runs = [];
   for (const n of numbers) {
     if (runs.at(-1)?.[1] === n - 1) runs.at(-1)[1] = n;
     else runs.push([n, n]);
   }
-  return clip(runs.map(([first, last]) => (first === last ? first : `${first}–${last}`)).join(", "), 60);
+  const listed = runs.map(([first, last]) => (first === last ? first : `${first}–${last}`)).join(", ");
+  return `${numbers.length === 1 ? "rank" : "ranks"} ${clip(listed, 60) || "unknown"}`;
 }
 
 /** Any argument or result, in short. */
@@ -71,7 +72,7 @@ export function brief(value) {
 
 /** Which nodes a partial reply lacks, or "" if it is whole. */
 export function shortfall(missing) {
-  const named = missing.slice(0, 3).map((gap) => `${gap.node ?? "unknown node"} (ranks ${spans(gap.ranks)}): ${gap.reason}`);
+  const named = missing.slice(0, 3).map((gap) => `${gap.node ?? "unknown node"} (${rankList(gap.ranks)}): ${gap.reason}`);
   if (missing.length > 3) named.push(`${missing.length - 3} more`);
   return named.length ? `Missing ${named.join("; ")}` : "";
 }

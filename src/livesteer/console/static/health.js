@@ -1,8 +1,9 @@
 // The run's progress in the header, and the health of the steering tree beside the map.
 
 import { byId, describe, make } from "./dom.js";
-import { clip, count, number, percent, spans } from "./format.js";
+import { clip, count, number, percent, rankList } from "./format.js";
 
+const NOUNS = { mesh: ["patch", "patches"], points: ["point"] };
 const TONES = { ok: "", silent: "warn" };
 const toneOf = (state) => TONES[state] ?? "bad";
 
@@ -11,17 +12,18 @@ export function showState(state) {
   document.body.classList.toggle("offline", state === "reconnecting");
 }
 
-export function showStatus(status) {
+export function showStatus(status, objects) {
   const { step, time, step_s, attempt, overhead, budget } = status;
   showState(status.state);
   const progress = step === null ? [] : [["step", String(step)], ["time", number(time, 6)], ["per step", `${number(1000 * step_s, 3)} ms`]];
-  const pieces = Object.entries(status.pieces).filter(([, n]) => n > 1).slice(0, 3);
-  const sizes = pieces.map(([name, n]) => [clip(name, 20), count(n, "piece")]);
+  const whole = status.ranks_reachable === status.ranks;
+  const counted = objects.filter(({ name, kind }) => NOUNS[kind] && name in status.pieces).slice(0, 3);
+  const sizes = counted.map(({ name, kind }) => [clip(name, 20), `${whole ? "" : "≥ "}${count(status.pieces[name], ...NOUNS[kind])}`]);
   describe(byId("vitals"), [...progress, ...(attempt > 1 ? [["attempt", String(attempt)]] : []), ...sizes]);
   const reach = `${status.ranks_reachable} of ${count(status.ranks, "rank")} reachable`;
   byId("health").replaceChildren(
-    make("h2", {}, "Health", make("span", { className: status.ranks_reachable < status.ranks ? "bad" : "quiet" }, reach)),
-    make("p", { className: overhead > budget ? "warn" : "" }, `Steering adds ${percent(overhead)} to step time, of ${percent(budget)} allowed`),
+    make("h2", {}, "Health", make("span", { className: whole ? "quiet" : "bad" }, reach)),
+    make("p", { className: overhead > budget ? "warn" : "" }, `Overhead ${percent(overhead)}, of a ${percent(budget)} budget`),
     make("meter", { max: budget, high: 0.9 * budget, value: overhead, ariaLabel: "Overhead" }),
     tree(status),
     ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
@@ -34,7 +36,7 @@ function tree({ stations, nodes, holding_up }) {
   const rows = [...Object.entries(stations), ...(cells.has(null) ? [[null, "lost"]] : [])].flatMap(([name, state]) => {
     const squares = (cells.get(name) ?? []).map((node) => {
       const tone = holding_up.includes(node.name) ? "bad" : toneOf(node.state);
-      return make("span", { className: `node ${tone}`, title: `${node.name}: ${node.state}, ranks ${spans(node.ranks)}` });
+      return make("span", { className: `node ${tone}`, title: `${node.name}: ${node.state}, ${rankList(node.ranks)}` });
     });
     return [make("dt", { className: toneOf(state) }, name ?? "out of touch"), make("dd", {}, ...squares)];
   });

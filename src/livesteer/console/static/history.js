@@ -1,7 +1,7 @@
 // Who changed what, at which step: the newest entries of the command log.
 
 import { byId, make } from "./dom.js";
-import { brief, count, spans } from "./format.js";
+import { brief, count, rankList } from "./format.js";
 
 const RECORDS_MAX = 100;
 
@@ -10,7 +10,7 @@ export function fate(outcome) {
   const { status, step, pieces, ranks, error } = outcome;
   const text = `${status.replace("_", " ")}${step === null ? "" : ` at step ${step}`}`;
   if (status === "applied") return { text, tone: "good", detail: pieces === null ? "" : count(pieces, "piece") };
-  return { text, tone: "bad", detail: `${error}${ranks.length ? ` (ranks ${spans(ranks)})` : ""}` };
+  return { text, tone: "bad", detail: `${error}${ranks.length ? ` (${rankList(ranks)})` : ""}` };
 }
 
 export class History {

@@ -15,21 +15,22 @@ const log = new History(link);
 const map = new MapView(link);
 const plots = new Plots(link, map);
 const steer = new Steer(link, map, () => (status.wake(), map.poller.wake()));
-let declared = "";
+let declared = [];
 
 const status = poll(link, 700, async () => {
   const answer = await link.ask("Inspect");
-  showStatus(answer);
+  showStatus(answer, declared);
   await log.follow(answer);
 });
 
 const catalogue = poll(link, 3000, async () => {
   const { objects } = await link.ask("Describe", { timeout_s: 5 });
-  if (encode(objects) === declared) return;
+  if (encode(objects) === encode(declared)) return;
   map.setObjects(objects);
   steer.setObjects(objects);
   await plots.setObjects(objects);
-  declared = encode(objects);
+  declared = objects;
+  status.wake();
 });
 
 function askForToken(problem) {

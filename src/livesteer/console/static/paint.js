@@ -42,30 +42,30 @@ function paintPatches(pen, camera, patches, outlines, bare) {
   for (const [key, group] of Map.groupBy(patches, (patch) => (byRank ? patch.rank : patch.level))) {
     const path = new Path2D();
     for (const { box } of group) {
-      const [x, y, width, height] = camera.rectangle(box);
-      path.rect(Math.round(x) + 0.5, Math.round(y) + 0.5, Math.round(x + width) - Math.round(x), Math.round(y + height) - Math.round(y));
+      const [left, bottom, right, top] = [box, box.slice(2)].flatMap((corner) => camera.toScreen(corner)).map(Math.round);
+      path.rect(left + 0.5, top + 0.5, right - left, bottom - top);
     }
     pen.strokeStyle = pen.fillStyle = byRank ? ofRank(key) : ofLevel(key);
     if (bare) pen.strokeStyle = QUIET;
     pen.lineWidth = 1;
-    pen.globalAlpha = 0.22;
-    if (byRank || bare) pen.fill(path);
-    pen.globalAlpha = byRank ? 0.85 : 0.42;
+    if (bare) pen.fill(path); // Over a field, even a faint fill would falsify its colours.
+    pen.globalAlpha = byRank ? 0.9 : 0.45;
     pen.stroke(path);
+    pen.globalAlpha = 1;
   }
-  pen.globalAlpha = 1;
 }
 
 function paintPoints(pen, camera, { list, values }, scale) {
   const few = list.length <= LABELS_MAX;
-  list.forEach(({ id, at }, i) => {
-    const [x, y] = camera.toScreen(at);
+  const pixels = list.map(({ at }) => camera.toScreen(at));
+  pixels.forEach(([x, y], i) => {
     Object.assign(pen, { fillStyle: values ? `rgb(${scale.rgb(values[i])})` : "white", strokeStyle: INK, lineWidth: 1 });
     pen.beginPath();
     pen.arc(x, y, (few ? 4 : 2) * (values ? 1.5 : 1), 0, 2 * Math.PI);
     pen.fill();
     if (list.length <= 1000) pen.stroke();
-    if (few) label(pen, String(id), x + 8, y - 5);
+    const crowds = ([otherX, otherY], j) => j !== i && Math.abs(otherX - x - 12) < 16 && Math.abs(otherY - y + 6) < 14;
+    if (few && !pixels.some(crowds)) label(pen, String(list[i].id), x + 8, y - 5);
   });
 }
 

@@ -83,6 +83,7 @@ async function read(link, source) {
 class Plot {
   #pairs = [];
   #attempt = 0;
+  #restMs = REST_MS;
   #unit = "";
   #at = null;
   #pointer = null;
@@ -114,12 +115,16 @@ class Plot {
     const { reply, at, pairs } = await read(this.link, this.source);
     if (reply.attempt !== this.#attempt) this.#pairs = []; // A resumed run takes its steps again.
     const last = this.#pairs.at(-1)?.[0] ?? -1;
-    this.#pairs = [...this.#pairs, ...pairs.filter(([step]) => step > last)].slice(-SAMPLES_MAX);
-    [this.#attempt, this.#unit, this.#at] = [reply.attempt, reply.result.unit, at];
+    const fresh = pairs.filter(([step]) => step > last);
+    // A series holds only so many steps, so a fast run must be asked more often.
+    const hurry = pairs.length > 1 && fresh.length > pairs.length / 2;
+    this.#restMs = Math.max(REST_MS / 8, Math.min(REST_MS, this.#restMs * (hurry ? 0.5 : 1.1)));
+    this.#pairs = [...this.#pairs, ...fresh].slice(-SAMPLES_MAX);
+    [this.#attempt, this.#unit, this.#at] = [reply.attempt, reply.result.unit, at ?? this.#at];
     if (pairs.length) say(this.latest, quantity(pairs.at(-1)[1], this.#unit));
     else say(this.latest, reply.missing.length ? "missing" : "nothing there", "bad");
     this.#paint();
-    return reply.ended ? 10 * REST_MS : REST_MS;
+    return reply.ended ? 10 * REST_MS : this.#restMs;
   }
 
   #paint() {
@@ -143,7 +148,7 @@ class Plot {
     pairs.forEach(([step, value], i) => {
       if (pairs[i - 1]?.[0] === step - 1 && Number.isFinite(pairs[i - 1][1])) return pen.lineTo(x(step), y(value));
       pen.moveTo(x(step), y(value));
-      pen.fillRect(x(step) - 1.25, y(value) - 1.25, 2.5, 2.5);
+      if (pairs[i + 1]?.[0] !== step + 1) pen.fillRect(x(step) - 1.25, y(value) - 1.25, 2.5, 2.5);
     });
     pen.stroke();
     if (this.#pointer === null) return;

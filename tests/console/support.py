@@ -1,0 +1,81 @@
+"""Working the console as a user does, with places given in the model's coordinates."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from re import Pattern
+
+from playwright.sync_api import Page, expect
+
+from livesteer.launch import LocalCluster
+
+Flat = tuple[float, float]
+
+SALTMARSH = ["--patches", "64", "--patch-size", "8", "--work", "20", "--regrid-every", "1"]
+MARGIN = {"left": 62, "top": 12, "right": 96, "bottom": 34}
+
+
+@dataclass
+class Console:
+    page: Page
+    size: Flat = (12000, 8000)  # of a domain that starts at the origin
+
+    def open(self, cluster: LocalCluster, token: str | None = None) -> Console:
+        self.page.goto(f"{cluster.urls[0]}/#token={token or cluster.token}")
+        return self.drawn()
+
+    def drawn(self) -> Console:
+        expect(self.page.locator("#shown")).to_contain_text("Step")
+        return self
+
+    def pixel(self, at: Flat) -> Flat:
+        """Where a place is on the page, while the map shows the whole domain."""
+        box = self.page.locator("#map").bounding_box()
+        width = box["width"] - MARGIN["left"] - MARGIN["right"]
+        height = box["height"] - MARGIN["top"] - MARGIN["bottom"]
+        scale = min(width / self.size[0], height / self.size[1])
+        return (
+            box["x"] + MARGIN["left"] + width / 2 + (at[0] - self.size[0] / 2) * scale,
+            box["y"] + MARGIN["top"] + height / 2 - (at[1] - self.size[1] / 2) * scale,
+        )
+
+    def hover(self, at: Flat) -> None:
+        self.page.mouse.move(*self.pixel(at))
+
+    def click(self, at: Flat) -> None:
+        self.page.mouse.click(*self.pixel(at))
+
+    def drag(self, start: Flat, end: Flat) -> None:
+        self.hover(start)
+        self.page.mouse.down()
+        self.page.mouse.move(*self.pixel(end), steps=3)
+        self.page.mouse.up()
+
+    def colours(self, at: Flat, side: int = 1) -> set[tuple[int, int, int]]:
+        """The colours in a square of pixels."""
+        script = """(canvas, [x, y, side]) => {
+            const { left, top } = canvas.getBoundingClientRect();
+            return [...canvas.getContext("2d").getImageData(x - left, y - top, side, side).data];
+        }"""
+        data = self.page.locator("#map").evaluate(script, [*self.pixel(at), side])
+        return set(zip(data[::4], data[1::4], data[2::4], strict=True))
+
+    def form(self, target: str, action: str, **values: object) -> None:
+        self.page.select_option("#target", target)
+        self.page.select_option("#action", action)
+        for name, value in values.items():
+            control = self.page.locator(f"#arguments [name={name}]")
+            if control.evaluate("control => control.tagName") == "SELECT":
+                control.select_option(str(value))
+            else:
+                control.fill(str(value))
+
+    def press(self, button: str) -> None:
+        self.page.get_by_role("button", name=button, exact=True).click()
+
+    def send(self, fate: str) -> None:
+        self.page.click("#send")
+        self.shows("#fate", fate)
+
+    def shows(self, selector: str, text: str | Pattern[str]) -> None:
+        expect(self.page.locator(selector)).to_contain_text(text)
