@@ -111,7 +111,8 @@ ZIGZAG = [[index, index % 2] for index in range(2000)] + [[2000, -1], [0, -1]]
         ("line", {"start": [0, 0], "end": [1, 1], "samples": 2.5}, "whole number"),
         ("line", {"start": [0, 0], "end": [1, 1], "samples": 10**9}, "at most 65536"),
         ("window", {"shape": [0, 5]}, "at least one row"),
-        ("window", {"shape": [10**5, 10**5]}, "over the limit"),
+        ("window", {"shape": [10**4, 10**4]}, "over the limit of 2097152"),
+        ("window", {"shape": [1, 10**5]}, "on a side"),
         ("window", {"shape": 5}, r"\[rows, columns\]"),
         ("window", {"axis": "x"}, "is 2-D"),
         ("window", {"offset": float("inf")}, "finite"),
@@ -154,6 +155,8 @@ def test_a_handler_declares_its_parameters_by_its_signature():
         ({"mode": "c"}, "choices are a, b"),
         ({"table": [[1], [2, 3]]}, "differ in length"),
         ({"table": [1, "2"]}, "array of numbers"),
+        ({"table": [[[[[1]]]]]}, "1 to 4 dimensions"),
+        ({"table": [[0] * 2000] * 2000}, "limit for a list"),
         ({"table": [[1, float("nan")]]}, r"table\[0, 1\] is nan"),
         ({"rate": True}, "must be a number"),
     ]:

@@ -57,7 +57,7 @@ def _added(field: Field, old: np.ndarray, value: float) -> np.ndarray:
     """A sum stops at the field's limit, and a value that is already past it is left alone."""
     low, high = limits(field, old.dtype)
     if old.dtype.kind == "f":
-        new = old.astype(np.float64) + value
+        new: np.ndarray = old.astype(np.float64) + value
     elif old.dtype.itemsize < 8:
         new = old.astype(np.int64) + int(max(-(2.0**40), min(value, 2.0**40)))
     else:
@@ -69,7 +69,7 @@ def _added(field: Field, old: np.ndarray, value: float) -> np.ndarray:
 def _write_cells(target: Target, field: str, region: Region, change: Change, values: Callable[[Stack], Any]) -> int:
     touched = []
     for stack in stacks(target.spec, target.part(), region):
-        hit = stack.mask.reshape(stack.shape[0], -1).any(1)
+        hit = np.logical_or.reduce(stack.mask.reshape(stack.shape[0], -1), 1)
         if hit.any():
             touched.append(stack if hit.all() else stack.only(hit))
     if not touched:

@@ -6,6 +6,7 @@ import inspect
 import math
 import types
 from collections.abc import Callable, Iterable, Mapping
+from itertools import chain
 from numbers import Integral, Real
 from typing import Annotated, Any, Literal, Union, get_args, get_origin, get_type_hints
 
@@ -20,6 +21,7 @@ TEXT_CHARS_MAX = 4096
 ARRAY_ITEMS_MAX = 1 << 21
 ARRAY_DIMS_MAX = 4
 SAMPLES_MAX = 1 << 21  # 16 MiB of float64
+SIDE_MAX = 1 << 14
 _INT_MAX = (1 << 63) - 1
 
 _TYPES: dict[Any, ParamType] = {
@@ -213,6 +215,8 @@ def _shape(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[int]:
     rows, columns = _int(spec, name, param, value[0]), _int(spec, name, param, value[1])
     if rows < 1 or columns < 1:
         raise BadRequest(f"{name} must have at least one row and one column, not {rows} x {columns}")
+    if rows > SIDE_MAX or columns > SIDE_MAX:
+        raise BadRequest(f"{name} {rows} x {columns} is over the limit of {SIDE_MAX} samples on a side")
     if rows * columns > SAMPLES_MAX:
         raise BadRequest(
             f"{name} {rows} x {columns} is over the limit of {SAMPLES_MAX} samples; gather the field instead"
@@ -220,19 +224,29 @@ def _shape(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[int]:
     return [rows, columns]
 
 
+def _from_lists(name: str, lists: Any) -> np.ndarray:
+    """Everything is looked at before NumPy sees it: one long string would make every element that long."""
+    items, shape = [lists], []
+    while (kinds := set(map(type, items))) and kinds <= {list, tuple, np.ndarray} and len(shape) < ARRAY_DIMS_MAX:
+        if any(not item.ndim for item in items if type(item) is np.ndarray):
+            break
+        lengths = set(map(len, items))
+        if len(lengths) > 1:
+            raise BadRequest(f"{name} must be a rectangular array: its rows differ in length")
+        shape.append(lengths.pop())
+        if math.prod(shape) > ARRAY_ITEMS_MAX:
+            raise BadRequest(f"{name} has over {ARRAY_ITEMS_MAX} numbers, which is the limit for a list")
+        items = list(chain.from_iterable(items))
+    if not all(issubclass(kind, (Real, np.bool_)) for kind in kinds):
+        raise BadRequest(f"{name} must be an array of numbers, with 1 to {ARRAY_DIMS_MAX} dimensions")
+    return np.array(items).reshape(shape)
+
+
 def check_array(spec: ObjectSpec, name: str, param: Param, value: Any) -> np.ndarray:
     """A rectangular array of finite numbers within the parameter's range."""
-    if not isinstance(value, np.ndarray):
-        items, inner, dims = 1, value, 0
-        while isinstance(inner, (list, tuple)) and inner and dims <= ARRAY_DIMS_MAX:
-            items, inner, dims = items * len(inner), inner[0], dims + 1
-        if items > ARRAY_ITEMS_MAX:
-            raise BadRequest(f"{name} has {items} numbers, and the limit in a list is {ARRAY_ITEMS_MAX}")
-        try:
-            value = np.array(value, ndmin=1) if isinstance(inner, (int, Real, list, tuple)) else None
-        except ValueError:
-            raise BadRequest(f"{name} must be a rectangular array: its rows differ in length") from None
-    if value is None or value.dtype.kind not in "biuf" or not 1 <= value.ndim <= ARRAY_DIMS_MAX:
+    if isinstance(value, (list, tuple)):
+        value = _from_lists(name, value)
+    if not isinstance(value, np.ndarray) or value.dtype.kind not in "biuf" or not 1 <= value.ndim <= ARRAY_DIMS_MAX:
         raise BadRequest(f"{name} must be an array of numbers, with 1 to {ARRAY_DIMS_MAX} dimensions")
     if value.size:
         least, greatest = value.min().item(), value.max().item()

@@ -1,7 +1,7 @@
 """The stock views.
 
-Only `answer` touches the compiled load_kernels, and it imports them on first use. So ranks, stations and gateways, which
-declare, plan, merge and finish, never load Numba.
+Only `answer` touches the compiled kernels, which it imports on first use. So ranks, stations and gateways never
+load Numba: they only declare, plan, merge and finish.
 """
 
 from __future__ import annotations

@@ -203,7 +203,8 @@ class _Axis:
     def slots(self, level: int) -> np.ndarray:
         if level not in self._slots:
             if self._cells is None:
-                self._cells = self._grid.indices(self._axis, _positions(*self._frame, self._count)[self._span])
+                low, high = self._frame
+                self._cells = self._grid.indices(self._axis, _positions(low, high, self._count)[self._span])
             cells = self._cells // self._grid.scales[level]
             slots = self._slots[level] = np.zeros(len(cells), np.intp)
             np.add.accumulate(cells[1:] != cells[:-1], dtype=np.intp, out=slots[1:])

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import partial
 from hashlib import blake2b
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from llvmlite import ir
@@ -24,7 +25,10 @@ _TYPES = {
     "IntTable": types.int64[:, ::1],
     "FloatTable": types.float64[:, ::1],
 }
-Ints = Floats = IntTable = FloatTable = np.ndarray
+Ints = np.ndarray
+Floats = np.ndarray
+IntTable = np.ndarray
+FloatTable = np.ndarray
 
 
 def _fingerprint() -> str:
@@ -35,17 +39,19 @@ def _fingerprint() -> str:
 
 
 _FINGERPRINT = _fingerprint()
+_jit: Any = partial(cast(Any, njit), error_model="numpy", no_cfunc_wrapper=True)
 
 
 def kernel(function: Callable[..., Any]) -> Any:
     """Compile now, for the annotated types alone, so that no query ever waits for the compiler."""
     signature = tuple(_TYPES[hint] for name, hint in function.__annotations__.items() if name != "return")
     function.__qualname__ += f"_{_FINGERPRINT}"  # names its files in the cache
-    return njit(signature, cache=True, error_model="numpy", no_cfunc_wrapper=True)(function)
+    return _jit(signature, cache=True)(function)
 
 
-# Helpers allocate nothing, so they can do without reference counts, which would cost more than their work.
-helper: Any = njit(error_model="numpy", _nrt=False, no_cpython_wrapper=True, no_cfunc_wrapper=True)
+# These are called only from kernels. A helper allocates nothing, so it can do without costly reference counts.
+allocating: Any = partial(_jit, no_cpython_wrapper=True)
+helper: Any = partial(allocating, _nrt=False)
 
 
 @intrinsic

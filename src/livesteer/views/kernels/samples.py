@@ -5,7 +5,6 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from livesteer.model.grid import COUNT, DENSITY, END, ORIGIN
@@ -14,6 +13,7 @@ from livesteer.views.kernels.access import (
     FloatTable,
     Ints,
     IntTable,
+    allocating,
     helper,
     kernel,
     load,
@@ -22,8 +22,6 @@ from livesteer.views.kernels.access import (
     prefetch,
     value_at,
 )
-
-_allocating: Any = njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True)
 
 
 @helper
@@ -164,8 +162,7 @@ def trace(
     return cells, found
 
 
-# A layer of its own costs a pass when the window is put together, so a level that saves fewer values joins the finest.
-LAYER_SAVES_MIN = 4096
+_SMALL = 4096  # cells in a layer
 _AHEAD = 64  # entries of a script that are fetched before they are read
 
 # Columns of a hit: a patch, the window's columns and rows that fall in it, and its layer.
@@ -174,7 +171,7 @@ _PATCH, _LEFT, _RIGHT, _TOP, _BOTTOM, _LAYER = range(6)
 _ROWS, _COLUMNS, _ROW0, _COLUMN0, _HEIGHT, _WIDTH, _BITS, _BITS_END, _VALUES, _VALUES_END = range(1, 11)
 
 
-@_allocating
+@allocating
 def _sample_cells(axes: FloatTable, axis: int, low: float, high: float, count: int, first: int, end: int) -> Ints:
     cells, step = np.empty(end - first, np.int64), (high - low) / count
     for n in range(first, end):
@@ -182,7 +179,7 @@ def _sample_cells(axes: FloatTable, axis: int, low: float, high: float, count: i
     return cells
 
 
-@_allocating
+@allocating
 def _hits(patches: IntTable, groups: IntTable, across: Ints, up: Ints, u: int, v: int, w: int, depth: int) -> IntTable:
     hits, count = np.empty((patches.shape[1], _LAYER + 1), np.int64), 0
     corners = np.empty(6, np.int64)
@@ -201,7 +198,7 @@ def _hits(patches: IntTable, groups: IntTable, across: Ints, up: Ints, u: int, v
     return hits[:count]
 
 
-@_allocating
+@allocating
 def _layers(cells: Ints, scales: Ints) -> Any:
     """For each level: each sample's slot among the distinct cells, and a finest cell inside each of those."""
     slots, inside = np.empty((len(scales), len(cells)), np.int64), np.empty((len(scales), len(cells)), np.int64)
@@ -220,13 +217,7 @@ def _cell(offset: int, scale: int) -> int:
     return offset // scale if scale & (scale - 1) else offset >> trailing_zeros(scale)
 
 
-@helper
-def _slots_in(hits: IntTable, hit: int, columns: IntTable, rows: IntTable, layer: int) -> int:
-    width = columns[layer, hits[hit, _RIGHT] - 1] + 1 - columns[layer, hits[hit, _LEFT]]
-    return width * (rows[layer, hits[hit, _BOTTOM] - 1] + 1 - rows[layer, hits[hit, _TOP]])
-
-
-@_allocating
+@allocating
 def _blocks(patches: IntTable, hits: IntTable, columns: IntTable, rows: IntTable, nested: bool) -> Any:
     """Turn hits from samples into their layers' slots. Returns a head for each level, and where its rows start."""
     levels = len(columns)
@@ -238,13 +229,11 @@ def _blocks(patches: IntTable, hits: IntTable, columns: IntTable, rows: IntTable
             columns[level, -1] + 1,
         )
         heads[level, _ROW0], heads[level, _COLUMN0] = rows.shape[1], columns.shape[1]
-    saved = np.zeros(levels, np.int64)
-    for n in range(len(hits)):
-        level = patches[LEVEL, hits[n, _PATCH]]
-        saved[level] += _slots_in(hits, n, columns, rows, levels - 1) - _slots_in(hits, n, columns, rows, level)
+    finest = heads[-1, _ROWS] * heads[-1, _COLUMNS]
     for n in range(len(hits)):
         layer = patches[LEVEL, hits[n, _PATCH]]
-        if not nested and saved[layer] < LAYER_SAVES_MIN:
+        # A layer of its own costs a pass when the picture is made, which pays only if it saves most of the bytes.
+        if not nested and (finest <= _SMALL or 3 * heads[layer, _ROWS] * heads[layer, _COLUMNS] > finest):
             layer = levels - 1
         left, right = columns[layer, hits[n, _LEFT]], columns[layer, hits[n, _RIGHT] - 1] + 1
         top, bottom = rows[layer, hits[n, _TOP]], rows[layer, hits[n, _BOTTOM] - 1] + 1
@@ -276,7 +265,7 @@ def _blocks(patches: IntTable, hits: IntTable, columns: IntTable, rows: IntTable
     return heads, starts
 
 
-@_allocating
+@allocating
 def _from_the_left(hits: IntTable, columns: int) -> Ints:
     order, before = np.empty(len(hits), np.int64), np.zeros(columns + 1, np.int64)
     for n in range(len(hits)):

@@ -6,7 +6,6 @@ import math
 from typing import Any
 
 import numpy as np
-from numba import njit
 
 from livesteer.model.grid import SPACING
 from livesteer.model.table import LEVEL, LO, STRIDE
@@ -148,7 +147,7 @@ def read_jobs(patches: IntTable, where: IntTable, jobs: IntTable, chosen: Ints) 
     return values
 
 
-@njit(fastmath={"reassoc"}, _nrt=False, no_cpython_wrapper=True, no_cfunc_wrapper=True)
+@helper(fastmath={"reassoc"})
 def _sum(values: Floats) -> float:
     total = 0.0
     for n in range(len(values)):
@@ -156,7 +155,7 @@ def _sum(values: Floats) -> float:
     return total
 
 
-@njit(fastmath=True, _nrt=False, no_cpython_wrapper=True, no_cfunc_wrapper=True)
+@helper(fastmath=True)
 def _greatest(values: Floats, sign: float) -> float:
     """Of values that are all finite."""
     greatest = sign * values[0]
