@@ -10,9 +10,9 @@ import livesteer
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control, pool
 from livesteer.frames.folder import NodeFolder, sweep
+from livesteer.model import budget
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
-from livesteer.rank import budget
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import Opening, Source
 
@@ -144,7 +144,7 @@ def test_writing_to_a_published_array_is_an_error(tmp_path):
     scene = Scene(tmp_path)
     scene.advance()
     with pytest.raises(livesteer.UsageError, match="written to after it was published"):
-        for scene.step in range(2, 6):  # noqa: B020
+        for scene.step in range(2, 6):
             scene.water["level"][...] += 1
             scene.publish()
 

@@ -3,9 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import importlib.util
-import os
 import zlib
 from time import monotonic, perf_counter
 from typing import Any
@@ -17,7 +15,7 @@ from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
 from livesteer.agent.staging import Stager
 from livesteer.frames import control, mailbox
-from livesteer.frames.fence import fence
+from livesteer.frames.fence import full_fence
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
@@ -44,7 +42,7 @@ class Agent:
         self._objects: list[bytes] = []
         self._reported = 0
         self._wanted: int | None = None
-        self._want_at = 0.0
+        self._want_at = self._entries_at = 0.0
         self._placed: tuple[int, bytes] = (0, b"")
         self._ballots, self._moved_at, self._stall = 0, 0.0, ""
         self.bulk_address = ""
@@ -68,7 +66,7 @@ class Agent:
         others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
         self._uplink = Uplink(cluster, self.node, [cluster.stations[self._home], *others], self._opened, self._receive)
         self._loop.add_reader(self.folder.doorbell, self._rung)
-        self._pulse = Pulse(cluster.heartbeat_s, self._tick)
+        self._pulse = Pulse(cluster.silence_s, self._tick)
 
     async def close(self) -> None:
         self._pulse.cancel()
@@ -86,9 +84,7 @@ class Agent:
         self._look()
 
     def _rung(self) -> None:
-        with contextlib.suppress(BlockingIOError):
-            os.read(self.folder.doorbell, 4096)
-        if not self.frames.readers:
+        if self.folder.answer_doorbell():
             self.frames.scan()
         self._look()
 
@@ -119,7 +115,7 @@ class Agent:
             last = min(self.frames.readers, key=_events)
             events = _events(last)
             self._box.ints[mailbox.ARMED] = last.rank
-            fence()
+            full_fence()
             if _events(last) == events and all(_events(reader) >= events for reader in self.frames.readers):
                 return
 
@@ -181,7 +177,11 @@ class Agent:
         # Ranks look once a step, so in a storm of commands there is no point in waking much more often.
         step_s = self.frames.readers[0].floats[control.STEP_S] if self.frames.readers else 0.0
         gap_s = min(max(step_s / 4, 0.02), 0.2) if self.meter.shared else 0.004
-        self._want_at = self._loop.time() + gap_s - 0.002
+        now, before = self._loop.time(), self._entries_at
+        self._entries_at = now
+        if now - before > 2 * gap_s:
+            return self._want()
+        self._want_at = now + gap_s - 0.002
         self._loop.call_later(gap_s, self._want)
 
     def _take_asks(self, asks: list[tree.Ask]) -> None:
@@ -204,7 +204,10 @@ class Agent:
             self.answerer.answer(waiting.pop())
             answered = True
         if answered:
-            self._uplink.send(tree.Parts(self.answerer.take_parts(), self.meter.pause_s(self.frames.readers)))
+            readers = self.frames.readers
+            self._uplink.send(
+                tree.Parts(self.answerer.take_parts(), self.meter.pause_s(readers), self.meter.rest_s(readers))
+            )
         if waiting:
             self._loop.call_later(0, self._work)
 

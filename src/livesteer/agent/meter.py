@@ -9,8 +9,10 @@ from time import monotonic, process_time
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
+from livesteer.model.budget import AGENT_BURST_S, FRAME_INTERVAL_S
 
-_PAUSE_S_MAX = 2.0
+_PAUSE_S_MAX, _STUCK_S = 30.0, 2.0
+_REST_S_MAX = 0.05
 
 
 class Meter:
@@ -50,12 +52,21 @@ class Meter:
         if not self.shared or not readers:
             return 0.0
         self.charge()
+        self._box.ints[mailbox.WORKED] += 1
         floats = readers[0].floats
         if not floats[control.SHARE] or readers[0].ints[control.ENDED]:
             return 0.0
         unseen_s = self._box.floats[mailbox.AGENT_CPU_S] - floats[control.AGENT_CPU_SEEN_S]
         debt_s = unseen_s + reserve_s - floats[control.CREDIT_S]
         since_s = monotonic() - floats[control.COUNTED_AT]
-        if since_s > max(4 * floats[control.STEP_S], _PAUSE_S_MAX):
+        if since_s > max(4 * floats[control.STEP_S], _STUCK_S):
             return 0.0  # the step is stuck, so there is nothing to slow down
         return min(max(debt_s / floats[control.SHARE] - since_s, 0.0), _PAUSE_S_MAX)
+
+    def rest_s(self, readers: list[RankReader]) -> float:
+        """Waking is dearer than answering, so as credit runs low the agent asks for fewer and larger batches."""
+        if not self.shared or not readers or not (floats := readers[0].floats)[control.SHARE]:
+            return 0.0
+        spent = 1 - floats[control.CREDIT_S] / (floats[control.SHARE] * AGENT_BURST_S)
+        longest_s = min(max(floats[control.STEP_S], FRAME_INTERVAL_S) / 2, _REST_S_MAX)
+        return longest_s * min(max(2 * spent - 0.2, 0.0), 1.0)

@@ -32,9 +32,16 @@ class NodeFolder:
             os.close(self._fd)
             raise
 
-    def ring(self) -> None:
+    def ring(self, newcomer: bool = False) -> None:
         with contextlib.suppress(BlockingIOError):
-            os.write(self.doorbell, b"!")
+            os.write(self.doorbell, b"+" if newcomer else b"!")
+
+    def answer_doorbell(self) -> bool:
+        """Whether a new rank was among those that rang."""
+        try:
+            return b"+" in os.read(self.doorbell, 65536)
+        except BlockingIOError:
+            return False
 
     def leave(self) -> None:
         os.close(self.doorbell)

@@ -19,7 +19,7 @@ _HEAD_BYTES = 4096
 _RECORD = struct.Struct("<Iq16s")
 
 # Integer words.
-EPOCH, END, STAGED, ARMED = range(4)
+EPOCH, END, STAGED, ARMED, WORKED = range(5)
 # Float words.
 WATCHED_UNTIL, AGENT_CPU_S, RANKS_PER_CORE, BUDGET = range(8, 12)
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from livesteer.frames import control, mailbox
 from livesteer.frames.control import Control, Head
-from livesteer.frames.fence import fence
+from livesteer.frames.fence import fence, full_fence
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.pool import Buffer, Pool
@@ -46,7 +46,7 @@ class FrameWriter:
         """Let the agent find this rank."""
         self.ints[control.HAVE], self.ints[control.APPLIED] = have, applied
         self._draft.rename(self._path)
-        self.folder.ring()
+        self.folder.ring(newcomer=True)
 
     def publish(self, serial: int, head: Head | None, buffers: list[Buffer]) -> None:
         """Keep a frame, taking over one hold on each buffer. With no head, this rank sits the frame out."""
@@ -86,7 +86,7 @@ class FrameWriter:
         fence()
         self.ints[control.APPLIED] = applied
         self.ints[control.EVENTS] += 1
-        fence()
+        full_fence()
         if self.mailbox.ints[mailbox.ARMED] == self._rank:
             self.folder.ring()
 

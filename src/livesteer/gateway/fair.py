@@ -8,6 +8,7 @@ aims them at whoever causes the overload.
 from __future__ import annotations
 
 import heapq
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from livesteer.gateway.caller import Caller
@@ -47,3 +48,15 @@ class FairQueue(Generic[_Item]):
         self._now, _, caller, item = heapq.heappop(self._heap)
         caller.queued_at.popleft()
         return item
+
+    def remove(self, unwanted: Callable[[_Item], bool]) -> list[_Item]:
+        kept, removed = [], []
+        for place in self._heap:
+            if unwanted(place[3]):
+                place[2].queued_at.popleft()
+                removed.append(place[3])
+            else:
+                kept.append(place)
+        if removed:
+            self._heap = sorted(kept)
+        return removed

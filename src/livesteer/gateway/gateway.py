@@ -118,7 +118,7 @@ class Gateway:
         if isinstance(message, tree.Parts):
             if message.pause_s:
                 self.queries.pause(message.pause_s)
-            self.fanout.take(child, message.parts)
+            self.fanout.take(child, message)
         elif isinstance(message, tree.Want):
             self._desk.want(child.link, message.after)
             self._feed()

@@ -30,11 +30,12 @@ from livesteer.wire.tree import More
 
 PARKED_MAX, FLIGHTS_MAX, WAITERS_MAX = 8192, 4096, 1024
 # Estimated CPU time in flight, on the busiest node. It must be well under the life of a frame.
-WINDOW_S, SHARED_WINDOW_S = 0.02, 0.01
+WINDOW_S, WINDOW_S_MAX = 0.02, 0.05
 _TRIES_MAX, _ROUNDS_MAX = 6, 4
-_SWEEP_S = 0.02
+_SWEEP_S, _PAUSE_WAITED_S = 0.02, 1.0
 _ROUND_S_PER_NODE, _ROUND_S_MAX = 2e-5, 0.01
-_REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 18
+_REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 20
+_TOO_LATE = "the query waited for its turn until its deadline"
 logger = logging.getLogger(__name__)
 
 
@@ -88,6 +89,7 @@ class Queries:
         self._newest: tuple[int, tree.Mark | None] = (0, None)
         self._scale: dict[str, float] = {}  # measured cost over estimated, by view
         self._flying_s = self._resume_at = 0.0
+        self._sweeps = 0
         self._pump_timer: asyncio.Handle | None = None
         self._sweep_timer: asyncio.Handle | None = None
 
@@ -139,6 +141,8 @@ class Queries:
                 return
             if (wait_s := self._queue.wait_s(waiter.caller, now)) is not None:
                 raise Overloaded("this client asks more than its share of what steering may cost", wait_s)
+            if self._resume_at > min(waiter.deadline, now + _PAUSE_WAITED_S):
+                raise Overloaded("steering has used its share of step time for now", self._resume_at - now)
             spec = self._picture.spec(query.object)
             if not waiter.path and query.view not in spec.views:
                 raise BadRequest(f"{spec.name} has no view {query.view[:100]!r}; it has {', '.join(spec.views)}")
@@ -173,7 +177,7 @@ class Queries:
         if now < self._resume_at - 0.001:
             self._pump_timer = self._loop.call_later(self._resume_at - now, self._resume)
             return
-        window_s = SHARED_WINDOW_S if self._picture.vitals.shared else WINDOW_S
+        window_s = min(max(self._picture.vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
         while self._picture.mark and self._flying_s < window_s:
             if self._retries:
                 flight = self._retries.popleft()
@@ -183,7 +187,7 @@ class Queries:
                 flight = self._queue.take()
                 waiter = flight.waiters[0]
                 if waiter.deadline < now:
-                    self._fail([waiter], Overloaded("the query waited for its turn until its deadline", 1.0))
+                    self._fail([waiter], Overloaded(_TOO_LATE, 1.0))
                     continue
                 if waiter.caller.gone or self._share(flight.key, waiter):
                     continue
@@ -259,8 +263,8 @@ class Queries:
         except Exception as error:
             self._land(flight)
             return self._fail(flight.waiters, error)
-        small = sum(getattr(value, "nbytes", 0) for value in result.values()) <= 4 * _REMEMBERED_BYTES_MAX
-        if self._joinable.get(flight.key) is flight and small:
+        size = sum(map(len, tally.partials)) + sum(getattr(value, "nbytes", 0) for value in result.values())
+        if self._joinable.get(flight.key) is flight and size <= _REMEMBERED_BYTES_MAX:
             self._remembered[flight.key] = (flight, result)
             if len(self._remembered) > _REMEMBERED_MAX:
                 del self._remembered[next(iter(self._remembered))]
@@ -341,6 +345,10 @@ class Queries:
         if overdue := [waiter for waiter in self._parked if waiter.deadline < now or waiter.caller.gone]:
             self._parked = [waiter for waiter in self._parked if not (waiter.deadline < now or waiter.caller.gone)]
             self._fail(overdue, Unavailable(self._why_parked()))
+        if self._queue and self._sweeps % 5 == 0:
+            late = [flight.waiters[0] for flight in self._queue.remove(lambda it: it.waiters[0].deadline < now)]
+            self._fail(late, Overloaded(_TOO_LATE, 1.0))
+        self._sweeps += 1
         for flight in list(self._flights):
             self._attend(flight, now)
         self._pump()

@@ -100,12 +100,12 @@ class Publisher:
     def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer]) -> dict[str, tuple[Ref, ...]]:
         assert self._writer
         pool, fields = self._writer.pool, {}
+        if not len(owner.columns()[0]):
+            return {}
         for turn, (field, declared) in enumerate(owner.stored.items(), serial):
             array, name = owner.arrays.get(field), (owner.key, field)
             if array is None:
-                if len(owner.columns()[0]):
-                    raise UsageError(f"{owner.spec.name}[{field!r}] must be bound to an array before it is published")
-                continue
+                raise UsageError(f"{owner.spec.name}[{field!r}] must be bound to an array before it is published")
             if field in owner.unchanged:
                 fields[field] = self._use(self._copies[name], buffers)
                 continue
@@ -114,7 +114,7 @@ class Publisher:
             if stacked and (buffer := pool.find(array)):
                 self._forget(name)
                 fields[field] = self._use(Copy(None, buffer, (pool.refer(buffer, array),)), buffers)
-                if isinstance(owner, Mesh) and not turn % len(owner.stored) and len(owner.layout.row):
+                if isinstance(owner, Mesh) and not turn % len(owner.stored):
                     self._post_sentinel(owner, field, buffer)
                 continue
             self._copy(name, None, [array] if stacked else _packed(owner, field))

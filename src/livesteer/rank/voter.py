@@ -10,15 +10,18 @@ from typing import Any
 import numpy as np
 
 from livesteer.frames import control, mailbox
+from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
+from livesteer.model.budget import FRAME_INTERVAL_S, Budget
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
 from livesteer.rank.ballot import Ballot
-from livesteer.rank.budget import FRAME_INTERVAL_S, Budget
 from livesteer.rank.comm import Communicator
 from livesteer.rank.ledger import Ledger
 
-_OWN = 9
+_VALUE, _ELAPSED, _COST, _COMMANDS, _FRAMES, _BEYOND_WAIT, _WAIT, _ACTIVITY, _BUDGET, _FIRST, _LAST, _OWN = range(12)
+# A rank with time to spare can still hold up a neighbour in mid-step, so this much of its cost always counts.
+_CHARGED_LEAST = 0.25
 _VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
 _DRIFT_STEPS = 4  # how far ranks may drift before a ballot of the library's own makes one wait
 _SLOW_STEP_S = 1.0
@@ -36,70 +39,82 @@ class Voter:
         self._cast_at = monotonic()
         self._cast_published = 0
         self._agent_cpu_s = writer.mailbox.floats[mailbox.AGENT_CPU_S] if writer else 0.0
-        self._waited_s = 0.0
+        self._relay_s = self._cost_s = self._wait_s = 0.0
+        self._costs = (0.0, 0.0, 0.0, 0.0, 0.0)
+        self._worked = 0
         self._request: Any = None
         self._calls_left = 0
 
     def cast(self, value: float, step: int) -> np.ndarray:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
         now, ledger = monotonic(), self._ledger
-        crowding, agent_s, watched, budget = 1.0, 0.0, False, math.inf
+        crowding, agent_s, activity, budget = 1.0, 0.0, 0, math.inf
         if writer := self._writer:
             box = writer.mailbox
-            news = box.ints[mailbox.STAGED] > ledger.have and not ledger.full
-            if news and not ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
-                box.rewind()
-            floats = box.floats
-            agent_cpu_s = floats[mailbox.AGENT_CPU_S]
-            agent_s, self._agent_cpu_s = max(agent_cpu_s - self._agent_cpu_s, 0.0), agent_cpu_s
-            crowding, watched = floats[mailbox.RANKS_PER_CORE] or 1.0, floats[mailbox.WATCHED_UNTIL] > now
-            budget = floats[mailbox.BUDGET] or budget
+            ints, floats = box.ints, box.floats
+            if ints[mailbox.STAGED] > ledger.have and not ledger.full:
+                self._take_staged(box)
+            agent_cpu_s, worked = floats[mailbox.AGENT_CPU_S], ints[mailbox.WORKED]
+            agent_s, self._agent_cpu_s = agent_cpu_s - self._agent_cpu_s, agent_cpu_s
+            activity, self._worked = 2 if worked != self._worked else floats[mailbox.WATCHED_UNTIL] > now, worked
+            crowding, budget = floats[mailbox.RANKS_PER_CORE] or 1.0, floats[mailbox.BUDGET] or budget
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
+        cost_s = self.spent_s * crowding + agent_s + self._relay_s
         _VOTES.pack_into(
             self._votes,  # type: ignore[arg-type]
             0,
             value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
             self._cast_at - now,
-            -(self.spent_s * crowding + agent_s + self._waited_s),
-            -(self.commands_s * crowding + self._waited_s),
+            -cost_s,
+            -self.commands_s * crowding - self._relay_s,
             -self.frames_s * crowding,
-            -watched,
+            self._wait_s - self._cost_s,  # these two are of the ballot before: a wait is known only afterwards
+            self._wait_s,
+            -activity,
             budget,
             step,
             -step,
             *self.ballot.cast(),
         )
-        self._cast_at, self._cast_published = now, self.published
-        self.spent_s = self.commands_s = self.frames_s = self._waited_s = 0.0
+        self._cast_at, self._cast_published, self._cost_s = now, self.published, cost_s
+        self.spent_s = self.commands_s = self.frames_s = self._relay_s = 0.0
         return self._votes
 
-    def count(self) -> float:
+    def count(self, waited: bool = True) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
-        votes, budget = self._votes.tolist(), self.budget
-        if votes[7] != -votes[8]:
-            raise UsageError(
-                f"ranks gave apply different steps at one boundary, from {votes[7]:.0f} to {-votes[8]:.0f}"
-            )
-        if votes[6] < math.inf:
-            budget.budget = votes[6]
-        budget.settle(-votes[1], -votes[2], -votes[3], -votes[4], votes[5] < 0)
+        votes, budget, now = self._votes.tolist(), self.budget, monotonic()
+        self._wait_s = now - self._cast_at if waited else 0.0
+        if votes[_FIRST] != -votes[_LAST]:
+            raise UsageError(f"ranks gave apply steps from {votes[_FIRST]:.0f} to {-votes[_LAST]:.0f} at one boundary")
+        if votes[_BUDGET] < math.inf:
+            budget.budget = votes[_BUDGET]
+        elapsed_s, cost_s, commands_s, frames_s, activity = self._costs
+        self._costs = (-votes[_ELAPSED], -votes[_COST], -votes[_COMMANDS], -votes[_FRAMES], -votes[_ACTIVITY])
+        felt = min(max((votes[_WAIT] - votes[_BEYOND_WAIT]) / cost_s, _CHARGED_LEAST), 1.0) if cost_s else 1.0
+        budget.settle(elapsed_s, cost_s * felt, commands_s * felt, frames_s * felt, activity)
+        budget.pass_time(-votes[_ELAPSED])
         if self.ballot.count(votes[_OWN:]):
-            started = monotonic()
             self.ballot.relay()
-            # The holder doesn't wait for anyone, so this is the relay's cost and not the ranks' imbalance.
-            self._waited_s = min(monotonic() - started, budget.budget * budget.step_s)
+            # On crowded cores this wait is mostly for other ranks' turns, so no more than a step's budget counts.
+            self._relay_s = min(monotonic() - now, budget.budget * budget.step_s)
         if writer := self._writer:
-            ints, floats = writer.ints, writer.floats
+            ints, floats, share = writer.ints, writer.floats, budget.total.fraction * budget.budget
             ints[control.PROVED], ints[control.HELD_ANYWHERE] = self._cast_published, self.ballot.highest
             ints[control.VOTING], ints[control.FORKED] = 0, self.ballot.forked
             ints[control.BALLOTS] += 1
-            floats[control.CREDIT_S], floats[control.SHARE] = (
-                budget.total.credit_s,
-                budget.total.fraction * budget.budget,
-            )
+            # The step just ended is settled at the next ballot; until then assume that as much of it was felt.
+            floats[control.CREDIT_S] = budget.credit_after(-votes[_ELAPSED], -(votes[_COST] - votes[_COMMANDS]) * felt)
             floats[control.COUNTED_AT], floats[control.AGENT_CPU_SEEN_S] = self._cast_at, self._agent_cpu_s
-            floats[control.STEP_S], floats[control.OVERHEAD] = budget.step_s, budget.overhead
-        return votes[0] if votes[0] > -math.inf else math.nan
+            floats[control.STEP_S], floats[control.OVERHEAD], floats[control.SHARE] = (
+                budget.step_s,
+                budget.overhead,
+                share,
+            )
+        return votes[_VALUE] if votes[_VALUE] > -math.inf else math.nan
+
+    def _take_staged(self, box: Mailbox) -> None:
+        if not self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
+            box.rewind()
 
     def vote_alone(self, step: int) -> bool:
         """For a solver with no reduction of its own: run a ballot over a few steps. True when one is counted.
@@ -131,4 +146,4 @@ class Voter:
         if self._request is not None:
             self._request.Wait()
             self._request = None
-            self.count()
+            self.count(waited=False)

@@ -21,7 +21,7 @@ from livesteer.wire.link import Link
 from livesteer.wire.tree import More
 
 UNMERGED_MAX = 4  # so few partials cost the gateway less to merge than they would cost here to decode and encode
-_LINGER_S = 0.05
+_LINGER_S = 0.08
 
 
 class Errand:
@@ -53,7 +53,7 @@ class Relay:
     def take(self, child: Child, message: tree.Parts) -> None:
         if message.pause_s:
             self._resume_at = max(self._resume_at, self._loop.time() + message.pause_s)
-        self._fanout.take(child, message.parts)
+        self._fanout.take(child, message)
 
     def _news(self, errand: Errand, tally: Tally) -> None:
         if tally.more != More.EXPECTED:

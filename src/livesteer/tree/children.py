@@ -41,6 +41,7 @@ class Child:
         self.holdings: dict[int, Holding] = {}  # by serial, oldest first
         self.newest = 0
         self.silent = False
+        self.rested_at = 0.0  # a child that is short of budget is sent nothing to do until then
 
     @property
     def heard(self) -> int:
@@ -213,7 +214,7 @@ class Children:
             elif silence_s > cluster.silence_s and not child.silent:
                 child.silent = True
                 self._owner.roster_changed(child)
-            if now - child.link.sent_at >= cluster.heartbeat_s * 0.75:
+            if now - child.link.sent_at >= cluster.heartbeat_s * 0.9 or silence_s > cluster.heartbeat_s * 1.75:
                 child.link.send(tree.Beat())
         for link, since in list(self._strangers.items()):
             if self._pulse.silence_s(since) > _GREETING_S or len(self._strangers) > _STRANGERS_MAX:

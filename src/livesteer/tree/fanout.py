@@ -25,6 +25,8 @@ class Fanout:
         self._loop = asyncio.get_running_loop()
         self._batches: dict[Child, list[tree.Ask]] = {}
         self._last_id = 0
+        self._flushing = False
+        self._wake_at = 0.0
 
     def ask(self, ask: tree.Ask, on_news: Callable[[Tally], None]) -> Tally:
         """Give `ask` an id and send it. `on_news` is called as parts come in, but never from here."""
@@ -47,7 +49,8 @@ class Fanout:
                     self.skipped += 1
                     continue
             (tally.late if child.silent else tally.expected).add(child)
-            if not self._batches:
+            if not self._flushing:
+                self._flushing = True
                 self._loop.call_soon(self._flush)
             self._batches.setdefault(child, []).append(ask)
             self.asked += 1
@@ -56,8 +59,9 @@ class Fanout:
     def close(self, tally: Tally) -> None:
         self.open.pop(tally.ask.id, None)
 
-    def take(self, child: Child, parts: list[tree.Part]) -> None:
-        for part in parts:
+    def take(self, child: Child, message: tree.Parts) -> None:
+        child.rested_at = self._loop.time() + message.rest_s
+        for part in message.parts:
             tally = self.open.get(part.id)
             if tally and (child in tally.expected or child in tally.late):
                 tally.add(child, part)
@@ -86,6 +90,12 @@ class Fanout:
         tally.on_news(tally)
 
     def _flush(self) -> None:
-        batches, self._batches = self._batches, {}
-        for child, asks in batches.items():
-            child.link.send(tree.Asks(asks))
+        self._flushing = False
+        now = self._loop.time() + 0.001
+        for child in [child for child in self._batches if child.rested_at <= now]:
+            child.link.send(tree.Asks(self._batches.pop(child)))
+        if self._batches:
+            wake_at = min(child.rested_at for child in self._batches)
+            if not now < self._wake_at <= wake_at:
+                self._wake_at = wake_at
+                self._loop.call_at(wake_at, self._flush)

@@ -45,7 +45,7 @@ class Tally:
     @property
     def proved(self) -> bool:
         """Whether the areas show that nothing can be missing."""
-        return self.found and self.area == self.ask.needed
+        return self.found and self.ask.needed is not None and self.area >= self.ask.needed
 
     @property
     def more(self) -> More:

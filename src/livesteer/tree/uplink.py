@@ -8,7 +8,6 @@ from collections.abc import Callable
 from typing import Any
 
 from livesteer.model.cluster import Cluster
-from livesteer.tree.pulse import Pulse
 from livesteer.wire import codec, tree
 from livesteer.wire.link import Link, dial
 
@@ -21,8 +20,10 @@ logger = logging.getLogger(__name__)
 class Uplink:
     """Dials `addresses` in order until one answers, and goes back to the first when that is there again.
 
-    A parent that falls silent is left, as one that resets is. If its successor falls silent too, the fault is
-    probably load, or ours, so the wait doubles and a slow network causes no storm of reconnections.
+    Waking costs a node more than anything else that an idle agent does, so a child speaks in answer to its parent's
+    beats, and has one timer, set for when silence would run out. A parent that falls silent is left, as one that
+    resets is. If its successor falls silent too, the fault is probably load, or ours, so the wait doubles and a slow
+    network causes no storm of reconnections.
     """
 
     def __init__(
@@ -42,7 +43,7 @@ class Uplink:
         self._lost = asyncio.Event()
         self._patience = 1
         self._silenced_at = -_CALM_S
-        self._pulse = Pulse(cluster.heartbeat_s / 2, self._tick)
+        self._watch: asyncio.Handle | None = None
         self._task = self._loop.create_task(self._keep())
 
     def send(self, message: tree.Message) -> None:
@@ -51,7 +52,6 @@ class Uplink:
 
     def close(self) -> None:
         self._task.cancel()
-        self._pulse.cancel()
         if self.link:
             self.link.close()
 
@@ -86,7 +86,7 @@ class Uplink:
             if not answered.done():
                 answered.set_result(None)
                 self._adopt(link, address)
-                self._on_message(link, message)
+                self._receive(link, message)
 
         def closed(link: Link) -> None:
             if not answered.done():
@@ -112,27 +112,37 @@ class Uplink:
         if self.link:
             self.link.close()
         logger.info("%s is linked to %s", self._name, address)
-        link.on_message, link.on_close = self._on_message, self._closed
+        link.on_message, link.on_close = self._receive, self._closed
         self.link = link
         self._lost.clear()
+        self._check(link, self._loop.time())
         self._on_open(link)
 
     def _closed(self, link: Link) -> None:
         self.link = None
+        if self._watch:
+            self._watch.cancel()
         self._lost.set()
         self._on_close(link)
 
-    def _tick(self) -> None:
-        link, now = self.link, self._loop.time()
-        if not link:
-            return
+    def _receive(self, link: Link, message: Any) -> None:
+        if type(message) is not tree.Beat:
+            self._on_message(link, message)
+        if link.heard_at - link.sent_at > self._cluster.heartbeat_s / 2 and type(message) is not tree.Asks:
+            link.send(tree.Beat())
+
+    def _check(self, link: Link, due_at: float) -> None:
+        now, cluster = self._loop.time(), self._cluster
         if now - self._silenced_at > _CALM_S * self._patience:
             self._patience = 1
-        if self._pulse.silence_s(link.heard_at) > self._cluster.silence_s * self._patience:
-            logger.warning("%s leaves a parent that has fallen silent", self._name)
-            if now - self._silenced_at < 2 * self._cluster.silence_s * self._patience:
-                self._patience = min(2 * self._patience, _PATIENCE_MAX)
-            self._silenced_at = now
-            link.close()
-        elif now - link.sent_at >= self._cluster.heartbeat_s * 0.75:
-            link.send(tree.Beat())
+        left_s = link.heard_at + cluster.silence_s * self._patience - now
+        if now - due_at > cluster.heartbeat_s / 2:  # it was this process that was held up: listen a little longer
+            left_s = max(left_s, 2 * cluster.heartbeat_s)
+        if left_s > 0.002:
+            self._watch = self._loop.call_later(left_s, self._check, link, now + left_s)
+            return
+        logger.warning("%s leaves a parent that has fallen silent", self._name)
+        if now - self._silenced_at < 2 * cluster.silence_s * self._patience:
+            self._patience = min(2 * self._patience, _PATIENCE_MAX)
+        self._silenced_at = now
+        link.close()

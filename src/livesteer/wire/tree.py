@@ -123,6 +123,7 @@ class Part(Struct, array_like=True):
 class Parts(Message):
     parts: list[Part]
     pause_s: float = 0.0  # how long the budget needs before more work is sent
+    rest_s: float = 0.0  # how long this child would like to be left, so that its next batch is larger
 
 
 class Want(Message):

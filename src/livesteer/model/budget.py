@@ -1,24 +1,35 @@
 """How much steering a step can afford.
 
 Every input comes from a ballot, so all ranks keep the same accounts and make the same choices. Each step waits
-for its slowest rank, so the cost that counts is the greatest anywhere. An account may go into debt for work that
-can't be split; nothing more is then spent until steps have paid it back. Commands and frames have accounts of their
-own, and agents on shared cores get what the two leave of the total, so no kind of work can starve another.
+for its slowest rank, so the cost that counts is the greatest anywhere, less what that rank would have spent waiting.
+An account may go into debt for work that can't be split; nothing more is then spent until steps have paid it back.
+Commands and frames have accounts of their own, and agents on shared cores get what the two leave of the total, so no
+kind of work can starve another.
 """
 
 from __future__ import annotations
 
 FRAME_INTERVAL_S = 0.04
+AGENT_BURST_S = 1.0  # agents may save up this long a stretch of their share
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 # Fractions of the budget. The rest is slack for costs that no clock in a rank sees, such as cache misses.
-_TOTAL, _COMMANDS, _FRAMES = 0.76, 0.35, 0.3
+_TOTAL, _COMMANDS, _FRAMES = 0.76, 0.35, 0.35
+_AGENTS_LEAST = 0.15  # of the total: what agents still get if the fixed costs alone are over it
 _SMOOTHING_S = 3.0
+
+
+# The most that any agent has been doing: nothing, answering lately, or working on the ranks' cores just now.
+IDLE, WATCHED, WORKING = range(3)
 
 
 class Account:
     def __init__(self, fraction: float, burst_s: float) -> None:
         self.fraction, self._burst_s = fraction, burst_s
         self.credit_s = 0.0
+
+    @property
+    def debt_s(self) -> float:
+        return max(-self.credit_s, 0.0)
 
     def settle(self, budget: float, elapsed_s: float, spent_s: float) -> None:
         share = self.fraction * budget
@@ -28,45 +39,61 @@ class Account:
 class Budget:
     def __init__(self, budget: float) -> None:
         self.budget = budget
-        self.total, self.commands, self.frames = Account(_TOTAL, 0.5), Account(_COMMANDS, 2.0), Account(_FRAMES, 1.0)
+        self.total, self.commands, self.frames = (
+            Account(_TOTAL, AGENT_BURST_S),
+            Account(_COMMANDS, 2.0),
+            Account(_FRAMES, 1.0),
+        )
         self.step_s = 0.0
         self._recent_s = self._recent_spent_s = 0.0
         self._command_s = 1e-3
         self._frame_s = self._since_step_s = 0.0
         self._since_frame_s = float("inf")
-        self._commands_unpaid = 0
+        self._commands_run = self._commands_voted = 0  # costs are settled two ballots after they are run
         self._watched = False
 
     @property
     def overhead(self) -> float:
         return self._recent_spent_s / max(self._recent_s - self._recent_spent_s, 1e-9)
 
-    def settle(self, elapsed_s: float, total_s: float, commands_s: float, frames_s: float, watched: bool) -> None:
-        self.total.settle(self.budget, elapsed_s, total_s)
+    def settle(self, elapsed_s: float, total_s: float, commands_s: float, frames_s: float, activity: float) -> None:
+        owed_s = self.commands.debt_s + self.frames.debt_s
         self.commands.settle(self.budget, elapsed_s, commands_s)
         self.frames.settle(self.budget, elapsed_s, frames_s)
-        if self._commands_unpaid and commands_s:
-            self._command_s += (commands_s / self._commands_unpaid - self._command_s) / 4
-            self._commands_unpaid = 0
+        # What commands and frames borrow comes out of the total as they repay it, so it doesn't stop queries.
+        due_s = total_s + owed_s - self.commands.debt_s - self.frames.debt_s
+        if activity < WORKING:
+            due_s = min(due_s, (1 - _AGENTS_LEAST) * self.total.fraction * self.budget * elapsed_s)
+        self.total.settle(self.budget, elapsed_s, due_s)
+        if self._commands_voted and commands_s:
+            self._command_s += (commands_s / self._commands_voted - self._command_s) / 4
+        self._commands_voted, self._commands_run = self._commands_run, 0
         if frames_s:
             self._frame_s += (frames_s - self._frame_s) / 4
         fading = _SMOOTHING_S / (_SMOOTHING_S + elapsed_s)
         self._recent_s = self._recent_s * fading + elapsed_s
         self._recent_spent_s = self._recent_spent_s * fading + total_s
+        self._watched = activity >= WATCHED
+
+    def pass_time(self, elapsed_s: float) -> None:
         self._since_frame_s += elapsed_s
         self._since_step_s += elapsed_s
-        self._watched = watched
+
+    def credit_after(self, elapsed_s: float, spent_s: float) -> float:
+        """The agents' credit, as it would be after a stretch that isn't settled yet."""
+        share = self.total.fraction * self.budget
+        return min(self.total.credit_s + share * elapsed_s - spent_s, share * AGENT_BURST_S)
 
     def count_steps(self, steps: int) -> None:
         step_s, self._since_step_s = self._since_step_s / steps, 0.0
         self.step_s += (step_s - self.step_s) / 8 if self.step_s else step_s
 
     def commands_affordable(self) -> int:
-        credit_s = self.commands.credit_s
+        credit_s = self.commands.credit_s - self._commands_voted * self._command_s
         return 0 if credit_s < 0 else 1 + int(credit_s / max(self._command_s, 1e-6))
 
     def count_commands(self, count: int) -> None:
-        self._commands_unpaid += count
+        self._commands_run += count
 
     def frame_due(self, news: bool) -> bool:
         """Whether to keep this step. `news` means that commands have applied since the last frame."""
