@@ -48,9 +48,8 @@ def main():
     loose = [replace(part, bounds={"speed": (None, part.bounds["speed"][1] * 1.2)}) for part in bounded]
     first = make_pieces(spec, bounded, 0, 0.0)
     first.cover()
-    print(
-        f"{first.count} patches; compiling the fused scan: {timed(fused, first, view.plan(spec, {'field': 'speed'}, 2).args)[1]:.0f}"
-    )
+    _, compiling = timed(fused, first, view.plan(spec, {"field": "speed"}, 2).args)
+    print(f"{first.count} patches; compiling the fused scan: {compiling:.0f}")
     print(f"{'':28}", *(f"{head:>8}" for head in ("mean", "median", "p99")))
     for per_frame in (2, 20):
         for name, given, keep in [

@@ -1,6 +1,7 @@
 """Mesh views when nodes are silent or many, tables are wrong, or the simulation brings its own view."""
 
-from typing import ClassVar
+import runpy
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -9,8 +10,7 @@ from msgspec.structs import replace
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import make_pieces
-from livesteer.model.spec import Field, ObjectSpec, Param
-from livesteer.model.view import View
+from livesteer.model.spec import Field, ObjectSpec
 from livesteer.views import reductions
 from livesteer.views.window import unpack
 from tests.views.meshes import Mesh, ask, on_nodes
@@ -138,22 +138,15 @@ def test_a_table_that_does_not_fit_its_arrays_is_never_read(columns, storage, ca
         ask(on_nodes(spec, [part], 1), "max", field="level")
 
 
-class Momentum(View):
-    params: ClassVar = {"region": Param(type="region"), "density": Param(1000.0, low=0)}
-
-    def evaluate(self, pieces, args):
-        stacks = pieces.stacks(args["region"])
-        return args["density"] * sum(stack["speed"][stack.mask].sum() * stack.cell_area for stack in stacks)
-
-    def merge(self, partials, args):
-        return sum(partials)
-
-
 @pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}])
-def test_a_simulations_own_view(shape, monkeypatch):
-    monkeypatch.setattr("tests.views.meshes.load_view", lambda path: Momentum())
+def test_the_manuals_own_view(shape, monkeypatch, tmp_path):
+    manual = (Path(__file__).parents[2] / "docs/views.md").read_text("utf-8")
+    example = manual.split("```python")[1].split("```")[0]
+    (tmp_path / "example.py").write_text(example.replace('"bed"', '"speed"'))
+    view = runpy.run_path(str(tmp_path / "example.py"))["WetArea"]()
+    monkeypatch.setattr("tests.views.meshes.load_view", lambda path: view)
     mesh = Mesh(2, **shape)
     nodes = on_nodes(mesh.spec, mesh.deal(5), 2)
     for region in (None, mesh.box(), mesh.polygon()):
-        values, areas, _ = mesh.cells("speed", region)
-        assert ask(nodes, "own:Momentum", region=region)["value"] == pytest.approx(1000 * values @ areas)
+        (level, areas, _), speed = mesh.cells("level", region), mesh.cells("speed", region)[0]
+        assert ask(nodes, "own:WetArea", region=region)["value"] == pytest.approx(areas[level - speed > 0.01].sum())

@@ -55,5 +55,5 @@ def describe(path: str) -> ViewSpec:
 
 
 def warm() -> None:
-    """Load the load_kernels, compiling them if this is their first use on the machine, so that no query waits for it."""
+    """Load the kernels, compiling them the first time on a machine, so that no query waits for that."""
     common.load_kernels()

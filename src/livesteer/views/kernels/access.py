@@ -78,8 +78,14 @@ def _prefetch(typing_context: Any, address: Any) -> Any:
     return types.none(types.int64), build
 
 
+@intrinsic
+def _trailing_zeros(typing_context: Any, number: Any) -> Any:
+    return number(number), lambda context, builder, signature, args: builder.cttz(args[0], ir.IntType(1)(0))
+
+
 load: Any = _load
 prefetch: Any = _prefetch
+trailing_zeros: Any = _trailing_zeros
 
 
 @helper

@@ -5,7 +5,6 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 
 from livesteer.model.grid import COUNT, DENSITY, END, ORIGIN
 from livesteer.model.table import GROUP, HI, LEVEL, LO, SCALE, STRIDE
@@ -20,6 +19,7 @@ from livesteer.views.kernels.access import (
     meets,
     origin,
     prefetch,
+    trailing_zeros,
     value_at,
 )
 
