@@ -1,0 +1,71 @@
+"""Trials by name, and what running one comes to."""
+
+from __future__ import annotations
+
+import shutil
+import time
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from msgspec import Struct
+
+from bench.waits import Steps
+from faults import recovery, scenarios
+from faults.checks import check
+from faults.stage import Setting, Stage, perform
+
+Scenario = Callable[[Stage], None]
+_LOG = ("log", "leader")
+
+# name: (gateways, scenario, how many of it a full campaign has); the longest first, so that lanes end together
+TRIALS: dict[str, tuple[int, Scenario, int]] = {
+    "singly-log": (3, partial(scenarios.singly, roles=_LOG), 1),
+    "singly-tree": (3, partial(scenarios.singly, roles=("gateway", "station", "agent")), 1),
+    "storm": (3, partial(scenarios.storm, faults=140), 3),
+    "storm-lone": (1, partial(scenarios.storm, faults=140), 3),
+    "singly-lone": (1, partial(scenarios.singly, roles=("gateway",)), 1),
+    "resumes": (3, scenarios.resumes, 1),
+    "resumes-lone": (1, scenarios.resumes, 1),
+    "paused": (3, scenarios.paused_node, 1),
+    "blackout": (3, scenarios.blackout, 1),
+    "end-gateways-frozen": (3, partial(scenarios.ending, kind="freeze", role="gateway"), 1),
+    "end-gateway-down": (1, partial(scenarios.ending, kind="down", role="gateway"), 1),
+    "end-agents-down": (1, partial(scenarios.ending, kind="down", role="agent"), 1),
+    "end-log-frozen": (3, partial(scenarios.ending, kind="freeze", role="log"), 1),
+    "targets": (3, partial(scenarios.singly, only=("down", "freeze"), rounds=3), 0),
+}
+
+
+class Result(Struct):
+    name: str
+    seed: int
+    seconds: float = 0.0
+    violations: list[str] = []
+    counts: dict[str, int] = {}
+    costs: list[recovery.Cost] = []
+    timings: dict[str, list[float]] = {}
+
+
+def run_trial(name: str, scenario: Scenario, setting: Setting, folder: Path) -> Result:
+    result, began = Result(name, setting.crowd.seed), time.monotonic()
+    folder.mkdir(parents=True)
+    try:
+        trial = perform(folder, setting, scenario)
+        verdict, steps = check(trial, setting), Steps.read(folder / "steps")
+    except Exception:
+        result.violations = [f"the trial could not be finished: {traceback.format_exc()}"]
+    else:
+        counts = Counter({"faults": len(trial.faults), "replies replayed": verdict.replayed})
+        counts["whole replies that no log can vouch for"] = verdict.unvouched
+        counts.update(f"queries {read.status}" for read in trial.reads)
+        counts.update(f"commands {sent.status}" for sent in trial.sent)
+        result.violations, result.counts = verdict.violations, dict(counts) | recovery.commands_met(trial)
+        result.costs, result.timings = list(recovery.costs(trial, steps)), trial.timings
+        result.timings["mean step"] = [float((steps.time[-1] - steps.time[0]) / len(steps.time))]
+    for disk in [*folder.glob("old-log*"), *folder.glob("run/runs/*/log[0-9]")]:
+        shutil.rmtree(disk)  # each is over 100 MB, and the exports hold what matters
+    result.seconds = time.monotonic() - began
+    return result

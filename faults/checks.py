@@ -1,0 +1,171 @@
+"""The promises, checked against a trial's record. Each check yields one line for each violation."""
+
+from __future__ import annotations
+
+import dataclasses
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+import msgspec
+
+import saltmarsh
+from bench import oracle, promises
+from bench.record import Header, Logged, Record
+from bench.workload import Load
+from faults.record import Attempt, Read, Sent, Trial
+from faults.stage import Setting
+from livesteer.log import read_script
+
+
+def _name(sent: Sent) -> str:
+    return f"client {sent.client}'s command {sent.number} ({sent.order.kind}, due at {sent.due:.3f})"
+
+
+def _describe(read: Read) -> str:
+    what = f"{read.question.kind} {read.question.field}".strip()
+    return f"client {read.client}'s {what} (sent at {read.sent:.3f}; attempt {read.attempt}, step {read.step})"
+
+
+def _mark(entry: Logged) -> float | None:
+    """The random number by which a command is known, with no trust in the log's own client names and numbers."""
+    if entry.name == "refine":
+        return entry.args["region"][0]
+    return entry.args.get("inflow", entry.args.get("value"))
+
+
+def _places(trial: Trial) -> dict[float | None, list[Logged]]:
+    places = defaultdict(list)
+    for entry in trial.history:
+        places[_mark(entry)].append(entry)
+    return places
+
+
+def logged_once(trial: Trial) -> Iterator[str]:
+    """Acked: in the log once, where the ack said. Refused or withdrawn: not there. Nothing else is."""
+    places = _places(trial)
+    if [entry.index for entry in trial.history] != list(range(1, len(trial.history) + 1)):
+        yield "the log's indices have a gap"
+    for sent in trial.sent:
+        found = [entry.index for entry in places.pop(sent.order.mark, [])]
+        if sent.status == "unknown":
+            yield f"{_name(sent)} was never settled: {sent.error}"
+        elif found != ([] if sent.status == "refused" else [sent.index]):
+            yield f"{_name(sent)} was {sent.status} with index {sent.index}, and the log has it at {found}"
+        if sent.code == "bad_request" and (sent.acked or "run has ended" not in sent.error):
+            yield f"{_name(sent)} is valid and {sent.status}, yet got BadRequest: {sent.error}"
+    for entries in places.values():
+        yield f"no client sent entry {entries[0].index}"
+
+
+def applied_once(trial: Trial) -> Iterator[str]:
+    """Each acked command has one step, which its client was told, or is reported as not applied."""
+    for sent in trial.sent:
+        if sent.index is None or sent.index > len(trial.history):
+            continue
+        entry = trial.history[sent.index - 1]
+        if sent.confirmed is None:
+            if sent.code != "bad_request":
+                yield f"{_name(sent)} was acked as {sent.index}, and its outcome never came: {sent.error}"
+        elif sent.index in trial.skipped:
+            if entry.status != "skipped":
+                yield f"{_name(sent)} was to be skipped, and the log says {entry.status}"
+        elif sent.status == "not_applied":
+            if entry.step is not None or trial.clean_end:
+                yield f"{_name(sent)} was reported as not applied (clean end: {trial.clean_end}); log: {entry.step}"
+        elif (sent.status, sent.step) != (entry.status, entry.step) or entry.status != "applied":
+            yield f"{_name(sent)} was {sent.status} at {sent.step}; the log says {entry.status} at {entry.step}"
+
+
+def in_order(trial: Trial) -> Iterator[str]:
+    """One client's commands are logged as it sent them, and the log is applied from first to last."""
+    acked = sorted((sent for sent in trial.sent if sent.index), key=lambda sent: (sent.client, sent.number))
+    for first, second in pairwise(acked):
+        if first.client == second.client and first.index >= second.index:
+            yield f"{_name(second)} has index {second.index}, and the one before it {first.index}"
+    for first, second in pairwise(trial.history):
+        if second.step is not None and (first.step is None or first.step > second.step):
+            yield f"entry {second.index} applied at step {second.step}, and the one before it at {first.step}"
+
+
+def never_backwards(trial: Trial) -> Iterator[str]:
+    """A query shows no less than any reply or confirmation that its client had when it was sent."""
+    events = defaultdict(list)
+    for read in trial.reads:
+        if read.step >= 0:
+            events[read.client] += [(read.sent, True, read), (read.done, False, read)]
+    for sent in trial.sent:
+        if sent.status == "applied":
+            events[sent.client].append((sent.confirmed, False, sent))
+    for timeline in events.values():
+        seen, confirmed = (0, -1), 0
+        for _, sending, event in sorted(timeline, key=lambda item: item[:2]):
+            if isinstance(event, Sent):
+                confirmed = max(confirmed, event.index or 0)
+            elif not sending:
+                seen = max(seen, (event.attempt, event.step))
+            elif (event.attempt, event.step) < seen:
+                yield f"{_describe(event)} went backwards from {seen}"
+            elif event.index < confirmed:
+                yield f"{_describe(event)} shows {event.index} commands, after its client's {confirmed} was confirmed"
+
+
+def honest_gaps(trial: Trial) -> Iterator[str]:
+    """An incomplete reply names real ranks on their real nodes. No fault is blamed on the request."""
+    for read in trial.reads:
+        if read.status not in ("ok", "incomplete", "unavailable", "overloaded"):
+            yield f"{_describe(read)} is valid, yet got {read.status}: {read.error}"
+        elif read.flaw:
+            yield f"{_describe(read)} is incomplete, and {read.flaw}"
+        for gap in read.missing:
+            size = trial.attempts[read.attempt - 1].ranks
+            nodes = {f"node{rank * trial.nodes // size}" for rank in gap.ranks}
+            if not gap.ranks or max(gap.ranks) >= size or (gap.node and nodes != {gap.node}):
+                yield f"{_describe(read)} names the gap {gap}, in a run of {size} ranks"
+
+
+RECORD_CHECKS = (logged_once, applied_once, in_order, never_backwards, honest_gaps)
+
+
+@dataclasses.dataclass
+class Verdict:
+    violations: list[str]
+    replayed: int = 0
+    unvouched: int = 0  # whole replies that show commands whose steps no log kept; only their witnesses are checked
+
+
+def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt, verdict: Verdict) -> None:
+    """Every whole reply against a replay of the log, and `inflow` and `age` against what clients sent."""
+    script, usable, unsaved = read_script(attempt.log), [], []
+    last = number == len(trial.attempts)
+    for read in (read for read in trial.reads if read.status == "ok" and read.attempt == number):
+        expected = bisect_right(script.steps, read.step)
+        # Closing applies more commands at the last step, which has then been shown both without and with them.
+        closing = last and read.step == trial.steps and bisect_right(script.steps, read.step - 1) <= read.index
+        if read.index == expected:
+            usable.append(read)
+        elif (closing and read.index < expected) or (not last and read.index > len(script.steps)):
+            unsaved.append(read)
+        else:
+            verdict.violations.append(f"{_describe(read)} claims {read.index} commands; the log says {expected}")
+    logged = [
+        msgspec.structs.replace(entry, step=step, status="skipped" if entry.index in script.skipped else "applied")
+        for entry, step in zip(trial.history, script.steps, strict=False)
+    ]
+    record = Record(Header(Load(0), trial.grid, 0.0), ordered=trial.sent, logged=logged)
+    wrong = list(promises.foresee(record, usable + [read for read in unsaved if read.question.field != "inflow"]))
+    wrong += oracle.replay(setting.replay(attempt.log), trial.grid, usable, owners=number == 1)
+    verdict.violations += [f"{_describe(read)}: {symptom}" for read, symptom in wrong if symptom]
+    verdict.replayed += len(usable)
+    verdict.unvouched += len(unsaved)
+
+
+def check(trial: Trial, setting: Setting) -> Verdict:
+    verdict = Verdict([*trial.violations, *(line for each in RECORD_CHECKS for line in each(trial))])
+    for number, attempt in enumerate(trial.attempts, 1):
+        _check_attempt(trial, setting, number, attempt, verdict)
+    options = dataclasses.replace(setting.replay(trial.attempts[-1].log), ranks=2, steps=trial.steps)
+    if (checksum := saltmarsh.launch(options)["checksum"]) != trial.checksum:
+        verdict.violations.append(f"the run ended with checksum {trial.checksum}, and its replay with {checksum}")
+    return verdict

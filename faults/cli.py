@@ -1,0 +1,102 @@
+"""`python -m faults`: run trials side by side, and report what was violated and what each fault cost."""
+
+from __future__ import annotations
+
+import multiprocessing
+import os
+import secrets
+import shutil
+import tempfile
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+from queue import SimpleQueue
+from statistics import median
+
+import click
+import msgspec
+
+from faults.campaign import TRIALS, Result, run_trial
+from faults.clients import Crowd
+from faults.recovery import Cost
+from faults.stage import Setting
+from livesteer.launch.system import ONE_THREAD
+
+VIOLATIONS_SHOWN = 6
+
+
+def _spread(values: list[float], scale: float = 1.0, digits: int = 0) -> str:
+    figures = [median(values), max(values)] if len(values) > 1 else values
+    return " / ".join(f"{value * scale:.{digits}f}" for value in figures)
+
+
+def _report(results: list[Result]) -> None:
+    by_kind: dict[str, list[Cost]] = defaultdict(list)
+    timings: dict[str, list[float]] = defaultdict(list)
+    counts: Counter[str] = Counter()
+    for result in results:
+        counts.update(result.counts)
+        for cost in result.costs:
+            by_kind[cost.what + " *" * cost.from_healing].append(cost)
+        for what, values in result.timings.items():
+            timings[what] += values
+    if by_kind:
+        print("\nLongest wait in ms for a single fault, median / worst. * counts from the healing.")
+        print(f"{'':34}{'n':>3}{'query':>14}{'ack':>14}{'applied':>14}{'step ratio':>14}{'longest step':>14}")
+    for what, costs in sorted(by_kind.items()):
+        waits = [_spread([getattr(it, name) for it in costs], 1e3) for name in ("query_s", "ack_s", "applied_s")]
+        steps = _spread([it.step_ratio for it in costs], digits=2), _spread([it.step_max_ms for it in costs])
+        print(f"{what:34}{len(costs):3}" + "".join(f"{cell:>14}" for cell in (*waits, *steps)))
+    print("\nIn seconds unless named, median / worst.")
+    for what, values in sorted(timings.items()):
+        print(f"{what:56}{len(values):5}{_spread(values, digits=3):>18}")
+    print()
+    for what, count in sorted(counts.items()):
+        print(f"{what:56}{count:9}")
+    broken = sum(len(result.violations) for result in results)
+    print(f"\n{counts['faults']} faults in {len(results)} trials: {broken} violations.")
+
+
+@click.command(epilog=f"Trials: {', '.join(TRIALS)}. With none named, a campaign of over 1,000 faults runs.")
+@click.argument("names", nargs=-1, type=click.Choice(list(TRIALS)), metavar="[TRIAL]...")
+@click.option("--seed", type=click.IntRange(0), help="Of the first trial; the others count up. Default: a new one.")
+@click.option("--lanes", type=click.IntRange(1), default=3, show_default=True, help="Clusters side by side.")
+@click.option("--rate", type=click.FloatRange(1), default=400.0, show_default=True, help="Queries a second, each.")
+@click.option("--peak", is_flag=True, help="Peak load: 2,000 queries a second from 200 clients. Use one lane.")
+@click.option("--out", type=click.Path(path_type=Path), help="A new folder for records and logs. Default: temporary.")
+def main(names: tuple[str, ...], seed: int | None, lanes: int, rate: float, peak: bool, out: Path | None) -> None:
+    """Inject seeded faults into local clusters under load, and check every reply and command.
+
+    A lane needs nearly three cores. The exit status is 1 if any promise was broken; the records are then kept.
+    """
+    os.environ.update(ONE_THREAD)
+    if out and out.exists():
+        raise click.UsageError(f"{out} exists; name a new folder")
+    first = secrets.randbelow(10**6) if seed is None else seed
+    folder = out.absolute() if out else Path(tempfile.mkdtemp(prefix="faults-"))
+    plan = names or [name for name, (_, _, count) in TRIALS.items() for _ in range(count)]
+    cores, free = sorted(os.sched_getaffinity(0)), SimpleQueue[int]()
+    for lane in range(lanes):
+        free.put(cores[-1 - lane % len(cores)])
+
+    def play(name: str, seed: int) -> Result:
+        gateways, scenario, _ = TRIALS[name]
+        crowd = Crowd(seed, 2000.0, 200, processes=6) if peak else Crowd(seed, rate)
+        setting = Setting(crowd, gateways, core=free.get())
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+            result = process.submit(run_trial, name, scenario, setting, folder / f"{name}-{seed}").result()
+        free.put(setting.core)
+        counts = (
+            f"{result.counts.get('faults', 0)} faults in {result.seconds:.0f} s, {len(result.violations)} violations"
+        )
+        print(f"{name} --seed {seed}: {counts}", *result.violations[:VIOLATIONS_SHOWN], sep="\n    ", flush=True)
+        return result
+
+    with ThreadPoolExecutor(lanes) as threads:
+        results = list(threads.map(play, plan, range(first, first + len(plan))))
+    (folder / "results.json").write_bytes(msgspec.json.encode(results))
+    _report(results)
+    if any(result.violations for result in results):
+        raise click.ClickException(f"the records and logs are in {folder}")
+    if not out:
+        shutil.rmtree(folder)

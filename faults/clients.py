@@ -1,0 +1,168 @@
+"""The load: one process of clients, which sends until its input is closed and then writes down what it got.
+
+Most clients send the benchmark's standard load, half of them about witness fields. A few more are writers. They
+pipeline commands, some with deadlines so short that any fault leaves them in doubt; they settle or withdraw those,
+and read back what they wrote. So every fault meets commands at each stage of their way.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import gc
+import sys
+import time
+from collections.abc import Coroutine
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import msgspec
+import numpy as np
+import uvloop
+from msgspec import Struct
+
+import livesteer
+import livesteer.aio
+from bench.answers import compact, digest
+from bench.load import ask, send
+from bench.workload import Grid, Load, Order, Question, Schedule
+from faults.record import Read, Sent
+
+ROUND_S = 2.0  # of schedule made at a time
+QUERY_S = 4.0
+PATIENT_S = 90.0
+WRITER_DEADLINES_S = (0.1, 0.4, PATIENT_S, PATIENT_S)
+WITHDRAWN_SHARE = 0.3
+
+
+class Crowd(Struct, frozen=True):
+    seed: int
+    rate: float = 400.0
+    clients: int = 40
+    command_rate: float = 4.0
+    writers: int = 4
+    writer_rate: float = 8.0  # commands a second from each
+    processes: int = 2
+
+
+class Client:
+    def __init__(self, crowd: Crowd, number: int, run: Any) -> None:
+        self.reads: list[Read] = []
+        self.sent: list[Sent] = []
+        self._number, self._run, self._writes = number, run, number >= crowd.clients
+        self._random = Random(f"{crowd.seed} {number}")
+        self._tasks: set[asyncio.Task[None]] = set()
+        load = Load(crowd.seed, ROUND_S, 0.0, crowd.rate, crowd.clients, crowd.command_rate, witness=number % 2 == 1)
+        if self._writes:
+            load = Load(crowd.seed, ROUND_S, 0.0, 0.0, 1, crowd.writer_rate, "storm")
+        spec = run["water"].spec
+        self._schedule = Schedule(load, Grid(tuple(spec.domain), tuple(spec.cells)), number)
+
+    async def keep_sending(self) -> None:
+        start = time.time() + self._random.random() * ROUND_S / 4
+        while True:
+            await asyncio.sleep(start - time.time())
+            for at, what in self._schedule.requests():
+                await asyncio.sleep(start + at - time.time())
+                self._spawn((self._ask if isinstance(what, Question) else self._order)(what, start + at))
+            start += ROUND_S
+
+    async def finish(self) -> None:
+        while self._tasks:
+            await asyncio.gather(*self._tasks)
+        await self._run.close()
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        """A task that raises is kept, so that `finish` raises too."""
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(lambda done: done.exception() or self._tasks.discard(done))
+
+    async def _ask(self, question: Question, due: float) -> None:
+        read, reply = Read(self._number, question, due, time.time()), None
+        self.reads.append(read)
+        try:
+            reply = await ask(self._run["water"], question, QUERY_S)
+        except livesteer.SteeringError as error:
+            read.status, read.error, reply = error.code, str(error)[:300], getattr(error, "reply", None)
+        read.done = time.time()
+        if reply is not None:
+            read.attempt, read.step, read.index, read.missing = reply.attempt, reply.step, reply.index, reply.missing
+            if reply.complete:
+                read.answer = compact(question.kind, reply)
+            else:
+                read.flaw = flaw_in_part(question, reply)
+
+    async def _order(self, order: Order, due: float) -> None:
+        sent = Sent(self._number, len(self.sent) + 1, order, due, attempt_seen=self._run.session.seen.attempt)
+        self.sent.append(sent)
+        deadline_s = self._random.choice(WRITER_DEADLINES_S) if self._writes else PATIENT_S
+        try:
+            ticket = await self._until_logged(sent, deadline_s)
+            if ticket is None:
+                sent.status = "refused"
+                return
+            sent.acked, sent.status, sent.index = time.time(), "acked", ticket.index
+            outcome = await ticket.wait(timeout=PATIENT_S)
+        except livesteer.SteeringError as error:
+            sent.code, sent.error = error.code, str(error)[:300]
+            if sent.acked is None and error.ticket is None:
+                sent.status = "refused"
+            return
+        sent.confirmed, sent.status, sent.step = time.time(), outcome.status, outcome.step
+        if self._writes:
+            await self._ask(Question("window", "inflow", inset(order), (7, 11)), time.time())
+
+    async def _until_logged(self, sent: Sent, deadline_s: float) -> Any:
+        """The ticket, or None if the command was withdrawn."""
+        try:
+            return await send(self._run, sent.order, deadline_s)
+        except livesteer.SteeringError as error:
+            if (ticket := error.ticket) is None:
+                raise
+        sent.doubted = True
+        if self._random.random() < WITHDRAWN_SHARE and await ticket.withdraw(timeout=PATIENT_S):
+            return None
+        await ticket.settle(timeout=PATIENT_S)
+        return ticket
+
+
+def inset(order: Order) -> tuple[float, float, float, float]:
+    """The command's box, moved in a little so that no sample falls on a cell's edge."""
+    x0, y0, x1, y1 = order.box
+    return x0 + 0.0131, y0 + 0.0173, x1 - 0.0057, y1 - 0.0031
+
+
+def flaw_in_part(question: Question, reply: Any) -> str:
+    """What arrived must still come from the reply's step, and what didn't must not look like a value."""
+    if question.kind == "layout" or reply.value is None:
+        return ""
+    values, mask = np.asarray(np.ma.getdata(reply.value), float), np.asarray(reply.mask, bool)
+    if not np.isnan(values[mask]).all():
+        return "a missing sample is not NaN"
+    if question.kind in ("window", "line") and np.isnan(values[~mask]).any():
+        return "a sample is NaN but not masked"
+    if question.field == "age" and (values[~mask] != reply.step).any():
+        return f"its pieces come from steps {np.unique(values[~mask]).tolist()}"
+    return ""
+
+
+async def serve(connection: Path, crowd: Crowd, part: int, out: Path) -> None:
+    numbers = range(part, crowd.clients + crowd.writers, crowd.processes)
+    clients = [Client(crowd, n, await livesteer.aio.connect(connection, timeout=PATIENT_S)) for n in numbers]
+    digest([0.0])  # makes its table now
+    gc.freeze()
+    print("ready", flush=True)
+    senders = [asyncio.create_task(client.keep_sending()) for client in clients]
+    await asyncio.to_thread(sys.stdin.read)
+    for sender in senders:
+        if not sender.cancel():
+            sender.result()
+    await asyncio.gather(*(client.finish() for client in clients))
+    got = [read for client in clients for read in client.reads], [sent for client in clients for sent in client.sent]
+    out.write_bytes(msgspec.msgpack.encode(got))
+
+
+if __name__ == "__main__":
+    connection, crowd, part, out = sys.argv[1:]
+    uvloop.run(serve(Path(connection), msgspec.json.decode(crowd, type=Crowd), int(part), Path(out)))

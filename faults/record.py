@@ -1,0 +1,56 @@
+"""What a trial leaves to be checked. All times are Unix times."""
+
+from __future__ import annotations
+
+from msgspec import Struct
+
+from bench.record import Asked, Logged, Ordered
+from bench.workload import Grid
+from livesteer.wire.api import Gap
+
+
+class Read(Asked, tag="read"):
+    """A query. Its status is "ok", "incomplete" or an error's code."""
+
+    missing: list[Gap] = []  # noqa: RUF012
+    flaw: str = ""  # what is wrong with the pieces of an incomplete reply, which is not kept
+
+
+class Sent(Ordered, tag="sent"):
+    """A command. Its status is "refused" if the client was told that it will never apply."""
+
+    code: str = ""  # of the error that ended the wait
+    doubted: bool = False  # its deadline passed with its fate open, and its ticket was asked later
+    attempt_seen: int = 0  # the newest that its client knew of when it was sent
+
+
+class Fault(Struct):
+    kind: str
+    role: str  # the leader of the log is a role of its own
+    name: str
+    begun: float
+    healed: float = 0.0
+    alone: bool = False  # the cluster was healthy before it, and nothing else was done during it
+    spare: bool = False  # something else can do the victim's job, so service should not wait for the healing
+
+
+class Attempt(Struct):
+    ranks: int
+    log: str = ""  # an export, made after its ranks had gone and before the next began
+    ended: float = 0.0  # when its ranks were killed, or told to end
+
+
+class Trial(Struct):
+    grid: Grid
+    nodes: int
+    attempts: list[Attempt] = []
+    faults: list[Fault] = []
+    reads: list[Read] = []
+    sent: list[Sent] = []
+    history: list[Logged] = []  # as a gateway gave it at the very end
+    skipped: list[int] = []
+    steps: int = -1
+    checksum: str = ""
+    clean_end: bool = True  # no fault was active while the run ended
+    violations: list[str] = []  # seen by the scenario itself
+    timings: dict[str, list[float]] = {}  # seconds, measured by the scenario itself

@@ -1,0 +1,215 @@
+"""What is done to a cluster. The seed fixes the faults, their order and their lengths, though not what they meet."""
+
+from __future__ import annotations
+
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from typing import Any
+
+import numpy as np
+
+import livesteer
+from bench.waits import Steps
+from bench.workload import Question, sample_points
+from faults.injuries import LOSSES, inflicted, keep_old_disks, kinds
+from faults.stage import Stage
+from livesteer.launch.folder import LaunchError
+from livesteer.launch.placement import ranks_of_node
+
+HOLD_S = {"leader": 2.5}  # longer than the target for recovery, so that healing can't pass for a failover
+HOLD_S_USUAL, CALM_S = 1.5, 0.6
+BRIEF = ("kill", "restart", "reset")
+
+
+def _roles(stage: Stage) -> tuple[str, ...]:
+    return ("gateway", "station", "agent", *(("log", "leader") if stage.setting.gateways > 1 else ()))
+
+
+def _busiest(stage: Stage, role: str) -> str:
+    """Clients and agents stay where a failover took them, and losing an idle process would prove nothing."""
+    before = stage.network.sent_bytes.copy()
+    time.sleep(CALM_S / 2)
+    load: Counter[str] = Counter(dict.fromkeys(stage.cluster.names(role), 0))
+    for (sender, receiver), count in (stage.network.sent_bytes.copy() - before).items():
+        if receiver in load and sender.startswith(("client", "agent")):
+            load[receiver] += count
+    return load.most_common(1)[0][0]
+
+
+def _victim(stage: Stage, role: str) -> str:
+    draw = stage.random.randrange(1 << 30)
+    if role in ("gateway", "station"):
+        return _busiest(stage, role)
+    time.sleep(CALM_S / 2)
+    names = stage.cluster.names("agent" if role == "agent" else "log")
+    if role != "agent":
+        leader = stage.leader()
+        names = [name for name in names if (name == leader) == (role == "leader")] or names
+    return names[draw % len(names)]
+
+
+def singly(stage: Stage, roles: tuple[str, ...] = (), only: tuple[str, ...] = (), rounds: int = 1) -> None:
+    """Each kind of fault on each role, one at a time on a healthy cluster. Recovery times come from here."""
+    keep_old_disks(stage)
+    time.sleep(1.0)
+    plan = [(kind, role) for role in roles or _roles(stage) for kind in kinds(role, stage.setting.gateways)]
+    plan = [(kind, role) for kind, role in plan if not only or kind in only] * rounds
+    stage.random.shuffle(plan)
+    for kind, role in plan:
+        with inflicted(stage, kind, role, _victim(stage, role), alone=True):
+            time.sleep(HOLD_S.get(role, 1.0 if kind in BRIEF else HOLD_S_USUAL))
+        stage.wait(stage.ailment)
+        time.sleep(CALM_S)
+
+
+def storm(stage: Stage, faults: int) -> None:
+    """Waves of three to seven overlapping faults, with no wait for recovery between them.
+
+    The log is promised to survive the loss of one disk at a time, so another is lost only after a repair.
+    """
+    keep_old_disks(stage)
+    time.sleep(1.0)
+    random, gateways, whole = stage.random, stage.setting.gateways, True
+    roles = [role for role in _roles(stage) if role != "leader"]
+    victims = [(role, name) for role in roles for name in stage.cluster.names(role)]
+
+    def strike(kind: str, role: str, name: str, delay_s: float, length_s: float) -> None:
+        time.sleep(delay_s)
+        with inflicted(stage, kind, role, name):
+            time.sleep(length_s)
+
+    with ThreadPoolExecutor(len(victims)) as threads:
+        while len(stage.trial.faults) < faults:
+            wave, spare_log = [], random.random() < 0.5  # or commands would hardly ever get through
+            whole = whole or gateways == 1 or bool(stage.leader())
+            pool = [(role, name) for role, name in victims if not (spare_log and role == "log")]
+            for role, name in random.sample(pool, min(random.randint(3, 7), len(pool))):
+                kind = random.choice(kinds(role, gateways))
+                if kind in LOSSES:
+                    kind, whole = kind if whole else "kill", False
+                length_s = random.choice((0.05, 0.2, 0.5, 1.0)) * random.uniform(0.8, 1.3)
+                wave.append(threads.submit(strike, kind, role, name, random.uniform(0, 0.4), length_s))
+            for each in wave:
+                each.result()
+            time.sleep(random.choice((0.0, 0.2, 0.7)))
+    stage.note("whole again after a storm", stage.wait(stage.ailment))
+
+
+def blackout(stage: Stage) -> None:
+    """Two members of the log are killed, then all three, then every steering process at once."""
+    logs, everything = stage.cluster.names("log"), [it for it in stage.cluster.names() if not it.startswith("rank")]
+    for what, names in (("two members", logs[:2]), ("all members", logs), ("all steering", everything)):
+        with ExitStack() as stack:
+            for name in names:
+                stack.enter_context(inflicted(stage, "down", name.rstrip("0123456789"), name))
+            time.sleep(0.5)
+        if names:
+            stage.note(f"whole again after killing {what}", stage.wait(stage.ailment))
+            time.sleep(1.0)
+
+
+def paused_node(stage: Stage, rounds: int = 2) -> None:
+    """A node's ranks and agent freeze together, so the step is stuck."""
+    for node in stage.random.sample(range(stage.setting.nodes), rounds):
+        ranks = list(ranks_of_node(node, stage.trial.attempts[-1].ranks, stage.setting.nodes))
+        with ExitStack() as stack:
+            for role, index in [*(("rank", rank) for rank in ranks), ("agent", node)]:
+                stack.enter_context(inflicted(stage, "freeze", role, f"{role}{index}"))
+            named_s = stage.wait(lambda node=node: _unnamed(stage, f"node{node}"))
+            stage.note("status names a paused node", named_s)
+            argv = [sys.executable, "-m", "livesteer", "status", "--dir", stage.cluster.folder]
+            shown = subprocess.run(argv, capture_output=True, text=True, timeout=60).stdout
+            lines = [line for line in shown.lower().splitlines() if "held up by" in line and f"node{node}" in line]
+            stage.expect(lines, f"`livesteer status` does not say that node{node} holds up the step:\n{shown}")
+            for gateway in range(stage.setting.gateways):
+                with stage.connect(gateway, timeout=10.0) as run:
+                    _look_around(stage, run["water"], f"node{node}", ranks)
+        stage.wait(stage.ailment)
+        time.sleep(1.0)
+
+
+def _unnamed(stage: Stage, node: str) -> str | None:
+    with suppress(livesteer.SteeringError):
+        if (named := stage.status().holding_up) != [node]:
+            return f"status says that {named} hold up the step, not {node}"
+        return None
+    return "status does not answer"
+
+
+def _look_around(stage: Stage, water: Any, node: str, ranks: list[int]) -> None:
+    question = Question("window", "age", stage.trial.grid.box([1e-7, 2e-7, 1 - 3e-7, 1 - 5e-7]), (24, 36))
+    began = time.monotonic()
+    whole = water.window("age", region=question.box, shape=question.shape, allow_partial=True)
+    stage.note("query that touches a paused node", time.monotonic() - began)
+    gaps = [(gap.node, gap.ranks) for gap in whole.missing]
+    stage.expect(gaps == [(node, ranks)], f"with {node} paused, a whole window names {gaps}")
+    finished = int(Steps.read(stage.folder / "steps").step[-1])
+    stage.note("steps from a paused run's answer to its last step", finished - whole.step)
+    x, y = np.broadcast_arrays(*sample_points(question))
+    if region := whole.missing and whole.missing[0].region:
+        inside = (region[0] <= x) & (x <= region[2]) & (region[1] <= y) & (y <= region[3])
+        stage.expect(inside[whole.mask].all(), f"the region {region} leaves out samples that {node} holds")
+    stage.expect(region, f"the gap of paused {node} names no region")
+    for at in stage.random.sample(range(x.size), 40):
+        began = time.monotonic()
+        reply = water.probe("age", at=(x.flat[at], y.flat[at]), allow_partial=True)
+        touches = bool(whole.mask.flat[at])
+        stage.note(f"query that {'touches' if touches else 'avoids'} a paused node", time.monotonic() - began)
+        right = reply.step == whole.step and reply.complete != touches and (touches or reply.value == reply.step)
+        stage.expect(right, f"with {node} paused at step {whole.step}, a probe (touches: {touches}) gave {reply!r}")
+
+
+def resumes(stage: Stage, rounds: int = 4) -> None:
+    """A rank is killed, and the run resumes on another number of ranks.
+
+    Every other time a command is left behind. In the others, the gateways have not heard the last steps' outcomes.
+    """
+    for turn in range(rounds):
+        time.sleep(stage.random.uniform(1.0, 3.0))
+        attempt = stage.trial.attempts[-1]
+        with ExitStack() as stack:
+            if turn % 2:
+                for name in stage.cluster.names("agent"):
+                    stack.enter_context(inflicted(stage, "mute", "agent", name))
+                time.sleep(0.3)
+            attempt.ended = time.time()
+            with (
+                inflicted(stage, "kill", "rank", f"rank{stage.random.randrange(attempt.ranks)}"),
+                suppress(LaunchError),
+            ):
+                stage.cluster.wait_simulation(60.0)
+            time.sleep(0.3)
+            stage.end_attempt()
+            newest = stage.history()[-1].index
+            # The newest command may be in the newest checkpoint; one that is still to apply can't be.
+            skip = [] if turn % 2 else [_last_after_checkpoint(stage, newest)]
+            stage.resume(stage.random.choice([n for n in (2, 3, 4, 5, 7) if n != attempt.ranks]), skip)
+            time.sleep(stage.random.choice((0.0, 2.0)))
+        stage.wait(stage.ailment)
+        stage.note("resumed after a rank's death", time.time() - attempt.ended)
+
+
+def _last_after_checkpoint(stage: Stage, newest: int) -> int:
+    """A command that was applied, if any was since the last checkpoint, and otherwise one that is waiting."""
+    checkpointed = int(Steps.read(stage.folder / "steps").step[-1] + 1) // 100 * 100
+    later = [it.index for it in stage.history() if it.status == "applied" and it.step > checkpointed]
+    if later:
+        return later[-1]
+    stage.wait(lambda: None if stage.history()[-1].index > newest else "no command is logged while the ranks are dead")
+    return newest + 1
+
+
+def ending(stage: Stage, kind: str, role: str) -> None:
+    """The run ends while every process of one role has a fault."""
+    stage.trial.clean_end = False
+    with ExitStack() as stack:
+        stack.enter_context(stage.network.cut(("gateway", "station")))  # so that some commands are acked, and no more
+        time.sleep(0.4)
+        for name in stage.cluster.names(role):
+            stack.enter_context(inflicted(stage, kind, role, name))
+        stage.end_run()
+    time.sleep(2.0)

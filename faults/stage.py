@@ -1,0 +1,215 @@
+"""A local cluster behind proxies and under load: what a scenario acts on, and what it can ask about its health."""
+
+from __future__ import annotations
+
+import asyncio
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import msgspec
+
+import livesteer
+from bench.record import Logged
+from bench.workload import Grid
+from faults.clients import PATIENT_S, Crowd
+from faults.network import Network
+from faults.record import Attempt, Read, Sent, Trial
+from livesteer.launch import LocalCluster, Pins
+from livesteer.log import export_run
+from livesteer.log.etcd_client import connect as connect_etcd
+from livesteer.wire.api import Status
+from saltmarsh import Options
+from saltmarsh.options import flag
+
+ROOT = Path(__file__).parent.parent
+RECOVERY_S = 60.0
+
+
+class Stuck(Exception):
+    """The cluster did not recover, though every fault was healed."""
+
+
+@dataclass(frozen=True)
+class Setting:
+    crowd: Crowd
+    gateways: int = 3
+    nodes: int = 4
+    work: float = 10.0
+    core: int | None = None  # that all ranks share
+
+    @property
+    def problem(self) -> dict[str, Any]:
+        """Saltmarsh's options for the run and its replay. No fault lasts less than a few rebalances."""
+        mesh = {"patches": 256, "patch_size": 16, "regrid_every": 2, "move_fraction": 0.05, "upheaval_every": 16}
+        return mesh | {"seed": self.crowd.seed}
+
+    def replay(self, log: str) -> Options:
+        return Options(ranks=self.nodes, witness=True, replay=log, **self.problem)
+
+
+class Stage:
+    def __init__(self, folder: Path, setting: Setting, network: Network, cluster: LocalCluster) -> None:
+        self.folder, self.setting, self.network, self.cluster = folder, setting, network, cluster
+        self.random = Random(setting.crowd.seed)
+        self.urls = [f"http://{place.public}" for place in cluster.cluster.gateways]  # with no proxy
+        with self.connect(timeout=RECOVERY_S) as run:
+            spec = run["water"].spec
+        self.trial = Trial(Grid(tuple(spec.domain), tuple(spec.cells)), setting.nodes, [Attempt(setting.nodes)])
+
+    def connect(self, gateway: int | None = None, timeout: float = 2.0) -> Any:
+        urls = self.urls if gateway is None else self.urls[gateway]
+        return livesteer.connect(urls, token=self.cluster.token, timeout=timeout)
+
+    def status(self, gateway: int | None = None) -> Status:
+        with self.connect(gateway) as run:
+            return run.status()
+
+    def note(self, what: str, seconds: float) -> None:
+        self.trial.timings.setdefault(what, []).append(seconds)
+
+    def expect(self, condition: Any, violation: str) -> None:
+        if not condition:
+            self.trial.violations.append(violation)
+
+    def wait(self, obstacle: Callable[[], str | None]) -> float:
+        """Returns how long it took for the obstacle to go."""
+        began = time.monotonic()
+        while reason := obstacle():
+            if time.monotonic() > began + RECOVERY_S:
+                raise Stuck(f"after {RECOVERY_S:.0f} s, {reason}")
+            time.sleep(0.05)
+        return time.monotonic() - began
+
+    def ailment(self) -> str | None:
+        """Why the cluster is not yet as good as new."""
+        if self.setting.gateways > 1 and not self.leader():
+            return "the log lacks a voter or a leader"
+        for index in range(self.setting.gateways):
+            try:
+                status = self.status(index)
+            except livesteer.SteeringError as error:
+                return f"gateway{index} does not answer: {error}"
+            if status.problems:
+                return f"gateway{index} says: {status.problems}"
+            if status.attempt != len(self.trial.attempts) or status.state != "running":
+                return f"gateway{index} sees attempt {status.attempt} {status.state}"
+            if status.ranks_reachable < status.ranks or set(status.stations.values()) != {"ok"}:
+                return f"gateway{index} reaches {status.ranks_reachable} ranks, and stations {status.stations}"
+        return None
+
+    def leader(self) -> str | None:
+        """The log's leader, if every member is a voter that has caught up."""
+        return self.network.run(self._leader())
+
+    async def _leader(self) -> str | None:
+        etcd, leader = connect_etcd(self.cluster.cluster), None
+        with suppress(livesteer.SteeringError, TimeoutError):
+            try:
+                async with asyncio.timeout(2.0):
+                    found = None
+                    for index, url in enumerate(etcd.endpoints):
+                        await etcd.call_one(url, "kv/range", b'{"key": "AA=="}')  # which a learner refuses
+                        status = msgspec.json.decode(await etcd.call_one(url, "maintenance/status", b"{}"))
+                        found = f"log{index}" if status["header"]["member_id"] == status.get("leader") else found
+                    leader = found
+            finally:
+                await etcd.close()
+        return leader
+
+    def end_attempt(self) -> None:
+        """Keep the log as this attempt left it, since a later fork changes what a replay gives."""
+        path = self.folder / f"attempt{len(self.trial.attempts)}.sqlite"
+        data = self.cluster.data("gateway0") if self.setting.gateways == 1 else None
+        asyncio.run(export_run(self.cluster.folder, path, data))
+        self.trial.attempts[-1].log = str(path)
+
+    def resume(self, ranks: int, skip: Sequence[int]) -> None:
+        self.trial.attempts.append(Attempt(ranks))
+        self.trial.skipped += skip
+        words = [word for index in skip for word in ("--skip-command", str(index))]
+        self.cluster.start_saltmarsh([*(self.cluster.saltmarsh or ()), *words], ranks=ranks, resume=True)
+
+    def end_run(self) -> None:
+        """While the load goes on."""
+        if not self.trial.checksum:
+            self.trial.attempts[-1].ended = time.time()
+            summary = self.cluster.end_simulation()
+            self.note("end of the run", time.time() - self.trial.attempts[-1].ended)
+            self.trial.steps, self.trial.checksum = summary["steps"], summary["checksum"]
+
+    def history(self) -> list[Logged]:
+        with self.connect(timeout=RECOVERY_S) as run:
+            records = run.history(after=0, limit=1 << 30)
+        return [
+            Logged(it.index, it.command.key.partition("#")[0], it.command.name, it.command.args, step, status)
+            for it in records
+            for step, status in [(it.outcome.step, it.outcome.status) if it.outcome else (None, None)]
+        ]
+
+    @contextmanager
+    def loaded(self) -> Iterator[None]:
+        crowd, workers = self.setting.crowd, {}
+        with ExitStack() as stack:
+            for part in range(crowd.processes):
+                out = self.folder / f"clients{part}.msgpack"
+                words = [self.cluster.connection, msgspec.json.encode(crowd).decode(), str(part), out]
+                argv = [sys.executable, "-m", "faults.clients", *words]
+                worker = subprocess.Popen(argv, cwd=ROOT, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+                workers[out] = stack.enter_context(worker)
+                stack.callback(worker.kill)
+            for worker in workers.values():
+                worker.stdout.readline()
+            yield
+            for worker in workers.values():
+                worker.stdin.close()
+            for out, worker in workers.items():
+                if worker.wait(3 * PATIENT_S):
+                    raise RuntimeError("a client raised something other than a SteeringError; its error is above")
+                reads, sent = msgspec.msgpack.decode(out.read_bytes(), type=tuple[list[Read], list[Sent]])
+                self.trial.reads += reads
+                self.trial.sent += sent
+                out.unlink()
+
+
+def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -> Trial:
+    """Play a scenario under load. Every trial then recovers, and ends with commands in flight."""
+    options = setting.problem | {"work": setting.work, "step_log": folder / "steps", "checkpoint_every": 100}
+    with ExitStack() as stack:
+        network = Network()
+        stack.callback(network.close)
+        cluster = LocalCluster(
+            folder / "run",
+            nodes=setting.nodes,
+            ranks=setting.nodes,
+            cell_size=setting.nodes // 2,
+            gateways=setting.gateways,
+            saltmarsh=["--witness", *(word for name, value in options.items() for word in (flag(name), str(value)))],
+            pins=Pins(ranks=[] if setting.core is None else [setting.core]),
+            settings={"shared_cores": False},  # or the budget would turn most of the load away from so small a run
+            route=network.route,
+        )
+        stage = Stage(folder, setting, network, stack.enter_context(cluster))
+        with stage.loaded():
+            try:
+                stage.wait(stage.ailment)
+                time.sleep(1.0)
+                scenario(stage)
+                if not stage.trial.checksum:
+                    stage.wait(stage.ailment)
+                    time.sleep(1.0)
+            except Stuck as error:
+                stage.trial.violations.append(f"no recovery: {error}")
+                stage.trial.clean_end = False
+            stage.end_run()
+            time.sleep(0.5)
+        stage.trial.history = stage.history()
+        stage.end_attempt()
+    (folder / "trial.msgpack").write_bytes(msgspec.msgpack.encode(stage.trial))
+    return stage.trial
