@@ -26,12 +26,18 @@ export class Camera {
 
   toScreen([u, v]) {
     const { frame, centre, scale } = this;
-    return [frame.left + frame.width / 2 + (u - centre[0]) * scale, frame.top + frame.height / 2 - (v - centre[1]) * scale];
+    return [
+      frame.left + frame.width / 2 + (u - centre[0]) * scale,
+      frame.top + frame.height / 2 - (v - centre[1]) * scale,
+    ];
   }
 
   toModel([x, y]) {
     const { frame, centre, scale } = this;
-    return [centre[0] + (x - frame.left - frame.width / 2) / scale, centre[1] - (y - frame.top - frame.height / 2) / scale];
+    return [
+      centre[0] + (x - frame.left - frame.width / 2) / scale,
+      centre[1] - (y - frame.top - frame.height / 2) / scale,
+    ];
   }
 
   /** A box as x, y, width and height on the canvas. */

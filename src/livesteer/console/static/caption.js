@@ -61,7 +61,8 @@ export function readout(scene, camera, pixel, at) {
   const parts = [scene.plane.names.map((name, i) => `${name} ${number(at[i], 12)}`).join(", ")];
   if (point) parts.push(`${point.set.spec.name} ${point.id}`);
   const patch = scene.patches?.list.findLast(({ box }) => holds(box, at));
-  if (patch) parts.push(`patch level ${patch.level}, rank ${patch.rank}`);
+  const mayBeCovered = scene.spec.nested && scene.patches?.listed < scene.patches?.total;
+  if (patch && !mayBeCovered) parts.push(`patch level ${patch.level}, rank ${patch.rank}`);
   const value = scene.window ? sampleAt(scene.window, at) : point?.value;
   if (value === null) parts.push(scene.window.reply.missing.length ? "missing" : "no patch here");
   else if (value !== undefined) parts.push(`${scene.field} = ${quantity(value, unit, 5)}`);

@@ -14,7 +14,7 @@ export const RULE = "#dde2e8";
 export const ALARM = "#b3261e";
 export const NOT_FINITE = [255, 0, 255];
 
-const LEVELS = ["#ffffff", "#8fd8ff", "#ffd166", "#ff8f5e", "#ff6ba6", "#c59bff", "#7dffb0", "#b0b8c4"];
+const LEVELS = ["#ffffff", "#8fd8ff", "#ffd166", "#ffa45e", "#ff7a7a", "#c59bff", "#7dffb0", "#b0b8c4"];
 
 export const ofLevel = (level) => LEVELS[level % LEVELS.length];
 export const ofRank = (rank) => `hsl(${(rank * 137.508 + 20) % 360} 95% 68%)`;
@@ -24,7 +24,9 @@ function shades(palette) {
   return Array.from({ length: 256 }, (_, shade) => {
     const place = (shade / 255) * (stops.length - 1);
     const below = Math.min(Math.floor(place), stops.length - 2);
-    return stops[below].map((start, channel) => Math.round(start + (stops[below + 1][channel] - start) * (place - below)));
+    return stops[below].map((start, channel) =>
+      Math.round(start + (stops[below + 1][channel] - start) * (place - below)),
+    );
   });
 }
 
@@ -42,7 +44,9 @@ export class Scale {
 
   rgb(value) {
     if (!Number.isFinite(value)) return NOT_FINITE;
-    return this.shades[Math.max(0, Math.min(255, Math.floor((256 * (value - this.low)) / (this.high - this.low)) || 0))];
+    return this.shades[
+      Math.max(0, Math.min(255, Math.floor((256 * (value - this.low)) / (this.high - this.low)) || 0))
+    ];
   }
 
   /** A window as a picture, top row first, clear where samples are missing. */

@@ -1,7 +1,7 @@
 // Numbers, ticks and values as people read them.
 
 export function number(value, digits = 4) {
-  if (typeof value === "bigint" || Number.isSafeInteger(value) && Math.abs(value) < 1e9) return String(value);
+  if (typeof value === "bigint" || (Number.isSafeInteger(value) && Math.abs(value) < 1e9)) return String(value);
   const x = Number(value);
   if (!Number.isFinite(x) || x === 0) return String(x);
   if (Math.abs(x) >= 1e7 || Math.abs(x) < 1e-3) return x.toExponential(digits - 1).replace(/\.?0+e/, "e");
@@ -63,16 +63,22 @@ export function brief(value) {
   if (value === null) return "none";
   if (typeof value !== "object") return clip(String(value), 200);
   if (ArrayBuffer.isView(value.data)) {
-    return value.shape.length === 1 && value.data.length <= 8 ? brief([...value.data]) : `${value.shape.join("×")} values`;
+    return value.shape.length === 1 && value.data.length <= 8
+      ? brief([...value.data])
+      : `${value.shape.join("×")} values`;
   }
   if (Array.isArray(value)) return value.length > 8 ? `${value.length} values` : `[${value.map(brief).join(", ")}]`;
   if (value.coordinates) return "polygon";
-  return Object.entries(value).map(([name, item]) => `${name}: ${brief(item)}`).join(", ");
+  return Object.entries(value)
+    .map(([name, item]) => `${name}: ${brief(item)}`)
+    .join(", ");
 }
 
 /** Which nodes a partial reply lacks, or "" if it is whole. */
 export function shortfall(missing) {
-  const named = missing.slice(0, 3).map((gap) => `${gap.node ?? "unknown node"} (${rankList(gap.ranks)}): ${gap.reason}`);
+  const named = missing
+    .slice(0, 3)
+    .map((gap) => `${gap.node ?? "unknown node"} (${rankList(gap.ranks)}): ${gap.reason}`);
   if (missing.length > 3) named.push(`${missing.length - 3} more`);
   return named.length ? `Missing ${named.join("; ")}` : "";
 }

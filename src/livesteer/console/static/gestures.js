@@ -13,7 +13,12 @@ const HINTS = {
 };
 
 export const distance = (a, b) => Math.hypot(a[0] - b[0], a[1] - b[1]);
-export const corners = ([u0, v0, u1, v1]) => [[u0, v0], [u1, v0], [u1, v1], [u0, v1]];
+export const corners = ([u0, v0, u1, v1]) => [
+  [u0, v0],
+  [u1, v0],
+  [u1, v1],
+  [u0, v1],
+];
 
 /** `on` has moved(), changed() and clicked(pixel). */
 export class Gestures {
@@ -24,11 +29,15 @@ export class Gestures {
   constructor(canvas, camera, on) {
     Object.assign(this, { canvas, camera, on });
     const listen = (type, handle) =>
-      canvas.addEventListener(type, (event) => {
-        this.pixel = type === "pointerleave" ? null : [event.offsetX, event.offsetY];
-        handle(event);
-        on.changed();
-      }, { passive: false });
+      canvas.addEventListener(
+        type,
+        (event) => {
+          this.pixel = type === "pointerleave" ? null : [event.offsetX, event.offsetY];
+          handle(event);
+          on.changed();
+        },
+        { passive: false },
+      );
     listen("pointerdown", (event) => this.#down(event));
     listen("pointermove", () => this.#move());
     listen("pointerup", () => this.#up());
@@ -64,7 +73,9 @@ export class Gestures {
   get shapes() {
     if (!this.#sketch?.points.length) return [];
     const points = [...this.#sketch.points, ...(this.pixel ? [this.here] : [])];
-    return [this.#sketch.kind === "box" ? { points: corners([...points[0], ...points.at(-1)]), closed: true } : { points }];
+    return [
+      this.#sketch.kind === "box" ? { points: corners([...points[0], ...points.at(-1)]), closed: true } : { points },
+    ];
   }
 
   /** The flat point under the pointer, with no more digits than a pixel is worth. */

@@ -15,15 +15,29 @@ export function showState(state) {
 export function showStatus(status, objects) {
   const { step, time, step_s, attempt, overhead, budget } = status;
   showState(status.state);
-  const progress = step === null ? [] : [["step", String(step)], ["time", number(time, 6)], ["per step", `${number(1000 * step_s, 3)} ms`]];
+  const progress =
+    step === null
+      ? []
+      : [
+          ["step", String(step)],
+          ["time", number(time, 6)],
+          ["per step", `${number(1000 * step_s, 3)} ms`],
+        ];
   const whole = status.ranks_reachable === status.ranks;
   const counted = objects.filter(({ name, kind }) => NOUNS[kind] && name in status.pieces).slice(0, 3);
-  const sizes = counted.map(({ name, kind }) => [clip(name, 20), `${whole ? "" : "≥ "}${count(status.pieces[name], ...NOUNS[kind])}`]);
+  const sizes = counted.map(({ name, kind }) => [
+    clip(name, 20),
+    `${whole ? "" : "≥ "}${count(status.pieces[name], ...NOUNS[kind])}`,
+  ]);
   describe(byId("vitals"), [...progress, ...(attempt > 1 ? [["attempt", String(attempt)]] : []), ...sizes]);
   const reach = `${status.ranks_reachable} of ${count(status.ranks, "rank")} reachable`;
   byId("health").replaceChildren(
     make("h2", {}, "Health", make("span", { className: whole ? "quiet" : "bad" }, reach)),
-    make("p", { className: overhead > budget ? "warn" : "" }, `Overhead ${percent(overhead)}, of a ${percent(budget)} budget`),
+    make(
+      "p",
+      { className: overhead > budget ? "warn" : "" },
+      `Overhead ${percent(overhead)}, of a ${percent(budget)} budget`,
+    ),
     make("meter", { max: budget, high: 0.9 * budget, value: overhead, ariaLabel: "Overhead" }),
     tree(status),
     ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
@@ -45,7 +59,10 @@ function tree({ stations, nodes, holding_up }) {
 
 function troubles({ stations, nodes, holding_up, problems }) {
   const members = [...Object.entries(stations), ...nodes.map((node) => [node.name, node.state])];
-  const unwell = Map.groupBy(members.filter(([, state]) => state !== "ok"), ([, state]) => state);
+  const unwell = Map.groupBy(
+    members.filter(([, state]) => state !== "ok"),
+    ([, state]) => state,
+  );
   return [
     ...(holding_up.length ? [`Holding up the step: ${holding_up.join(", ")}`] : []),
     ...[...unwell].map(([state, group]) => `${state}: ${group.map(([name]) => name).join(", ")}`),

@@ -6,24 +6,35 @@ import { corners } from "./gestures.js";
 import { dimOf } from "./plane.js";
 import { encode, parse } from "./wire.js";
 
-const ARRAY_HINTS = { point: "x, y", array: "1, 2, 3 or [[1, 2], [3, 4]]", shape: "rows, columns", region: "whole domain" };
+const ARRAY_HINTS = {
+  point: "x, y",
+  array: "1, 2, 3 or [[1, 2], [3, 4]]",
+  shape: "rows, columns",
+  region: "whole domain",
+};
 
-/** `context` is {spec, map, keeps, writes}: with `keeps` a blank leaves the value as it is, so no default is filled in. */
+/** `context` is {spec, map, keeps, writes}. With `keeps`, a blank leaves a value as it is, so inputs start blank. */
 export function inputFor(name, param, context) {
   const { spec, keeps, writes } = context;
   if (param.type === "field") {
-    const names = Object.keys(spec.fields).filter((key) => !writes || (spec.fields[key].writable && !spec.fields[key].derive));
+    const names = Object.keys(spec.fields).filter(
+      (key) => !writes || (spec.fields[key].writable && !spec.fields[key].derive),
+    );
     return choice(param, names, keeps);
   }
   if (param.type === "bool") return choice(param, [false, true], keeps);
   if (param.choices.length) return choice(param, param.choices, keeps);
   const control = make("input", { required: param.required, autocomplete: "off", spellcheck: false });
-  if (param.default !== null && !keeps) control.value = typeof param.default === "object" ? encode(param.default) : param.default;
+  if (param.default !== null && !keeps)
+    control.value = typeof param.default === "object" ? encode(param.default) : param.default;
   if (param.type === "str") return { control, read: () => control.value || undefined };
   if (param.type === "float" || param.type === "int") return numeric(control, param);
   control.placeholder = param.type === "region" && param.nullable ? "" : ARRAY_HINTS[param.type];
+  if (param.type === "point" && dimOf(spec) === 3) control.placeholder += ", z";
   const read = () => structured(name, control.value.trim(), param.type === "region" ? spec.regions : {});
-  return param.type === "region" || param.type === "point" ? drawable(control, read, param, context) : { control, read };
+  return param.type === "region" || param.type === "point"
+    ? drawable(control, read, param, context)
+    : { control, read };
 }
 
 function choice(param, values, keeps) {
@@ -35,7 +46,8 @@ function choice(param, values, keeps) {
 
 function numeric(control, { type, low, high, required }) {
   Object.assign(control, { type: "number", step: type === "int" ? 1 : "any", min: low ?? "", max: high ?? "" });
-  control.placeholder = low !== null && high !== null ? `${number(low)} to ${number(high)}` : required ? "" : "optional";
+  control.placeholder =
+    low !== null && high !== null ? `${number(low)} to ${number(high)}` : required ? "" : "optional";
   const read = () => (type === "int" && /^-?\d+$/.test(control.value) ? BigInt(control.value) : control.valueAsNumber);
   return { control, read: () => (control.value === "" ? undefined : read()) };
 }
@@ -62,7 +74,7 @@ function drawable(control, read, param, { spec, map }) {
     const onclick = async (event) => {
       const drawn = map.spec && (map.plane.axis === "z" || (kind !== "polygon" && dimOf(spec) === 3));
       control.setCustomValidity(drawn ? "" : `To draw this ${kind}, show a map of x and y.`);
-      if (!drawn) return control.reportValidity(), control.setCustomValidity("");
+      if (!drawn) return (control.reportValidity(), control.setCustomValidity(""));
       event.target.ariaPressed = true;
       const points = await map.gestures.draw(kind);
       event.target.ariaPressed = false;

@@ -31,9 +31,18 @@ export class MapView {
   constructor(link) {
     this.link = link;
     this.canvas = byId("map");
-    this.poller = poll(link, REST_MS, () => this.#fetch(), (error) => say(byId("map-problem"), `Not updating: ${error.message}`));
+    this.poller = poll(
+      link,
+      REST_MS,
+      () => this.#fetch(),
+      (error) => say(byId("map-problem"), `Not updating: ${error.message}`),
+    );
     const moved = () => (this.poller.wake(), this.redraw());
-    this.gestures = new Gestures(this.canvas, this.camera, { moved, changed: () => this.redraw(), clicked: (pixel) => this.#pick(pixel) });
+    this.gestures = new Gestures(this.canvas, this.camera, {
+      moved,
+      changed: () => this.redraw(),
+      clicked: (pixel) => this.#pick(pixel),
+    });
     offer(byId("palette"), Object.keys(PALETTES));
     byId("object").onchange = () => this.#choose();
     byId("axis").onchange = () => this.#cut();
@@ -43,13 +52,18 @@ export class MapView {
     for (const id of ["palette", "low", "high"]) byId(id).oninput = () => this.#recolour();
     byId("fit").onclick = () => (this.camera.fit(), moved());
     byId("pause").onclick = () => this.#hold(!this.#held);
-    new ResizeObserver(() => (this.camera.resize(this.canvas.clientWidth, this.canvas.clientHeight), moved())).observe(this.canvas);
+    new ResizeObserver(() => (this.camera.resize(this.canvas.clientWidth, this.canvas.clientHeight), moved())).observe(
+      this.canvas,
+    );
   }
 
   setObjects(objects) {
     this.#objects = objects.filter((spec) => spec.kind !== "parameters" && dimOf(spec) >= 2);
     this.#objects.sort((a, b) => (b.kind === "mesh") - (a.kind === "mesh"));
-    offer(byId("object"), this.#objects.map((spec) => spec.name));
+    offer(
+      byId("object"),
+      this.#objects.map((spec) => spec.name),
+    );
     this.#choose();
   }
 
@@ -93,7 +107,8 @@ export class MapView {
     const { domain } = this.spec;
     const plane = (this.plane = new Plane(byId("axis").value));
     if (domain.length === 6) {
-      const cell = spacing(this.spec, this.spec.levels - 1)[plane.through] ?? domain[3 + plane.through] - domain[plane.through];
+      const cell =
+        spacing(this.spec, this.spec.levels - 1)[plane.through] ?? domain[3 + plane.through] - domain[plane.through];
       plane.offset = domain[plane.through] + (byId("offset").valueAsNumber + 0.5) * cell;
     }
     byId("offset-text").value = `= ${number(plane.offset, 5)}`;
@@ -117,8 +132,13 @@ export class MapView {
     const [revision, started] = [this.#revision, performance.now()];
     const others = this.#objects.filter((other) => other !== spec && other.kind === "points" && plane.suits(other));
     const scene = await fetchScene(this.link, {
-      spec, plane, field: byId("field").value, box: camera.visible, pixelsPerUnit: camera.scale,
-      outlines: byId("outlines").value !== "none", overlays: byId("marks").checked ? others.slice(0, OVERLAYS_MAX) : [],
+      spec,
+      plane,
+      field: byId("field").value,
+      box: camera.visible,
+      pixelsPerUnit: camera.scale,
+      outlines: byId("outlines").value !== "none",
+      overlays: byId("marks").checked ? others.slice(0, OVERLAYS_MAX) : [],
     });
     if (revision !== this.#revision || this.#held) return 0;
     const idle = scene.main.reply.step === this.#scene?.main.reply.step;
@@ -131,7 +151,9 @@ export class MapView {
   #recolour() {
     if (!this.#scene) return;
     const { main, window } = this.#scene;
-    const scale = main.values && new Scale(byId("palette").value, byId("low").valueAsNumber, byId("high").valueAsNumber, main.values, main.mask);
+    const scale =
+      main.values &&
+      new Scale(byId("palette").value, byId("low").valueAsNumber, byId("high").valueAsNumber, main.values, main.mask);
     this.#colours = { scale, picture: window && scale.picture(window.value, window.mask) };
     byId("key").replaceChildren(...caption.key(this.#scene, byId("outlines").value));
     this.redraw();
@@ -143,7 +165,8 @@ export class MapView {
     const [scene, { scale, picture }, { pen }] = [this.#scene, this.#colours, surface(this.canvas)];
     say(byId("hint"), gestures.hint);
     byId("shown").textContent = scene ? caption.shown(scene) : "";
-    byId("readout").value = scene && gestures.pixel ? caption.readout(scene, camera, gestures.pixel, gestures.here) : "";
+    byId("readout").value =
+      scene && gestures.pixel ? caption.readout(scene, camera, gestures.pixel, gestures.here) : "";
     if (!this.spec) return;
     pen.save();
     pen.rect(...camera.rectangle(camera.visible));
@@ -161,6 +184,7 @@ export class MapView {
     const point = caption.nearestPoint(scene, this.camera, pixel);
     if (point) return this.onPick({ spec: point.set.spec, id: point.id, field: point.set.field });
     const at = this.gestures.here;
-    if (scene.window && holds(this.camera.visible, at)) this.onPick({ spec: scene.spec, field: scene.field, at: scene.plane.point(scene.spec, at) });
+    if (scene.window && holds(this.camera.visible, at))
+      this.onPick({ spec: scene.spec, field: scene.field, at: scene.plane.point(scene.spec, at) });
   }
 }

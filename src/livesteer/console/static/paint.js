@@ -4,6 +4,7 @@ import { ALARM, INK, QUIET, ofLevel, ofRank } from "./colours.js";
 import { clip, ticks } from "./format.js";
 
 const LABELS_MAX = 40;
+const BAR_PIXELS_MIN = 150;
 
 export function paintScene(pen, camera, scene, scale, picture, outlines) {
   pen.fillStyle = "#eef1f4";
@@ -42,7 +43,9 @@ function paintPatches(pen, camera, patches, outlines, bare) {
   for (const [key, group] of Map.groupBy(patches, (patch) => (byRank ? patch.rank : patch.level))) {
     const path = new Path2D();
     for (const { box } of group) {
-      const [left, bottom, right, top] = [box, box.slice(2)].flatMap((corner) => camera.toScreen(corner)).map(Math.round);
+      const [left, bottom, right, top] = [box, box.slice(2)]
+        .flatMap((corner) => camera.toScreen(corner))
+        .map(Math.round);
       path.rect(left + 0.5, top + 0.5, right - left, bottom - top);
     }
     pen.strokeStyle = pen.fillStyle = byRank ? ofRank(key) : ofLevel(key);
@@ -59,7 +62,11 @@ function paintPoints(pen, camera, { list, values }, scale) {
   const few = list.length <= LABELS_MAX;
   const pixels = list.map(({ at }) => camera.toScreen(at));
   pixels.forEach(([x, y], i) => {
-    Object.assign(pen, { fillStyle: values ? `rgb(${scale.rgb(values[i])})` : "white", strokeStyle: INK, lineWidth: 1 });
+    Object.assign(pen, {
+      fillStyle: values ? `rgb(${scale.rgb(values[i])})` : "white",
+      strokeStyle: INK,
+      lineWidth: 1,
+    });
     pen.beginPath();
     pen.arc(x, y, (few ? 4 : 2) * (values ? 1.5 : 1), 0, 2 * Math.PI);
     pen.fill();
@@ -69,9 +76,9 @@ function paintPoints(pen, camera, { list, values }, scale) {
   });
 }
 
-function label(pen, text, x, y, colour = INK) {
-  Object.assign(pen, { textAlign: "left", textBaseline: "alphabetic", lineJoin: "round", lineWidth: 3 });
-  Object.assign(pen, { strokeStyle: "#ffffffdd", fillStyle: colour });
+function label(pen, text, x, y, halo = INK) {
+  Object.assign(pen, { textAlign: "left", textBaseline: "alphabetic", lineJoin: "round", lineWidth: 2.5 });
+  Object.assign(pen, { strokeStyle: halo, fillStyle: "white" });
   pen.strokeText(text, x, y);
   pen.fillText(text, x, y);
 }
@@ -84,7 +91,11 @@ export function paintShapes(pen, camera, shapes) {
     if (pixels.length === 1) path.arc(...pixels[0], 8, 0, 2 * Math.PI);
     else for (const pixel of pixels) path.lineTo(...pixel);
     if (closed) path.closePath();
-    for (const [strokeStyle, lineWidth] of [["white", 4], [colour, 2]]) Object.assign(pen, { strokeStyle, lineWidth }).stroke(path);
+    for (const [strokeStyle, lineWidth] of [
+      ["white", 4],
+      [colour, 2],
+    ])
+      Object.assign(pen, { strokeStyle, lineWidth }).stroke(path);
   }
 }
 
@@ -109,8 +120,9 @@ export function paintAxes(pen, camera, names) {
 }
 
 export function paintColourBar(pen, camera, scale, title) {
-  const [left, , width] = camera.rectangle(camera.visible);
-  const [x, { top, height }] = [Math.round(left + width) + 14, camera.frame];
+  const [left, mapTop, width, mapHeight] = camera.rectangle(camera.visible).map(Math.round);
+  const { top, height } = mapHeight < BAR_PIXELS_MIN ? camera.frame : { top: mapTop, height: mapHeight };
+  const x = left + width + 14;
   const gradient = pen.createLinearGradient(0, top + height, 0, top);
   scale.shades.forEach((rgb, shade) => gradient.addColorStop(shade / 255, `rgb(${rgb})`));
   pen.fillStyle = gradient;

@@ -6,7 +6,9 @@ export const dimOf = (spec) => spec.domain.length / 2;
 
 /** A cell's size along each axis. */
 export function spacing(spec, level) {
-  return spec.cells.map((cells, axis) => (spec.domain[dimOf(spec) + axis] - spec.domain[axis]) / (cells * spec.ratio ** level));
+  return spec.cells.map(
+    (cells, axis) => (spec.domain[dimOf(spec) + axis] - spec.domain[axis]) / (cells * spec.ratio ** level),
+  );
 }
 
 export class Plane {

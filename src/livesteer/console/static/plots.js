@@ -77,7 +77,11 @@ async function read(link, source) {
   }
   const reply = await link.query(spec.name, "series", { id });
   const { value, steps, position } = reply.result;
-  return { reply, at: position, pairs: Array.from(steps?.data ?? [], (step, i) => [Number(step), Number(value.data[i])]) };
+  return {
+    reply,
+    at: position,
+    pairs: Array.from(steps?.data ?? [], (step, i) => [Number(step), Number(value.data[i])]),
+  };
 }
 
 class Plot {
@@ -96,7 +100,12 @@ class Plot {
     this.element = make("figure", {}, make("figcaption", {}, heading, this.latest, close), this.canvas);
     this.canvas.onpointermove = (event) => ((this.#pointer = event.offsetX), this.#paint());
     this.canvas.onpointerleave = () => ((this.#pointer = null), this.#paint());
-    this.poller = poll(link, REST_MS, () => this.#update(), (error) => say(this.latest, error.message, "bad"));
+    this.poller = poll(
+      link,
+      REST_MS,
+      () => this.#update(),
+      (error) => say(this.latest, error.message, "bad"),
+    );
     this.watcher = new ResizeObserver(() => this.#paint());
     this.watcher.observe(this.canvas);
   }
@@ -108,7 +117,9 @@ class Plot {
   }
 
   shapes(plane) {
-    return this.#at?.length && plane.suits(this.source.spec) ? [{ points: [plane.flatPoint(this.#at)], colour: this.colour }] : [];
+    return this.#at?.length && plane.suits(this.source.spec)
+      ? [{ points: [plane.flatPoint(this.#at)], colour: this.colour }]
+      : [];
   }
 
   async #update() {
@@ -136,13 +147,15 @@ class Plot {
     const [low, high] = limits(pairs.map(([, value]) => value));
     const x = (step) => left + ((right - left) * (step - first)) / (last - first);
     const y = (value) => bottom - ((bottom - top) * (value - low)) / (high - low);
-    const write = (text, at, textAlign, ...most) => Object.assign(pen, { fillStyle: QUIET, textAlign, textBaseline: "middle" }).fillText(text, ...at, ...most);
+    const write = (text, at, textAlign, ...most) =>
+      Object.assign(pen, { fillStyle: QUIET, textAlign, textBaseline: "middle" }).fillText(text, ...at, ...most);
     for (const [value, text] of ticks(low, high, 5)) {
       Object.assign(pen, { fillStyle: RULE }).fillRect(left, Math.round(y(value)), right - left, 1);
       write(text, [left - 5, y(value)], "right", left - 5);
     }
     write("step", [0, bottom + 13], "left");
-    for (const [step, text] of ticks(first, last, (right - left) / 55, 1)) write(text, [x(step), bottom + 13], "center");
+    for (const [step, text] of ticks(first, last, (right - left) / 55, 1))
+      write(text, [x(step), bottom + 13], "center");
     Object.assign(pen, { strokeStyle: this.colour, fillStyle: this.colour, lineWidth: 1.5, lineJoin: "round" });
     pen.beginPath();
     pairs.forEach(([step, value], i) => {
@@ -155,6 +168,10 @@ class Plot {
     const [step, value] = pairs.findLast(([each]) => x(each) <= this.#pointer) ?? pairs[0];
     pen.fillRect(x(step), top, 1, bottom - top);
     const side = x(step) > width / 2 ? -1 : 1;
-    write(`step ${step}: ${quantity(value, this.#unit, 5)}`, [x(step) + 6 * side, top + 6], side < 0 ? "right" : "left");
+    write(
+      `step ${step}: ${quantity(value, this.#unit, 5)}`,
+      [x(step) + 6 * side, top + 6],
+      side < 0 ? "right" : "left",
+    );
   }
 }

@@ -17,7 +17,12 @@ export async function fetchScene(link, wish) {
     ...overlays.map((other) => fetchPoints(link, other, null, wish, MARKS_MAX)),
   ]);
   const layers = [main, patches, ...marks].filter(Boolean);
-  const gaps = new Map(layers.toReversed().flatMap((layer) => layer.reply.missing).map((gap) => [gap.node, gap]));
+  const gaps = new Map(
+    layers
+      .toReversed()
+      .flatMap((layer) => layer.reply.missing)
+      .map((gap) => [gap.node, gap]),
+  );
   const pointSets = isMesh ? marks : [main, ...marks];
   return { ...wish, main: layers[0], window: isMesh ? main : null, patches, pointSets, missing: [...gaps.values()] };
 }
@@ -30,7 +35,11 @@ function lattice({ spec, plane, box, pixelsPerUnit }) {
     const step = cell * Math.max(1, Math.round(size / cell));
     const first = Math.floor((box[i] - domain[i]) / step);
     const samples = Math.max(1, Math.ceil((box[i + 2] - domain[i]) / step - 1e-6) - first);
-    return { low: domain[i] + first * step, high: Math.min(domain[i + 2], domain[i] + (first + samples) * step), samples };
+    return {
+      low: domain[i] + first * step,
+      high: Math.min(domain[i + 2], domain[i] + (first + samples) * step),
+      samples,
+    };
   });
   return { flat: [across.low, up.low, across.high, up.high], shape: [up.samples, across.samples] };
 }
@@ -48,18 +57,24 @@ async function fetchPatches(link, { spec, plane, box }) {
   // A region selects by cell centres, so it must reach half of the coarsest cell beyond what is in sight.
   const reach = spacing(spec, 0).map((size) => 0.51 * size);
   const dim = dimOf(spec);
-  const region = plane.box(spec, box, [plane.offset, plane.offset]).map((edge, i) => edge + (i < dim ? -1 : 1) * reach[i % dim]);
+  const region = plane
+    .box(spec, box, [plane.offset, plane.offset])
+    .map((edge, i) => edge + (i < dim ? -1 : 1) * reach[i % dim]);
   const reply = await link.query(spec.name, "layout", { region, limit: PATCHES_MAX });
   const { level, lo, hi, rank } = reply.result.value;
   const sizes = Array.from({ length: spec.levels }, (_, each) => spacing(spec, each));
+  // A cut list ends partway through a level. Drawing that part would suggest that only it is refined.
+  const { total } = reply.result;
+  const listed = (level.data.length < total && level.data.indexOf(level.data.at(-1))) || level.data.length;
   const list = [];
-  for (let i = 0; i < level.data.length; i++) {
-    const corner = (table) => sizes[level.data[i]].map((size, axis) => spec.domain[axis] + size * Number(table.data[i * dim + axis]));
+  for (let i = 0; i < listed; i++) {
+    const corner = (table) =>
+      sizes[level.data[i]].map((size, axis) => spec.domain[axis] + size * Number(table.data[i * dim + axis]));
     const [low, high] = [corner(lo), corner(hi)];
     if (dim === 3 && !(low[plane.through] <= plane.offset && plane.offset < high[plane.through])) continue;
     list.push({ box: plane.flatBox([...low, ...high]), level: Number(level.data[i]), rank: Number(rank.data[i]) });
   }
-  return { reply, list, listed: level.data.length, total: reply.result.total };
+  return { reply, list, listed, total };
 }
 
 async function fetchPoints(link, spec, field, { plane, box }, limit) {
@@ -83,8 +98,20 @@ export function magnitudes({ data, shape: [rows, columns = 1] }) {
 export const holds = ([u0, v0, u1, v1], [u, v]) => u0 <= u && u < u1 && v0 <= v && v < v1;
 
 /** The window's sample at a flat point: undefined outside it, and null if it is missing. */
-export function sampleAt({ value: { data, shape: [rows, columns] }, mask, extent }, at) {
+export function sampleAt(
+  {
+    value: {
+      data,
+      shape: [rows, columns],
+    },
+    mask,
+    extent,
+  },
+  at,
+) {
   if (!holds(extent, at)) return undefined;
-  const [column, row] = [columns, rows].map((size, i) => Math.floor((size * (at[i] - extent[i])) / (extent[i + 2] - extent[i])));
+  const [column, row] = [columns, rows].map((size, i) =>
+    Math.floor((size * (at[i] - extent[i])) / (extent[i + 2] - extent[i])),
+  );
   return mask?.[row * columns + column] ? null : data[row * columns + column];
 }

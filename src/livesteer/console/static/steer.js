@@ -28,7 +28,10 @@ export class Steer {
   setObjects(objects) {
     this.#objects = objects;
     const first = !byId("target").value;
-    offer(byId("target"), objects.map((spec) => spec.name));
+    offer(
+      byId("target"),
+      objects.map((spec) => spec.name),
+    );
     if (first && this.map.spec) byId("target").value = this.map.spec.name;
     if (encode(this.#spec) !== this.#built) this.#offerActions();
   }
@@ -41,7 +44,11 @@ export class Steer {
     const spec = this.#spec;
     this.#built = encode(spec);
     const group = (label, kind) =>
-      make("optgroup", { label }, ...Object.keys(spec?.[kind] ?? {}).map((name) => new Option(name, `${kind}/${name}`)));
+      make(
+        "optgroup",
+        { label },
+        ...Object.keys(spec?.[kind] ?? {}).map((name) => new Option(name, `${kind}/${name}`)),
+      );
     byId("action").replaceChildren(group("Commands", "commands"), group("Views", "views"));
     this.#build();
   }
@@ -56,7 +63,9 @@ export class Steer {
     const context = { spec, map: this.map, keeps, writes: declared?.stock };
     const params = Object.entries(declared?.params ?? {});
     this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));
-    byId("arguments").replaceChildren(...params.flatMap(([key, param], i) => this.#row(key, param, `argument-${i}`, declared.stock)));
+    byId("arguments").replaceChildren(
+      ...params.flatMap(([key, param], i) => this.#row(key, param, `argument-${i}`, declared.stock)),
+    );
     byId("doc").textContent = (declared?.doc ?? "").split("\n\n")[0];
     byId("send").textContent = isCommand ? "Send" : "Ask";
     this.#turn++;
@@ -76,7 +85,10 @@ export class Steer {
       field.onchange = () => say(unit, this.#chosen.spec.fields[field.value]?.unit ?? "", "quiet");
       field.onchange();
     }
-    return [make("label", { htmlFor: id, title: param.doc }, name), make("div", { className: "pair" }, control, unit, ...extras)];
+    return [
+      make("label", { htmlFor: id, title: param.doc }, name),
+      make("div", { className: "pair" }, control, unit, ...extras),
+    ];
   }
 
   get #forbidden() {
@@ -120,7 +132,8 @@ export class Steer {
     try {
       this.#sending = true;
       this.#enable();
-      const onDelay = (error) => say(byId("fate"), `Still trying, as ${error.message}. It will apply at most once.`, "warn");
+      const onDelay = (error) =>
+        say(byId("fate"), `Still trying, as ${error.message}. It will apply at most once.`, "warn");
       index = await submit(this.link, spec, name, args, onDelay);
     } finally {
       this.#sending = false;
@@ -140,6 +153,9 @@ export class Steer {
     const { step, result, missing } = await this.link.query(this.#chosen.spec.name, this.#chosen.name, args, 10);
     if (turn !== this.#turn) return;
     report(`Step ${step}. ${shortfall(missing)}`, missing.length ? "bad" : "quiet");
-    describe(byId("answer"), Object.entries(result).map(([name, value]) => [name, brief(value)]));
+    describe(
+      byId("answer"),
+      Object.entries(result).map(([name, value]) => [name, brief(value)]),
+    );
   }
 }

@@ -9,7 +9,7 @@ export async function submit(link, spec, command, args, onDelay) {
   const client = [...crypto.getRandomValues(new Uint32Array(3))].map((word) => word.toString(16)).join("-");
   const born = await link.position();
   const request = { client, born, seq: 1, object: spec.name, incarnation: spec.incarnation, command, args };
-  for (let inDoubt = false; ; ) {
+  for (let inDoubt = false; ;) {
     try {
       return (await link.ask("Submit", request)).index;
     } catch (error) {

@@ -1,9 +1,17 @@
 // Messages as the WebSocket carries them. An array becomes {data, shape}, and whole numbers keep all 64 bits.
 
 const ARRAYS = {
-  float64: Float64Array, float32: Float32Array, bool: Uint8Array,
-  int64: BigInt64Array, int32: Int32Array, int16: Int16Array, int8: Int8Array,
-  uint64: BigUint64Array, uint32: Uint32Array, uint16: Uint16Array, uint8: Uint8Array,
+  float64: Float64Array,
+  float32: Float32Array,
+  bool: Uint8Array,
+  int64: BigInt64Array,
+  int32: Int32Array,
+  int16: Int16Array,
+  int8: Int8Array,
+  uint64: BigUint64Array,
+  uint32: Uint32Array,
+  uint16: Uint16Array,
+  uint8: Uint8Array,
 };
 
 export function encode(message) {
