@@ -1,0 +1,108 @@
+"""Large arrays as files named by their SHA-256, and how they are copied. Ranks import this, so it stays light."""
+
+from __future__ import annotations
+
+import hashlib
+import math
+import os
+import re
+import socket
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+
+from livesteer.bulk import wire
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Blob, Command, Entry
+from livesteer.model.errors import BadRequest, SteeringError, Unavailable, UsageError
+from livesteer.wire import codec
+
+BLOB_BYTES_MAX = 512 << 20
+FOLDER = "blobs"
+BLOCK_BYTES = 1 << 20
+PATIENCE_S = 10.0  # for a gateway or agent that has gone silent
+_DOWNLOAD_S = 30.0
+_DTYPE = re.compile(r"[<|](b1|[iu][1248]|f[248])")
+_decode_command = codec.decoder(Command).decode
+
+
+def size_of(blob: Blob) -> int:
+    """Its bytes. Raises BadRequest unless the blob is well formed and within the limit."""
+    if not re.fullmatch("[0-9a-f]{64}", blob.digest) or not _DTYPE.fullmatch(blob.dtype):
+        raise BadRequest("an upload needs a SHA-256 in hexadecimal, and a little-endian dtype of plain numbers")
+    if not 1 <= len(blob.shape) <= 8 or min(blob.shape) < 1:
+        raise BadRequest(f"an upload can't have the shape {blob.shape[:8]}")
+    size = math.prod(blob.shape) * np.dtype(blob.dtype).itemsize
+    check_size(blob.param[:100], size)
+    return size
+
+
+def check_size(param: str, size: int) -> None:
+    if size > BLOB_BYTES_MAX:
+        raise BadRequest(
+            f"{param} takes {size} bytes, and the limit is {BLOB_BYTES_MAX} ({BLOB_BYTES_MAX >> 20} MiB); "
+            "send it by region, or as float32"
+        )
+
+
+def blobs_in(entries: list[Entry]) -> Iterator[tuple[int, Blob]]:
+    """With their entries' indices. Most entries need not be decoded."""
+    for entry in entries:
+        if b"\xa4blob" in entry.body and (blob := _decode_command(entry.body).blob):
+            yield entry.index, blob
+
+
+def copy(stream: socket.socket, blob: Blob, write: Callable[[memoryview], object], block: int = BLOCK_BYTES) -> None:
+    """Pass a blob's bytes to `write`. They are right only if this returns."""
+    left, digest, buffer = size_of(blob), hashlib.sha256(), memoryview(bytearray(block))
+    while left:
+        part = buffer[:left]
+        wire.receive_into(stream, part)
+        digest.update(part)
+        write(part)
+        left -= len(part)
+    if digest.hexdigest() != blob.digest:
+        raise Unavailable(f"the bytes of {blob.param} that arrived don't match their SHA-256")
+
+
+def sync(path: Path) -> None:
+    fd = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(fd)
+    finally:
+        os.close(fd)
+
+
+def download_blob(cluster: Cluster, blob: Blob) -> bytes:
+    """From whichever gateway has it."""
+    deadline, trouble = time.monotonic() + _DOWNLOAD_S, ""
+    while time.monotonic() < deadline:
+        for place in cluster.gateways:
+            data = bytearray()
+            try:
+                with wire.dial(place.tree, PATIENCE_S) as stream:
+                    wire.greet_inside(stream, cluster.secret, wire.Fetch(blob))
+                    wire.expect(stream, wire.Ready)
+                    copy(stream, blob, data.extend)
+                return bytes(data)
+            except (OSError, SteeringError) as error:
+                trouble = f"{place.tree}: {error}"
+        time.sleep(0.2)
+    raise Unavailable(f"no gateway could supply the array {blob.digest} of a logged command ({trouble})")
+
+
+def read_blob_beside(log_path: Path, blob: Blob) -> bytes:
+    """From the blobs folder beside a log, or from a gateway's in the run's folder around it."""
+    size_of(blob)
+    folder = Path(log_path).parent
+    places = (f"{FOLDER}/{blob.digest}", f"*/{FOLDER}/{blob.digest}", f"**/runs/*/*/{FOLDER}/{blob.digest}")
+    damaged = None
+    for path in (path for place in places for path in folder.glob(place)):
+        data = path.read_bytes()
+        if hashlib.sha256(data).hexdigest() == blob.digest:
+            return data
+        damaged = path
+    problem = f"{damaged} is damaged" if damaged else f"{folder / FOLDER / blob.digest} is missing"
+    raise UsageError(f"the log names a large array, and {problem}; copy a gateway's {FOLDER} folder beside the log")

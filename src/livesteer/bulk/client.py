@@ -1,0 +1,206 @@
+"""Gathers and uploads for the asyncio client. The work is done in threads, so the client's loop stays free."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import sys
+import weakref
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from livesteer.bulk import blobs, wire
+from livesteer.bulk.feed import Feed, in_thread
+from livesteer.bulk.gathered import Gathered, MemorySink
+from livesteer.bulk.remote import Remote
+from livesteer.bulk.transfer import STREAMS_MAX, Chunk, Transfer, incomplete, lease_s, release, streams_for
+from livesteer.client.session import seconds
+from livesteer.model.entries import Blob
+from livesteer.model.errors import BadRequest, Unavailable
+
+if TYPE_CHECKING:
+    from livesteer.client.aio import Object
+
+Progress = bool | Callable[[int, int], None] | None
+VTKHDF_SUFFIXES = (".vtkhdf", ".hdf")
+
+
+async def gather(
+    obj: Object, field: str, *, out: str | os.PathLike[str] | None = None, overwrite: bool = False, **options: Any
+) -> Gathered:
+    """Into memory, a Zarr store, or a VTKHDF file if `out` ends in .vtkhdf. The options are those of `stream`."""
+    order, path = _Order(obj, field, **options), None if out is None else Path(out).expanduser()
+    if path is None:
+        return await order.start(partial(_collect, order, MemorySink))
+    from livesteer.bulk.zarr_store import ZarrSink, check_target
+
+    if order.allow_partial:
+        raise BadRequest("a file never holds part of a gather; leave out allow_partial, or out")
+    if path.suffix not in VTKHDF_SUFFIXES:
+        check_target(path, overwrite)
+        return await order.start(partial(_collect, order, partial(ZarrSink, path=path, overwrite=overwrite)))
+    if path.exists() and not overwrite:
+        raise BadRequest(f"{path} already exists; choose another name, or say overwrite")
+    gathered = await order.start(partial(_collect, order, MemorySink))
+    await in_thread(partial(gathered.to_vtkhdf, path))
+    return gathered
+
+
+def stream(obj: Object, field: str, **options: Any) -> Stream:
+    return Stream(_Order(obj, field, **options))
+
+
+async def upload(obj: Object, param: str, array: np.ndarray, timeout_s: float) -> Blob:
+    blobs.check_size(param, array.nbytes)
+    if array.dtype.kind not in "biuf" or array.dtype.itemsize > 8:
+        raise BadRequest(f"{param} must be an array of numbers of up to 64 bits, not {array.dtype}")
+    remote = _remote(obj)
+    try:
+        return await in_thread(partial(remote.upload, param, array, timeout_s))
+    finally:
+        remote.given_up.set()
+
+
+class _Order:
+    """One gather, from its pin to its end."""
+
+    def __init__(
+        self,
+        obj: Object,
+        field: str,
+        *,
+        region: Any = None,
+        timeout: float | None = None,
+        allow_partial: bool = False,
+        progress: Progress = None,
+        streams: int | None = None,
+        chunk_bytes: int = wire.CHUNK_BYTES,
+    ) -> None:
+        obj.session.check_open()
+        if not isinstance(field, str) or not isinstance(chunk_bytes, int):
+            raise BadRequest("field must be a name, and chunk_bytes a whole number")
+        if streams is not None and not (isinstance(streams, int) and 1 <= streams <= STREAMS_MAX):
+            raise BadRequest(f"streams must be a whole number from 1 to {STREAMS_MAX}, not {streams!r}")
+        self.allow_partial = allow_partial
+        self.transfer: Transfer | None = None
+        self._session, self._remote, self._progress, self._streams = obj.session, _remote(obj), progress, streams
+        self._timeout_s = timeout_s = seconds(timeout, obj.run.timeout)
+        self._request = partial(
+            wire.Pin, obj.spec.name, field, region, lease_s=lease_s(timeout_s), chunk_bytes=chunk_bytes
+        )
+
+    async def start(self, work: Callable[[], Any]) -> Any:
+        try:
+            return await in_thread(work)
+        finally:
+            self.stop()
+
+    def stop(self) -> None:
+        self._remote.given_up.set()
+        if self.transfer:
+            self.transfer.stop()
+
+    def pin(self) -> Transfer:
+        remote, session = self._remote, self._session
+        manifest = remote.pin(self._request(seen=session.seen), self._timeout_s)
+        if manifest.missing and not self.allow_partial:
+            release(remote, manifest)
+            raise incomplete(manifest, manifest.missing)
+        with contextlib.suppress(RuntimeError):  # the client has closed
+            session.loop.call_soon_threadsafe(session.note, manifest.attempt, manifest.mark.step, manifest.mark.index)
+        self.transfer = Transfer(remote, manifest, self._timeout_s, self._streams or streams_for(manifest, remote.ways))
+        if remote.given_up.is_set():
+            self.transfer.stop()
+        return self.transfer
+
+    def abandon(self) -> None:
+        assert self.transfer
+        release(self._remote, self.transfer.manifest)
+
+    def run(self, transfer: Transfer, deliver: Callable[[Chunk], None]) -> None:
+        def tick() -> None:
+            if self._session.closed:
+                transfer.stop(Unavailable("the connection was closed during the gather"))
+            show(transfer.done_bytes, transfer.manifest.nbytes)
+
+        with _progress_bar(self._progress, transfer.manifest) as show:
+            transfer.run(deliver, tick)
+
+
+def _collect(order: _Order, make_sink: Callable[[wire.Manifest], Any]) -> Gathered:
+    transfer = order.pin()
+    try:
+        sink = make_sink(transfer.manifest)
+    except BaseException:
+        order.abandon()
+        raise
+    with contextlib.closing(sink):
+        order.run(transfer, sink.take)
+        return sink.finish()
+
+
+class Stream:
+    """Chunks in no set order. It ends only once all have come, and otherwise raises.
+
+    `step`, `nbytes` and `missing` are known once the first chunk has been asked for.
+    """
+
+    def __init__(self, order: _Order) -> None:
+        self._order = order
+        self._feed = Feed(order.pin, order.run, order.stop)
+        weakref.finalize(self, order.stop)  # so that `break` lets the step go
+
+    @property
+    def step(self) -> int | None:
+        return self._order.transfer.manifest.mark.step if self._order.transfer else None
+
+    @property
+    def nbytes(self) -> int | None:
+        return self._order.transfer.manifest.nbytes if self._order.transfer else None
+
+    @property
+    def missing(self) -> list[Any]:
+        return self._order.transfer.manifest.missing if self._order.transfer else []
+
+    @property
+    def resumed(self) -> int:
+        """How often a stream broke and was opened again."""
+        return self._order.transfer.resumed if self._order.transfer else 0
+
+    def __aiter__(self) -> Stream:
+        return self
+
+    async def __anext__(self) -> Chunk:
+        return await anext(self._feed)
+
+    async def aclose(self) -> None:
+        await self._feed.aclose()
+
+
+def _remote(obj: Object) -> Remote:
+    """The gateway that takes this client's commands comes first, since it has to vouch for their arrays."""
+    gateways = obj.session.gateways
+    peers = sorted(gateways.peers, key=lambda peer: peer.link is None or peer.link is not gateways.link)
+    return Remote([peer.place for peer in peers], obj.session.token)
+
+
+@contextlib.contextmanager
+def _progress_bar(progress: Progress, manifest: wire.Manifest) -> Iterator[Callable[[int, int], None]]:
+    """By default there is a bar on a terminal."""
+    if callable(progress):
+        yield progress
+    elif not (progress or (progress is None and sys.stderr and sys.stderr.isatty())):
+        yield lambda done, total: None
+    else:
+        from rich import console
+        from rich import progress as bars
+
+        columns = (bars.BarColumn(), bars.DownloadColumn(), bars.TransferSpeedColumn(), bars.TimeRemainingColumn())
+        title = bars.TextColumn("{task.description}", markup=False)
+        with bars.Progress(title, *columns, console=console.Console(stderr=True), redirect_stdout=False) as bar:
+            task = bar.add_task(f"{manifest.field} at step {manifest.mark.step}", total=manifest.nbytes)
+            yield lambda done, total: bar.update(task, completed=done)

@@ -1,0 +1,128 @@
+"""The steps that a node keeps for gathers. Gathers of one step share its buffers.
+
+A rank never waits for a pin. It uses other buffers meanwhile, so a pin costs memory, and there are few of them.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from time import monotonic
+from typing import Any
+
+from livesteer.agent.frames import NodeFrame, NodeFrames
+from livesteer.bulk.cargo import Cargo, MeshCargo, PointsCargo, stored_inputs
+from livesteer.bulk.pin import Offer
+from livesteer.frames.fence import fence
+from livesteer.frames.reader import FrameLost
+from livesteer.wire import tree
+
+HOLDS_MAX = 64
+ARRAYS_MAX, STEPS_MAX = 4, 2  # pinned in each rank: in all, and of one field
+AGE_S_MAX = 3600.0
+SHARED_CHUNK_BYTES = 1 << 20
+_TICK_S = 0.5
+
+
+class Hold:
+    def __init__(self, frame: NodeFrame, key: str, fields: list[str], cargo: Cargo, lease_s: float) -> None:
+        self.frame, self.key, self.fields, self.cargo = frame, key, fields, cargo
+        self.refs = frame.refs(key, fields)
+        self._lease_s, self._last_until = lease_s, monotonic() + AGE_S_MAX
+        self.until = 0.0
+        self.ended = False
+        self.renew()
+
+    def renew(self) -> None:
+        self.until = min(monotonic() + self._lease_s, self._last_until)
+
+    def pin(self) -> None:
+        self.frame.pin(self.key, self.until - monotonic() + 2 * _TICK_S, self.fields)
+
+    def intact(self) -> bool:
+        """Whether all that has been read so far was still the pinned step's."""
+        fence()
+        return all(reader.intact([ref]) for reader, ref in self.refs)
+
+
+class Holds:
+    def __init__(self, node: str, frames: NodeFrames, meter: Any) -> None:
+        self.by_gather: dict[str, Hold] = {}
+        self._node, self._frames, self._meter = node, frames, meter
+        self._timer: asyncio.TimerHandle | None = None
+
+    def pin(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
+        """The service behind the Pin view."""
+        self._end(args["gather"])  # an earlier try, at a step that some other node had lost
+        if args["join"]:
+            frames = (hold.frame for hold in self._of(ask.key) if hold.frame.mark.serial == args["join"])
+            if not (frame := next(frames, None)):
+                return [Offer(None)], self._frames.ranks
+        elif not (frame := self._frames.frame(ask.attempt, ask.serial)):
+            raise FrameLost
+        if ask.key not in frame.specs:
+            return None, frame.ranks
+        fields = stored_inputs(frame.specs[ask.key], args["field"])
+        steps = {hold.frame.mark for hold in self._of(ask.key) if set(fields) <= set(hold.fields)}
+        room = not args["join"] and self._has_room(frame, ask.key, fields)
+        if len(self.by_gather) >= HOLDS_MAX or not (room or frame.mark in steps):
+            return [Offer(None, list(steps))], frame.ranks
+        frame.pin(ask.key, 2 * _TICK_S, fields)
+        pieces = frame.pieces(ask.key)
+        bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
+        cargo = (MeshCargo if pieces.spec.kind == "mesh" else PointsCargo)(pieces, args, bytes_max)
+        hold = Hold(frame, ask.key, fields, cargo, args["lease_s"])
+        hold.pin()
+        if not hold.intact():
+            raise FrameLost
+        self.by_gather[args["gather"]] = hold
+        self._keep_ticking()
+        return [Offer(cargo.lot(self._node, frame.ranks), [frame.mark])], frame.ranks
+
+    def keep(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
+        """The service behind the Keep view."""
+        hold = self.by_gather.get(args["gather"])
+        if args["end"] or (hold and hold.frame.mark.serial != args["serial"]):
+            self._end(args["gather"])
+        elif hold:
+            hold.renew()
+        return None, self._frames.ranks
+
+    def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        for gather in list(self.by_gather):
+            self._end(gather)
+
+    def _of(self, key: str) -> list[Hold]:
+        current = set(self._frames.readers)
+        return [it for it in self.by_gather.values() if it.key == key and it.frame.frames[0].reader in current]
+
+    def _has_room(self, frame: NodeFrame, key: str, fields: list[str]) -> bool:
+        arrays = {(it.key, name, it.frame.mark.serial) for it in self.by_gather.values() for name in it.fields}
+        if not arrays:
+            return True
+        arrays |= {(key, name, frame.mark.serial) for name in fields}
+        steps = max(sum(array[:2] == (key, name) for array in arrays) for name in fields)
+        return len(arrays) <= ARRAYS_MAX and steps <= STEPS_MAX
+
+    def _end(self, gather: str) -> None:
+        """Unpin at once, or a run of short gathers would use up the pins that a rank honours."""
+        if hold := self.by_gather.pop(gather, None):
+            hold.ended = True
+            wanted = {(reader, ref.slot) for other in self.by_gather.values() for reader, ref in other.refs}
+            for reader, ref in hold.refs:
+                if (reader, ref.slot) not in wanted and reader.intact([ref]):
+                    reader.control.pins[ref.slot] = 0.0
+
+    def _keep_ticking(self) -> None:
+        if self.by_gather and not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        self._timer = None
+        for gather, hold in list(self.by_gather.items()):
+            if hold.until < monotonic():
+                self._end(gather)
+            else:
+                hold.pin()
+        self._keep_ticking()

@@ -1,0 +1,56 @@
+"""Keeps an agent's bulk work within the budget, when it runs on the ranks' cores."""
+
+from __future__ import annotations
+
+import socket
+import time
+from typing import TYPE_CHECKING
+
+from livesteer.frames import control
+
+if TYPE_CHECKING:
+    from livesteer.agent import Agent
+
+# Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
+SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 256 << 10
+_BUFFERS_MAX = 512
+_RESERVE_S = 0.25  # bulk work leaves this long's credit unspent, so that it stops before queries have to
+_NAP_S, _PAUSE_S_MAX = 0.02, 1.0
+
+
+class Pacer:
+    def __init__(self, agent: Agent) -> None:
+        self._agent = agent
+
+    @property
+    def slice_bytes(self) -> int:
+        return SHARED_SLICE_BYTES if self._agent.meter.shared else SLICE_BYTES
+
+    def wait(self) -> None:
+        """Blocks until a slice is affordable. The wait is bounded, so that the reader can tell it from silence."""
+        meter, readers = self._agent.meter, self._agent.frames.readers
+        until = time.monotonic() + _PAUSE_S_MAX
+        while meter.shared and readers and (left_s := until - time.monotonic()) > 0:
+            pause_s = meter.pause_s(readers, _RESERVE_S * readers[0].floats[control.SHARE])
+            if pause_s <= 0:
+                return
+            time.sleep(min(max(pause_s, _NAP_S), left_s))
+
+    def send(self, stream: socket.socket, buffers: list[memoryview]) -> None:
+        """The kernel copies the bytes before this returns. So, unlike sendfile's, they can't change afterwards."""
+        pending, room = buffers[::-1], 0
+        while pending:
+            if room <= 0:
+                self.wait()
+                room = self.slice_bytes
+            batch, size = [], 0
+            for buffer in pending[: -_BUFFERS_MAX - 1 : -1]:
+                batch.append(buffer[: room - size])
+                if (size := size + len(batch[-1])) >= room:
+                    break
+            sent = stream.sendmsg(batch)
+            room -= sent
+            while pending and sent >= len(pending[-1]):
+                sent -= len(pending.pop())
+            if sent:
+                pending[-1] = pending[-1][sent:]

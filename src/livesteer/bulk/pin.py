@@ -1,0 +1,108 @@
+"""Pinning a step on every node, as the gateway does it. The questions go through the tree like any view.
+
+Nodes keep only a few steps for gathers. If one has no room for the newest, the gather joins a step that is already
+pinned, unless its client has seen a later one. Then it has to wait.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import secrets
+from typing import TYPE_CHECKING, Any, ClassVar
+
+import msgspec
+from msgspec import Struct
+
+from livesteer.bulk import wire
+from livesteer.model.errors import BadRequest, Overloaded, Unavailable
+from livesteer.model.params import check
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.view import Plan, View
+from livesteer.views.common import FIELD, REGION, plan_region
+from livesteer.wire import api, tree
+
+if TYPE_CHECKING:
+    from livesteer.gateway import Caller, Gateway
+
+PIN, KEEP = "livesteer.bulk.pin:Pin", "livesteer.bulk.pin:Keep"
+_CHUNK_BYTES_MIN = 1 << 12
+_PIN_S = 1e-3
+_KEEP_S = 1.0
+
+
+class Offer(Struct, frozen=True, array_like=True):
+    """A node's answer: its lot, or else the steps at which it has the field pinned already."""
+
+    lot: wire.Lot | None
+    pinned: list[tree.Mark] = []
+
+
+class Keep(View):
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        return [offer for partial in partials for offer in partial]
+
+
+class Pin(Keep):
+    params: ClassVar = {"field": FIELD, "region": REGION}
+
+    def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        if spec.kind == "parameters":
+            raise BadRequest(f"{spec.name} has no fields to gather; ask for its values")
+        checked = args | check(spec, self.params, {name: args[name] for name in self.params})
+        if spec.kind == "points":
+            return Plan(checked, cost_s=_PIN_S)
+        plan = plan_region(spec, checked, nodes, _PIN_S)
+        # Covers describe the newest step, so they say nothing about who holds an earlier one.
+        return Plan(plan.args, None if args["join"] else plan.cover, None, plan.cost_s)
+
+
+async def pin(gateway: Gateway, caller: Caller, request: wire.Pin) -> wire.Manifest:
+    if not 0 < request.timeout_s <= api.TIMEOUT_S_MAX:
+        raise BadRequest(f"the timeout must be above 0 and at most {api.TIMEOUT_S_MAX:g} seconds")
+    if not wire.LEASE_S_MIN <= request.lease_s <= wire.LEASE_S_MAX:
+        raise BadRequest(f"a lease lasts from {wire.LEASE_S_MIN:g} to {wire.LEASE_S_MAX:g} seconds")
+    if not _CHUNK_BYTES_MIN <= request.chunk_bytes <= wire.CHUNK_BYTES:
+        raise BadRequest(f"chunk_bytes must be from {_CHUNK_BYTES_MIN} to {wire.CHUNK_BYTES}")
+    gather, seen = secrets.token_hex(16), request.seen
+    reply, offers = await _ask(gateway, caller, request, gather, 0)
+    mark = offers[0].pinned[0] if offers else tree.Mark(0, reply.step, reply.time, reply.index)
+    if full := [offer for offer in offers if offer.lot is None]:
+        step_min = seen.step if seen.attempt == reply.attempt else -1
+        usable = [mark for mark in full[0].pinned if mark.step >= step_min and mark.index >= seen.index]
+        if usable:
+            mark = max(usable, key=lambda mark: mark.serial)
+            reply, offers = await _ask(gateway, caller, request, gather, mark.serial)
+        if not usable or not all(offer.lot for offer in offers):
+            await keep(gateway, wire.Keep(gather, reply.attempt, 0, end=True))
+            raise Overloaded("the nodes keep as many steps for other gathers as they can; one has to finish first", 0.5)
+    spec = gateway.picture.spec(request.object)
+    region = check(spec, Pin.params, {"field": request.field, "region": request.region})["region"]
+    lots = sorted((offer.lot for offer in offers if offer.lot and offer.lot.items), key=lambda lot: lot.node)
+    shared = gateway.picture.vitals.shared
+    gateway.counters["gathers_joined" if full else "gathers"] += 1
+    return wire.Manifest(gather, reply.attempt, mark, spec, request.field, region, lots, reply.missing, shared)
+
+
+async def keep(gateway: Gateway, request: wire.Keep) -> None:
+    from livesteer.gateway.recorder import ask_nodes
+
+    if not gateway.picture.heard:
+        raise Unavailable("this gateway can reach none of the run's nodes")
+    await ask_nodes(gateway.fanout, request.attempt, KEEP, msgspec.structs.asdict(request), _KEEP_S)
+
+
+async def _ask(
+    gateway: Gateway, caller: Caller, request: wire.Pin, gather: str, join: int
+) -> tuple[api.Reply, list[Offer]]:
+    args = {name: getattr(request, name) for name in ("field", "region", "lease_s", "chunk_bytes")}
+    query = api.Query(0, request.object, "gather", args | {"gather": gather, "join": join}, request.timeout_s)
+    query.seen = request.seen
+    answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+    gateway.queries.submit(caller, query, lambda it: None if answer.done() else answer.set_result(it), PIN)
+    try:
+        reply = await asyncio.wait_for(answer, request.timeout_s + 1)
+    except TimeoutError:
+        raise Unavailable(f"no step could be pinned in {request.timeout_s:g} s") from None
+    if isinstance(reply, api.Failure):
+        raise reply.error()
+    return reply, msgspec.convert(reply.result["value"] or [], list[Offer])

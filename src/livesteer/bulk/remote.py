@@ -1,0 +1,105 @@
+"""A client's bulk connections, through whichever gateways answer. Everything here blocks, and runs in threads."""
+
+from __future__ import annotations
+
+import contextlib
+import hashlib
+import socket
+import threading
+from collections.abc import Callable
+from time import monotonic
+from typing import Any, TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.bulk import blobs, wire
+from livesteer.client.places import Place
+from livesteer.model.cluster import split_address
+from livesteer.model.entries import Blob
+from livesteer.model.errors import Overloaded, SteeringError, Unavailable
+from livesteer.wire import api
+
+READY_S = 2.0  # a gateway says Ready before it does anything else
+_SHUN_S = 10.0
+_RETRY_S = 0.1
+
+Result = TypeVar("Result")
+
+
+class Remote:
+    def __init__(self, places: list[Place], token: str) -> None:
+        self.ways = len(places)
+        self.given_up = threading.Event()
+        self._places, self._token = places, token
+        self._shunned_until = dict.fromkeys(places, 0.0)
+
+    def pin(self, request: wire.Pin, timeout_s: float) -> wire.Manifest:
+        def ask(turn: int, left_s: float) -> wire.Manifest:
+            left_s = min(left_s, api.TIMEOUT_S_MAX)
+            with self._open(replace(request, timeout_s=left_s), turn) as stream:
+                return wire.expect(stream, wire.Manifest)
+
+        return self._persist(ask, timeout_s)
+
+    def read(self, request: wire.Read, turn: int) -> socket.socket:
+        return self._open(request, turn)
+
+    def keep(self, request: wire.Keep) -> None:
+        for turn in range(self.ways):
+            with contextlib.suppress(OSError, Unavailable, Overloaded), self._open(request, turn) as stream:
+                wire.expect(stream, wire.Done)
+                return
+
+    def upload(self, param: str, array: np.ndarray, timeout_s: float) -> Blob:
+        """Returns once the array is synced on a majority of gateways."""
+        array = np.ascontiguousarray(array, array.dtype.newbyteorder("<"))
+        data = wire.raw(array)
+        blob = Blob(param, hashlib.sha256(data).hexdigest(), array.dtype.str, array.shape)
+
+        def send(turn: int, left_s: float) -> None:
+            deadline = monotonic() + left_s
+            with self._open(wire.Upload(blob), turn) as stream:
+                stream.settimeout(min(left_s, blobs.PATIENCE_S))
+                for start in range(0, len(data), blobs.BLOCK_BYTES):
+                    if self.given_up.is_set() or monotonic() > deadline:
+                        raise TimeoutError(f"{param} was still being sent")
+                    stream.sendall(data[start : start + blobs.BLOCK_BYTES])
+                while True:  # Ready comes again and again while the gateways sync
+                    if self.given_up.is_set() or monotonic() > deadline:
+                        raise TimeoutError(f"{param} was still being stored")
+                    if isinstance(wire.receive(stream), wire.Done):
+                        return
+
+        self._persist(send, timeout_s)
+        return blob
+
+    def _persist(self, attempt: Callable[[int, float], Result], timeout_s: float) -> Result:
+        deadline, turn = monotonic() + timeout_s, 0
+        while True:
+            try:
+                return attempt(turn, max(deadline - monotonic(), 0.05))
+            except (OSError, Unavailable, Overloaded) as error:
+                turn += 1
+                wait_s = getattr(error, "retry_after", _RETRY_S * (turn >= self.ways))
+                if monotonic() + wait_s + _RETRY_S > deadline or self.given_up.wait(wait_s):
+                    if isinstance(error, SteeringError):
+                        raise
+                    raise Unavailable(f"no gateway did it within {timeout_s:g} s: {error}") from error
+
+    def _open(self, request: Any, turn: int) -> socket.socket:
+        places = [place for place in self._places if self._shunned_until[place] < monotonic()] or self._places
+        place = places[turn % len(places)]
+        with contextlib.ExitStack() as stack:
+            try:
+                stream = stack.enter_context(wire.dial(place.address, READY_S))
+                if place.tls:
+                    host = split_address(place.address)[0]
+                    stream = stack.enter_context(place.tls.wrap_socket(stream, server_hostname=host))
+                wire.greet(stream, self._token, request)
+                wire.expect(stream, wire.Ready)
+            except OSError as error:
+                self._shunned_until[place] = monotonic() + _SHUN_S
+                raise Unavailable(f"the gateway {place.address} can't be reached: {error}") from error
+            stack.pop_all()
+        return stream

@@ -1,0 +1,181 @@
+"""The gateway's side of bulk transfers: clients on the public port, and the cluster's own on the tree port."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import select
+import socket
+from collections import defaultdict
+from collections.abc import Coroutine
+from concurrent import futures
+from functools import partial
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from livesteer.bulk import pin, wire
+from livesteer.bulk.port import Caller, Crew, Work, refuse
+from livesteer.bulk.vault import Vault
+from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
+from livesteer.wire import codec
+from livesteer.wire.link import Link
+
+if TYPE_CHECKING:
+    from livesteer.front import Front
+
+STREAMS_MAX, INNER_MAX = 512, 32
+_PIPE_BYTES = 1 << 20
+_DIAL_S, _BEAT_S = 2.0, 0.5
+_SEEDS, _FANOUT, _SWARM_S = 2, 2, 60.0  # the nodes that a gateway serves itself, and that each node serves
+
+Result = TypeVar("Result")
+
+
+def install(front: Front) -> Service | None:
+    """A stand-in for a gateway has no nodes, so it gets no bulk service."""
+    return Service(front) if hasattr(front.gateway, "picture") else None
+
+
+class Service:
+    def __init__(self, front: Front) -> None:
+        from livesteer.bulk.tar import TarRoute
+
+        self._front, self.gateway = front, front.gateway
+        self._loop = asyncio.get_running_loop()
+        # Apart, so that gathers can't crowd out the arrays that commands are waiting for.
+        self._crew, self._inner = Crew(STREAMS_MAX), Crew(INNER_MAX)
+        self._vault = Vault(self.gateway)
+        self._members: object = None
+        self._addresses: dict[str, str] = {}
+        self._swarms: defaultdict[str, list[str]] = defaultdict(list)  # by digest: nodes, as they asked for it
+        front.magics[wire.MAGIC] = partial(Caller, self._crew, self._admit)
+        front.app.router.add_get("/api/objects/{object}/gather", TarRoute(self).handle, allow_head=False)
+        self.gateway.commands.vouch = self._vault.vouch
+        self.gateway.on_bulk = self._admit_inner
+
+    async def close(self) -> None:
+        self._crew.close()
+        self._inner.close()
+        self._vault.close()
+
+    def on_loop(self, work: Coroutine[Any, Any, Result]) -> Result:
+        """From a thread."""
+        try:
+            return asyncio.run_coroutine_threadsafe(work, self._loop).result()
+        except futures.CancelledError:
+            raise Unavailable("the gateway is closing") from None
+
+    def address_of(self, node: str) -> str:
+        """A node's address outlasts its station, so that a gather does."""
+        members = self.gateway.picture.members
+        if members is not self._members:
+            self._members = members
+            self._addresses |= {member.node: member.bulk for member in members if member.bulk}
+        if node not in self._addresses:
+            raise Unavailable(f"this gateway has not heard from {node[:100]!r}")
+        return self._addresses[node]
+
+    def dial_node(self, address: str, request: wire.Read) -> socket.socket:
+        """Blocks."""
+        with contextlib.ExitStack() as stack:
+            try:
+                stream = stack.enter_context(wire.dial(address, _DIAL_S))
+                wire.greet(stream, self.gateway.cluster.secret, request)
+            except OSError as error:
+                raise Unavailable(f"its agent can't be reached: {error}") from error
+            stack.pop_all()
+        return stream
+
+    def _admit(self, transport: asyncio.Transport, opening: wire.Opening) -> Work:
+        caller, request = self._front.admit(transport, opening.key), opening.request
+        match request:
+            case wire.Pin():
+                return lambda stream: self._answer(stream, pin.pin(self.gateway, caller, request))
+            case wire.Keep():
+                return lambda stream: self._answer(stream, pin.keep(self.gateway, request))
+            case wire.Read():
+                return partial(self._read, self.address_of(request.node), request)
+            case wire.Upload():
+                if not caller.can_steer:
+                    raise Unauthorized(f"the token of {caller.user} may watch, but not steer")
+                return partial(self._upload, request)
+        raise BadRequest(f"a client can't send a {type(request).__name__}")
+
+    def _answer(self, stream: socket.socket, work: Coroutine[Any, Any, Any]) -> None:
+        """Ready comes at once and then twice a second, so that the caller can tell slow work from a frozen gateway."""
+        result = asyncio.run_coroutine_threadsafe(work, self._loop)
+        wire.send(stream, wire.Ready())
+        while not futures.wait([result], _BEAT_S).done:
+            wire.send(stream, wire.Ready())
+        if not result.cancelled():
+            wire.send(stream, result.result() or wire.Done())
+
+    def _read(self, address: str, request: wire.Read, stream: socket.socket) -> None:
+        wire.send(stream, wire.Ready())
+        with self.dial_node(address, request) as source:
+            moved = _splice(source, stream)
+        self._loop.call_soon_threadsafe(self.gateway.counters.update, {"gather_bytes": moved})
+
+    def _upload(self, request: wire.Upload, stream: socket.socket) -> None:
+        self._vault.receive(request.blob, stream, announce=True)
+        self._answer(stream, self._vault.uploaded(request.blob))
+
+    def _admit_inner(self, link: Link, data: bytes) -> None:
+        try:
+            self._inner.take(link.transport, self._inner_work(wire.decode_inner(data)))
+        except SteeringError as error:
+            refuse(link.transport, error)
+        except (*codec.DECODE_ERRORS, OSError):
+            link.close()
+
+    def _inner_work(self, request: wire.Fetch | wire.Replicate) -> Work:
+        vault, blob = self._vault, request.blob
+        if isinstance(request, wire.Replicate):
+            return lambda stream: self._answer(stream, vault.hold(blob))
+        if vault.has(blob):
+            elsewhere = self._parent(blob.digest, request.node) if request.node else None
+            return partial(wire.send, message=elsewhere) if elsewhere else partial(vault.send, blob)
+        if not request.heal:
+            return partial(wire.send, message=wire.Done())
+        vault.heal(blob)
+        raise Unavailable("this gateway lacks the array, and is asking the others for it")
+
+    def _parent(self, digest: str, node: str) -> wire.Elsewhere | None:
+        if digest not in self._swarms:
+            self._loop.call_later(_SWARM_S, self._swarms.pop, digest)
+        swarm = self._swarms[digest]
+        if node in swarm:  # the same array again, and those who had it may have let it go
+            swarm.clear()
+        self.address_of(node)
+        swarm.append(node)
+        place = len(swarm) - 1 - _SEEDS
+        return wire.Elsewhere(self.address_of(swarm[place // _FANOUT])) if place >= 0 else None
+
+
+def _splice(source: socket.socket, sink: socket.socket) -> int:
+    """Copy until the source ends or the sink goes. The bytes stay in the kernel, and one pipe's worth at most."""
+    moved, flags = 0, os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
+    readable, writable = select.poll(), select.poll()
+    readable.register(source, select.POLLIN)
+    readable.register(sink, select.POLLIN)  # a reader says nothing more, so this means that it has gone
+    writable.register(sink, select.POLLOUT)
+    pipe_out, pipe_in = os.pipe()
+    try:
+        with contextlib.suppress(OSError):  # a user may have only so many large pipes
+            fcntl.fcntl(pipe_in, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+        with contextlib.suppress(OSError):
+            while [fd for fd, _ in readable.poll(wire.IDLE_S * 1000)] == [source.fileno()]:
+                if not (held := os.splice(source.fileno(), pipe_in, _PIPE_BYTES, flags=flags)):
+                    break
+                moved += held
+                while held:
+                    try:
+                        held -= os.splice(pipe_out, sink.fileno(), held, flags=flags)
+                    except BlockingIOError:
+                        if not writable.poll(wire.IDLE_S * 1000):
+                            return moved
+        return moved
+    finally:
+        os.close(pipe_out)
+        os.close(pipe_in)

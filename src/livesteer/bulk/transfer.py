@@ -1,0 +1,231 @@
+"""Reads a pinned step from its nodes, in several streams at once, and delivers each chunk exactly once."""
+
+from __future__ import annotations
+
+import contextlib
+import socket
+import threading
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import accumulate
+from time import monotonic
+from typing import Protocol
+
+import numpy as np
+
+from livesteer.bulk import wire
+from livesteer.client.reply import Reply, shortfall
+from livesteer.model import bits
+from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unavailable
+from livesteer.wire import api
+
+SILENCE_S = 3.0  # an agent that is short of budget still sends something every second
+STALL_S = 60.0  # a reader that takes no chunk for this long gives up the pin
+STREAMS_MAX = 256
+_STRIPE_CHUNKS_MIN, _STRIPES_PER_STREAM = 8, 4
+_RETRY_S = 0.1
+
+
+@dataclass(frozen=True, slots=True)
+class Chunk:
+    """Whole patches of one shape without their ghosts, or points. `value[i]` belongs to `patches[i]`."""
+
+    step: int
+    time: float
+    node: str
+    value: np.ndarray
+    patches: np.recarray  # level, lo, hi and rank; for points id, position and rank
+    start: int  # of its first patch, and of its first cell, in the order of the whole gather
+    start_cell: int
+
+
+class Source(Protocol):
+    """A way to the nodes. Its methods block, and raise OSError or SteeringError."""
+
+    ways: int
+
+    def read(self, request: wire.Read, turn: int) -> socket.socket:
+        """A connection on which the first chunk comes next. Different turns take different ways."""
+
+    def keep(self, request: wire.Keep) -> None: ...
+
+
+@dataclass(slots=True)
+class _Stripe:
+    lot: wire.Lot
+    start: int
+    start_cell: int
+    next: int
+    end: int
+
+
+def lease_s(timeout_s: float) -> float:
+    return min(max(timeout_s, wire.LEASE_S_MIN), wire.LEASE_S_MAX)
+
+
+def streams_for(manifest: wire.Manifest, ways: int) -> int:
+    """Agents on the ranks' cores may each give only a trickle, and the budget is spent best when all give at once."""
+    nodes = len(manifest.lots)
+    return min(nodes, 128) if manifest.shared else min(max(nodes, 4 * ways), 16 * ways, 128)
+
+
+def incomplete(manifest: wire.Manifest, gaps: list[api.Gap]) -> Incomplete:
+    mark = manifest.mark
+    answer = api.Reply(0, manifest.attempt, mark.step, mark.time, mark.index, {"value": None}, gaps)
+    reply = Reply(answer, manifest.spec, "gather", {"field": manifest.field, "region": manifest.region})
+    return Incomplete(f"the gather of {shortfall(reply)}", reply)
+
+
+def release(source: Source, manifest: wire.Manifest) -> None:
+    with contextlib.suppress(OSError, SteeringError):  # then the lease runs out
+        source.keep(wire.Keep(manifest.gather, manifest.attempt, manifest.mark.serial, end=True))
+
+
+class Transfer:
+    """`deliver` is called from many threads at once. While it blocks, its stream's sender is held back."""
+
+    def __init__(self, source: Source, manifest: wire.Manifest, timeout_s: float, streams: int) -> None:
+        self.manifest, self.streams = manifest, streams
+        self.done_bytes = self.resumed = 0
+        self.stopped = threading.Event()
+        self._source, self._timeout_s = source, timeout_s
+        self._dtypes = wire.table_dtype(manifest.spec), manifest.dtype
+        self._stripes = _stripes(manifest.lots, streams)
+        self._lock = threading.Lock()
+        self._open: set[socket.socket] = set()
+        self._working, self._moved_at = 0, monotonic()
+        self._gaps: dict[str, api.Gap] = {}
+        self._error: BaseException | None = None
+
+    def run(self, deliver: Callable[[Chunk], None], tick: Callable[[], None] = lambda: None) -> None:
+        """Blocks until every chunk is delivered, or raises. Either way the pin is released and the threads are gone."""
+        self._working = count = min(self.streams, len(self._stripes))
+        threads = [threading.Thread(target=self._work, args=(n, deliver), daemon=True) for n in range(count)]
+        keeper = threading.Thread(target=self._keep, daemon=True)
+        try:
+            for thread in (*threads, keeper):
+                thread.start()
+            while count and not self.stopped.wait(0.1):
+                tick()
+        finally:
+            self._halt()
+            for thread in threads:
+                if thread.ident:
+                    thread.join()
+            release(self._source, self.manifest)
+        tick()
+        if self._error:
+            raise self._error
+        if self._gaps:
+            raise incomplete(self.manifest, list(self._gaps.values()))
+        if self.done_bytes != self.manifest.nbytes:
+            raise Unavailable(f"the gather ended after {self.done_bytes} of {self.manifest.nbytes} bytes")
+
+    def stop(self, error: BaseException | None = None) -> None:
+        self._error = self._error or error or Unavailable("the gather was stopped")
+        self._halt()
+
+    def _halt(self) -> None:
+        with self._lock:
+            self.stopped.set()
+            for stream in self._open:
+                wire.interrupt(stream)
+
+    def _keep(self) -> None:
+        manifest = self.manifest
+        while not self.stopped.wait(min(lease_s(self._timeout_s) / 5, 2.0)):
+            if monotonic() - self._moved_at > (stall_s := max(STALL_S, 2 * self._timeout_s)):
+                reason = f"no chunk was taken for {stall_s:g} s, so the step was let go"
+                return self.stop(incomplete(manifest, [_gap(lot, reason) for lot in manifest.lots]))
+            with contextlib.suppress(OSError, SteeringError):
+                self._source.keep(wire.Keep(manifest.gather, manifest.attempt, manifest.mark.serial))
+
+    def _work(self, turn: int, deliver: Callable[[Chunk], None]) -> None:
+        try:
+            while not self.stopped.is_set():
+                with self._lock:
+                    if not self._stripes:
+                        break
+                    stripe = self._stripes.popleft()
+                turn = self._carry(stripe, turn, deliver)
+        except BaseException as error:
+            self.stop(error)
+        with self._lock:
+            self._working -= 1
+            if not self._working:
+                self.stopped.set()
+
+    def _carry(self, stripe: _Stripe, turn: int, deliver: Callable[[Chunk], None]) -> int:
+        """Read a stripe to its end by whichever way works, and return that way's turn."""
+        failures, failing_since, failed_at = 0, monotonic(), stripe.next
+        while stripe.next < stripe.end and not self.stopped.is_set():
+            trouble = self._try(stripe, turn, deliver)
+            if trouble is None or self.stopped.is_set():
+                break
+            if stripe.next != failed_at:
+                failures, failing_since, failed_at = 0, monotonic(), stripe.next
+            failures, turn, self.resumed = failures + 1, turn + 1, self.resumed + 1
+            patience_s = STALL_S if isinstance(trouble, Overloaded) else self._timeout_s
+            tired = failures >= self._source.ways and monotonic() - failing_since > patience_s
+            if tired or isinstance(trouble, BadRequest):
+                reason = "it has fallen silent" if isinstance(trouble, TimeoutError) else str(trouble)
+                self._gaps[stripe.lot.node] = _gap(stripe.lot, reason)
+                self._halt()
+            elif failures >= self._source.ways:
+                self.stopped.wait(_RETRY_S)
+        return turn
+
+    def _try(self, stripe: _Stripe, turn: int, deliver: Callable[[Chunk], None]) -> Exception | None:
+        """Returns what went wrong on the way here. What goes wrong in `deliver` is raised."""
+        manifest, troubles = self.manifest, (OSError, Unavailable, Overloaded, BadRequest)
+        try:
+            request = wire.Read(manifest.gather, manifest.mark.serial, stripe.lot.node, stripe.next, stripe.end)
+            stream = self._source.read(request, turn)
+        except troubles as error:
+            return error
+        try:
+            with self._lock:
+                self._open.add(stream)
+            stream.settimeout(SILENCE_S)
+            while stripe.next < stripe.end and not self.stopped.is_set():
+                try:
+                    chunk = self._receive(stream, stripe)
+                except troubles as error:
+                    return error
+                deliver(chunk)
+                stripe.next, self._moved_at = stripe.next + 1, monotonic()
+                with self._lock:
+                    self.done_bytes += chunk.value.nbytes
+            return None
+        finally:
+            with self._lock:
+                self._open.discard(stream)
+            stream.close()
+
+    def _receive(self, stream: socket.socket, stripe: _Stripe) -> Chunk:
+        head, mark = wire.expect(stream, wire.Head), self.manifest.mark
+        if head.number != stripe.next:
+            raise ConnectionError(f"chunk {head.number} came in place of {stripe.next}")
+        table, value = np.empty(head.shape[0], self._dtypes[0]), np.empty(head.shape, self._dtypes[1])
+        wire.receive_into(stream, wire.raw(table))
+        wire.receive_into(stream, wire.raw(value))
+        wire.expect(stream, wire.Done)
+        start, start_cell = stripe.start + head.item, stripe.start_cell + head.cell
+        return Chunk(mark.step, mark.time, stripe.lot.node, value, table.view(np.recarray), start, start_cell)
+
+
+def _gap(lot: wire.Lot, reason: str) -> api.Gap:
+    return api.Gap(lot.node, bits.members(bits.unpack(lot.ranks)), reason)
+
+
+def _stripes(lots: list[wire.Lot], streams: int) -> deque[_Stripe]:
+    """Ranges of chunks, ordered so that the streams are on different nodes where they can be."""
+    size = max(_STRIPE_CHUNKS_MIN, -(-sum(lot.chunks for lot in lots) // (max(streams, 1) * _STRIPES_PER_STREAM)))
+    starts = zip(accumulate([0, *(it.items for it in lots)]), accumulate([0, *(it.cells for it in lots)]), strict=True)
+    stripes = [
+        _Stripe(lot, start, start_cell, first, min(first + size, lot.chunks))
+        for lot, (start, start_cell) in zip(lots, starts, strict=False)
+        for first in range(0, lot.chunks, size)
+    ]
+    return deque(sorted(stripes, key=lambda stripe: stripe.next))

@@ -1,0 +1,283 @@
+"""A gateway's store of large arrays. The log holds only their names.
+
+A command is logged only after its array is synced on a majority of gateways. An array that the log names is kept for
+as long as the log, since a resume or a replay needs it. So a full store refuses new arrays and never evicts. Each
+gateway follows the log and copies what it lacks from the others, which also refills an empty disk.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import os
+import shutil
+import socket
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from livesteer import commands
+from livesteer.bulk import blobs, wire
+from livesteer.model.entries import Blob
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable, UsageError
+from livesteer.model.spec import ObjectSpec
+
+if TYPE_CHECKING:
+    from livesteer.gateway import Gateway
+
+QUOTA_VARIABLE, QUOTA_GB = "LIVESTEER_BLOBS_GB", 32.0
+FREE_BYTES_MIN = 256 << 20  # left for the log, which may share the disk
+ORPHAN_S = 1200.0  # an upload that no command names is removed after this; far longer than a verdict lasts
+VERDICT_S, REFUSAL_S, VERDICTS_MAX = 300.0, 10.0, 1024
+_PEER_S = 3.0
+_FOLLOW_S, _HEAL_TICKS = 0.5, 10
+_PAGE_MAX, _PAGE_BYTES = 2048, 1 << 20
+logger = logging.getLogger(__name__)
+
+
+class Vault:
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway, self._cluster = gateway, gateway.cluster
+        self._folder = Path(gateway.folder) / blobs.FOLDER
+        self._peers = [place.tree for index, place in enumerate(self._cluster.gateways) if index != gateway.index]
+        self._quota = _quota_bytes()
+        self._loop = asyncio.get_running_loop()
+        self._threads = ThreadPoolExecutor(16, "vault")
+        self._lock, self._reserved = threading.Lock(), 0
+        self._logged: dict[str, Blob] = {}
+        self._pulls: dict[str, asyncio.Task[None]] = {}
+        self._verdicts: dict[tuple[str, str], asyncio.Task[np.ndarray]] = {}
+        for draft in self._folder.glob("draft-*"):
+            draft.unlink()
+        self._following = self._loop.create_task(self._follow())
+
+    def close(self) -> None:
+        for task in (self._following, *self._pulls.values(), *self._verdicts.values()):
+            task.cancel()
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    def vouch(self, spec: ObjectSpec, name: str, args: dict[str, Any], blob: Blob) -> None:
+        """Raises unless the array is safely stored and fits the command."""
+        size = blobs.size_of(blob)
+        verdict = self.verdict(blob)
+        if not verdict.done():
+            raise Unavailable(f"{blob.param} is still being stored on the gateways")
+        extremes = verdict.result()
+        try:
+            stored = (self._folder / blob.digest).stat().st_size
+        except OSError as error:
+            del self._verdicts[blob.digest, blob.dtype]
+            raise Unavailable(f"this gateway has lost its copy of {blob.param}") from error
+        if stored != size:
+            raise BadRequest(f"the upload has {stored} bytes, which don't make {blob.dtype} of shape {blob.shape}")
+        commands.check_blob(spec, name, args, extremes)
+
+    def verdict(self, blob: Blob) -> asyncio.Task[np.ndarray]:
+        """Ends when the array is on a majority of gateways and has been read through. Gives its extreme values."""
+        key = (blob.digest, blob.dtype)
+        if key not in self._verdicts:
+            if len(self._verdicts) >= VERDICTS_MAX:
+                del self._verdicts[next(iter(self._verdicts))]
+            self._verdicts[key] = self._loop.create_task(self._secure(blob))
+            self._verdicts[key].add_done_callback(partial(self._expire, key))
+        return self._verdicts[key]
+
+    async def uploaded(self, blob: Blob) -> None:
+        key = (blob.digest, blob.dtype)
+        if key in self._verdicts and self._verdicts[key].done():
+            del self._verdicts[key]
+        await asyncio.shield(self.verdict(blob))
+
+    async def hold(self, blob: Blob) -> None:
+        """Have a synced copy here, from another gateway if need be."""
+        blobs.size_of(blob)
+        with contextlib.suppress(FileNotFoundError):
+            return os.utime(self._folder / blob.digest)
+        await asyncio.shield(self.heal(blob))
+
+    def heal(self, blob: Blob) -> asyncio.Task[None]:
+        if blob.digest not in self._pulls:
+            self._pulls[blob.digest] = task = self._loop.create_task(self._in_thread(self._pull, blob))
+            task.add_done_callback(lambda task: (self._pulls.pop(blob.digest), task.cancelled() or task.exception()))
+        return self._pulls[blob.digest]
+
+    def has(self, blob: Blob) -> bool:
+        blobs.size_of(blob)
+        return (self._folder / blob.digest).exists()
+
+    def send(self, blob: Blob, stream: socket.socket) -> None:
+        """Blocks. A copy that has gone bad is removed once it has been sent, so that the next try gets a sound one."""
+        digest, path = hashlib.sha256(), self._folder / blob.digest
+        with path.open("rb") as file:
+            wire.send(stream, wire.Ready())
+            while data := file.read(blobs.BLOCK_BYTES):
+                stream.sendall(data)
+                digest.update(data)
+        if digest.hexdigest() != blob.digest:
+            logger.error("%s is damaged", path)
+            path.rename(path.with_name(f"damaged-{blob.digest}"))
+
+    def receive(self, blob: Blob, stream: socket.socket, announce: bool) -> None:
+        """Blocks until the bytes are checked and synced. With `announce`, the sender waits to hear there is room."""
+        size = blobs.size_of(blob)
+        try:
+            self._reserve(blob, size)
+            try:
+                if announce:
+                    wire.send(stream, wire.Ready())
+                self._write(blob, stream)
+            finally:
+                with self._lock:
+                    self._reserved -= size
+        except (ConnectionError, TimeoutError):
+            raise
+        except OSError as error:
+            raise Unavailable(f"the gateway could not store {blob.param}: {error}") from error
+
+    def _reserve(self, blob: Blob, size: int) -> None:
+        self._folder.mkdir(mode=0o700, exist_ok=True)
+        with self._lock:
+            used = self._reserved + sum(size for name, size, _ in self._files() if name != blob.digest)
+            if used + size > self._quota and blob.digest not in self._logged:
+                raise BadRequest(
+                    f"the gateways already keep {used / 1e9:.2f} GB of large arrays for resumes and replays, and "
+                    f"may keep {self._quota / 1e9:g}; restart them with a larger {QUOTA_VARIABLE}"
+                )
+            if shutil.disk_usage(self._folder).free < self._reserved + size + FREE_BYTES_MIN:
+                raise BadRequest(f"a gateway's disk has no room for {size} more bytes; free some space on it")
+            self._reserved += size
+
+    def _files(self) -> list[tuple[str, int, float]]:
+        found = []
+        for path in self._folder.glob("[0-9a-f]" * 64):
+            with contextlib.suppress(FileNotFoundError):
+                status = path.stat()
+                found.append((path.name, status.st_size, status.st_mtime))
+        return found
+
+    def _write(self, blob: Blob, stream: socket.socket) -> None:
+        fd, draft = tempfile.mkstemp(prefix="draft-", dir=self._folder)
+        try:
+            with open(fd, "wb") as file:
+                blobs.copy(stream, blob, partial(_write_through, file))
+                file.flush()
+                os.fsync(fd)
+            os.replace(draft, self._folder / blob.digest)
+        finally:
+            Path(draft).unlink(missing_ok=True)
+        for folder in (self._folder, self._folder.parent):
+            blobs.sync(folder)
+
+    async def _secure(self, blob: Blob) -> np.ndarray:
+        await self.hold(blob)
+        copies = [asyncio.ensure_future(self._in_thread(self._replicate, peer, blob)) for peer in self._peers]
+        extremes = await self._in_thread(self._read_through, blob)
+        needed, troubles = (len(self._peers) + 1) // 2, []
+        for copy in asyncio.as_completed(copies) if needed else ():
+            if trouble := await copy:
+                troubles.append(trouble)
+            elif not (needed := needed - 1):
+                break
+        if needed:
+            raise Unavailable(f"{blob.param} could not be stored on a majority of gateways: {'; '.join(troubles)}")
+        return extremes
+
+    def _expire(self, key: tuple[str, str], verdict: asyncio.Task[np.ndarray]) -> None:
+        error = None if verdict.cancelled() else verdict.exception()
+        after_s = VERDICT_S if error is None else REFUSAL_S if isinstance(error, BadRequest) else 0.5
+        self._loop.call_later(after_s, lambda: self._verdicts.get(key) is verdict and self._verdicts.pop(key))
+
+    def _replicate(self, peer: str, blob: Blob) -> str:
+        """Returns what went wrong, if anything."""
+        try:
+            with wire.dial(peer, _PEER_S) as stream:
+                wire.greet_inside(stream, self._cluster.secret, wire.Replicate(blob))
+                wire.expect(stream, wire.Done)
+        except (OSError, SteeringError) as error:
+            return f"{peer}: {error}"
+        return ""
+
+    def _pull(self, blob: Blob) -> None:
+        troubles = []
+        for peer in self._peers:
+            try:
+                with wire.dial(peer, _PEER_S) as stream:
+                    wire.greet_inside(stream, self._cluster.secret, wire.Fetch(blob, heal=False))
+                    if isinstance(wire.receive(stream), wire.Ready):
+                        stream.settimeout(blobs.PATIENCE_S)
+                        return self.receive(blob, stream, announce=False)
+            except (OSError, Unavailable, Overloaded) as error:
+                troubles.append(f"{peer}: {error}")
+        if troubles:
+            raise Unavailable(f"{blob.param} could not be copied from another gateway: {'; '.join(troubles)}")
+        raise BadRequest(f"no gateway has the array {blob.digest}; upload it first")
+
+    def _read_through(self, blob: Blob) -> np.ndarray:
+        """Values that pass a command's checks only if all do: the least, the greatest, and one that isn't whole."""
+        found, dtype, done = [], np.dtype(blob.dtype), 0
+        with (self._folder / blob.digest).open("rb") as file:
+            while len(values := np.fromfile(file, dtype, blobs.BLOCK_BYTES // dtype.itemsize)):
+                found += [values.min(), values.max()]
+                if not np.isfinite(found[-2:]).all():
+                    first = int(np.argmin(np.isfinite(values)))
+                    at = [*map(int, np.unravel_index((done + first) % np.prod(blob.shape), blob.shape))]
+                    raise BadRequest(
+                        f"{blob.param} must be finite, but {blob.param}{at} is {values[first]}"
+                    )
+                if dtype.kind == "f":
+                    found.append(values[np.argmax(values != np.floor(values))])
+                done += len(values)
+        return np.array(found, dtype)
+
+    async def _in_thread(self, function: Any, *args: Any) -> Any:
+        try:
+            return await self._loop.run_in_executor(self._threads, function, *args)
+        except OSError as error:
+            raise Unavailable(f"the gateway's store of large arrays failed: {error}") from error
+
+    async def _follow(self) -> None:
+        log, read, ticks = self._gateway.log, 0, 0
+        while True:
+            await asyncio.sleep(_FOLLOW_S)
+            known, ticks = len(self._logged), ticks + 1
+            with contextlib.suppress(SteeringError, OSError):
+                while read < log.head and (entries := await log.entries(read, _PAGE_MAX, _PAGE_BYTES)):
+                    self._logged |= {blob.digest: blob for _, blob in blobs.blobs_in(entries)}
+                    read = entries[-1].index
+                    await asyncio.sleep(0.001)
+                if len(self._logged) > known or not ticks % _HEAL_TICKS:
+                    await self._tend(read)
+
+    async def _tend(self, read: int) -> None:
+        files = self._files()
+        for digest in self._logged.keys() - {name for name, _, _ in files} if self._peers else ():
+            with contextlib.suppress(SteeringError):
+                await self.hold(self._logged[digest])
+        if orphans := [name for name, _, at in files if name not in self._logged and at < time.time() - ORPHAN_S]:
+            await self._gateway.log.refresh()
+            for path in (self._folder / name for name in orphans if read == self._gateway.log.head):
+                if path.stat().st_mtime < time.time() - ORPHAN_S:
+                    path.unlink()
+
+
+def _write_through(file: Any, data: memoryview) -> None:
+    """Sync as it goes. One sync of the whole file would hold up the log's, on the same disk, for as long as it took."""
+    file.write(data)
+    if not file.tell() % (8 * blobs.BLOCK_BYTES):
+        os.fdatasync(file.fileno())
+
+
+def _quota_bytes() -> float:
+    text = os.environ.get(QUOTA_VARIABLE, str(QUOTA_GB))
+    with contextlib.suppress(ValueError):
+        if float(text) >= 0:
+            return float(text) * 1e9
+    raise UsageError(f"{QUOTA_VARIABLE} is {text!r}; give a number of gigabytes")

@@ -1,0 +1,237 @@
+"""What bulk connections say. Each carries one request, and then its answers with their raw bytes.
+
+Read:    Ready from the gateway; then for each chunk Head, its table, its values, and Done.
+Upload:  Ready, the bytes, Done.
+Fetch:   Ready, then the bytes; or Elsewhere; or, to a gateway that asks for a blob that isn't there, Done.
+
+A Failure may stand in the place of any answer. In place of a chunk's Done, it voids the chunk.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import socket
+from typing import Any, TypeVar
+
+import numpy as np
+from msgspec import Struct
+
+from livesteer.model.cluster import split_address
+from livesteer.model.entries import Blob
+from livesteer.model.errors import BadRequest
+from livesteer.model.spec import ObjectSpec
+from livesteer.wire import api, codec, link, tree
+
+MAGIC = b"\x89LSB"
+REQUEST_BYTES_MAX = 1 << 18  # a polygon fits
+CHUNK_BYTES = 4 << 20
+LEASE_S_MIN, LEASE_S_MAX = 2.0, 30.0
+IDLE_S = 30.0  # after which a server drops a connection on which nothing moves
+
+
+class Message(Struct, tag=True, frozen=True):
+    pass
+
+
+class Pin(Message, frozen=True):
+    """Answered by Manifest."""
+
+    object: str
+    field: str
+    region: Any = None
+    seen: api.Seen = api.Seen()
+    timeout_s: float = 10.0
+    lease_s: float = 10.0
+    chunk_bytes: int = CHUNK_BYTES
+
+
+class Keep(Message, frozen=True):
+    """Renews a gather's lease on all nodes, or ends it. Answered by Done."""
+
+    gather: str
+    attempt: int
+    serial: int
+    end: bool = False
+
+
+class Read(Message, frozen=True):
+    gather: str
+    serial: int
+    node: str
+    first: int
+    end: int
+
+
+class Upload(Message, frozen=True):
+    blob: Blob
+
+
+class Fetch(Message, frozen=True):
+    """From inside the cluster. A node that names itself may be sent to another node that has the bytes."""
+
+    blob: Blob
+    node: str = ""
+    heal: bool = True  # whether a gateway that lacks the blob should get it from the others
+
+
+class Replicate(Message, frozen=True):
+    """From another gateway. Answered by Done, once the blob is on this gateway's disk."""
+
+    blob: Blob
+
+
+class Opening(Struct, frozen=True):
+    key: str  # a client's token, or the cluster's secret
+    request: Pin | Keep | Read | Upload | Fetch
+
+
+class Lot(Struct, frozen=True, array_like=True):
+    """One node's share of a gather. Items are patches or points."""
+
+    node: str
+    ranks: bytes
+    items: int
+    cells: int
+    chunks: int
+    chunk_cells_max: int
+    shape: tuple[int, ...] | None  # of every item, if they are all alike
+
+
+class Manifest(Message, frozen=True):
+    gather: str
+    attempt: int
+    mark: tree.Mark
+    spec: ObjectSpec
+    field: str
+    region: Any
+    lots: list[Lot]
+    missing: list[api.Gap]
+    shared: bool  # agents take CPU from the ranks, so each gives only a trickle
+
+    @property
+    def dtype(self) -> np.dtype:
+        return value_dtype(self.spec, self.field)
+
+    @property
+    def items(self) -> int:
+        return sum(lot.items for lot in self.lots)
+
+    @property
+    def cells(self) -> int:
+        return sum(lot.cells for lot in self.lots)
+
+    @property
+    def nbytes(self) -> int:
+        return self.cells * self.dtype.itemsize
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        """Of all the values together: a stack if the items are alike, and otherwise their cells end to end."""
+        shapes = {lot.shape for lot in self.lots}
+        shape = shapes.pop() if len(shapes) == 1 else None
+        return (self.cells,) if shape is None else (self.items, *shape)
+
+
+class Head(Message, frozen=True):
+    number: int
+    item: int  # the first, counted within the lot
+    cell: int
+    shape: tuple[int, ...]
+
+
+class Ready(Message, frozen=True):
+    pass
+
+
+class Done(Message, frozen=True):
+    pass
+
+
+class Elsewhere(Message, frozen=True):
+    address: str
+
+
+Answer = TypeVar("Answer", bound=Message)
+decode_opening = codec.decoder(Opening).decode
+decode_inner = codec.decoder(Fetch | Replicate).decode
+_decode_answer = codec.decoder(Manifest | Head | Ready | Done | Elsewhere | api.Failure).decode
+
+
+def value_dtype(spec: ObjectSpec, field: str) -> np.dtype:
+    declared = spec.fields[field]
+    return np.dtype("float64" if declared.derive else declared.dtype).newbyteorder("<")
+
+
+def table_dtype(spec: ObjectSpec) -> np.dtype:
+    if spec.kind == "points":
+        return np.dtype([("id", "<i8"), ("position", "<f8", (spec.dim,)), ("rank", "<i8")])
+    return np.dtype([("level", "<i8"), ("lo", "<i8", (spec.dim,)), ("hi", "<i8", (spec.dim,)), ("rank", "<i8")])
+
+
+def raw(array: np.ndarray) -> memoryview:
+    """The bytes of a C-contiguous array."""
+    return array.reshape(-1).view(np.uint8).data
+
+
+def dial(address: str, timeout_s: float) -> socket.socket:
+    stream = socket.create_connection(split_address(address), timeout_s)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return stream
+
+
+def greet(stream: socket.socket, key: str, request: Any) -> None:
+    opening = link.frame(Opening(key, request))
+    if len(opening) > REQUEST_BYTES_MAX:
+        raise BadRequest(f"the request takes {len(opening)} bytes, and the limit is {REQUEST_BYTES_MAX}")
+    stream.sendall(MAGIC + opening)
+
+
+def greet_inside(stream: socket.socket, secret: str, request: Fetch | Replicate) -> None:
+    """Open a connection to a gateway's tree port."""
+    messages = (tree.Hello(secret, ""), tree.Bulk(codec.encode(request)))
+    stream.sendall(b"".join([link.MAGIC, *map(link.frame, messages)]))
+
+
+def send(stream: socket.socket, message: Any) -> None:
+    stream.sendall(link.frame(message))
+
+
+def receive_into(stream: socket.socket, buffer: memoryview) -> None:
+    while buffer:
+        count = stream.recv_into(buffer)
+        if not count:
+            raise ConnectionError("the connection closed early")
+        buffer = buffer[count:]
+
+
+def receive(stream: socket.socket) -> Any:
+    """The next answer. A Failure is raised as its error, and anything unreadable as ConnectionError."""
+    data = bytearray(link.LENGTH.size)
+    receive_into(stream, memoryview(data))
+    size = link.LENGTH.unpack(data)[0]
+    if size > link.MESSAGE_BYTES_MAX:
+        raise ConnectionError("the other end is not a gateway's bulk service")
+    data = bytearray(size)
+    receive_into(stream, memoryview(data))
+    try:
+        answer = _decode_answer(data)
+    except codec.DECODE_ERRORS as error:
+        raise ConnectionError(f"an answer is malformed: {error}") from error
+    if isinstance(answer, api.Failure):
+        raise answer.error()
+    return answer
+
+
+def expect(stream: socket.socket, kind: type[Answer]) -> Answer:
+    """Skips the Ready messages of a gateway that is still at work."""
+    while isinstance(answer := receive(stream), Ready) and kind is not Ready:
+        pass
+    if not isinstance(answer, kind):
+        raise ConnectionError(f"got a {type(answer).__name__} in place of a {kind.__name__}")
+    return answer
+
+
+def interrupt(stream: socket.socket) -> None:
+    """Wake the thread that is using a socket. That thread closes it."""
+    with contextlib.suppress(OSError):
+        socket.socket.shutdown(stream, socket.SHUT_RDWR)  # not TLS's own, which isn't safe beside a reader

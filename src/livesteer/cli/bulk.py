@@ -1,0 +1,59 @@
+"""The command that fetches a whole field."""
+
+from __future__ import annotations
+
+import json
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from livesteer.cli.client_options import connected, parse_arguments
+from livesteer.model.spec import Param
+
+if TYPE_CHECKING:
+    from livesteer.client import Run
+
+
+@click.command()
+@click.argument("name", metavar="OBJECT")
+@click.argument("field")
+@click.argument("target_path", metavar="[OUT]", required=False, type=click.Path(path_type=Path))
+@click.option("--out", "-o", type=click.Path(path_type=Path), help="Where to save it. [default: FIELD.zarr]")
+@click.option("--region", help="X0,Y0,X1,Y1, a region's name, or a GeoJSON file. [default: the whole domain]")
+@click.option("--overwrite", is_flag=True, help="Replace an earlier gather of the same name.")
+@click.option("--streams", type=int, help="How many connections to read at once. [default: by the cluster's size]")
+@click.option("--progress/--no-progress", default=None, help="Show a progress bar. [default: on a terminal]")
+@connected
+def gather(
+    run: Run,
+    as_json: bool,
+    name: str,
+    field: str,
+    target_path: Path | None,
+    out: Path | None,
+    region: str | None,
+    **options: object,
+) -> None:
+    """Save a field, all from one step, as a Zarr store or as a .vtkhdf file for ParaView.
+
+    \b
+    livesteer gather water level
+    livesteer gather water speed estuary.vtkhdf --region estuary
+    """
+    if out and target_path:
+        raise click.UsageError("give OUT or --out, not both")
+    out, started = out or target_path or Path(f"{field}.zarr"), time.monotonic()
+    where = parse_arguments((f"region={region}",), {"region": Param(type="region")}) if region else {}
+    got = run[name].gather(field, out=out, **where, **options)
+    seconds = time.monotonic() - started
+    if as_json:
+        facts = {"out": str(out), "step": got.step, "time": got.time, "patches": len(got), "bytes": got.nbytes}
+        click.echo(json.dumps(facts | {"seconds": round(seconds, 3)}))
+    else:
+        items = f"{len(got):,} {'points' if got.spec.kind == 'points' else 'patches'}"
+        click.echo(f"{out}: {name}.{field} at step {got.step}, {items}, {got.nbytes / 1e6:,.1f} MB in {seconds:.1f} s")
+
+
+COMMANDS = [gather]
