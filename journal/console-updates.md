@@ -26,8 +26,9 @@ The price is bytes: only subscriptions can narrow arrays to float32. On 8 nodes 
 pictures and 5.2 MB a second. The overhead that the run reported went from 1.1% with no console to 1.7% with one, and in a second
 run from 0.8% to 1.3% (medians of 12 readings over 5 s, on a shared 32-core machine with a load near 15). Many consoles at once have not been measured.
 
-A killed agent also took 2.3 s to be drawn as missing, though a partial window asked 3 s later came in 11 ms. The first round after
-the loss seems to wait out its deadline, which is why that is 2 s and not the client's usual 10.
+A killed agent also took 2.3 s to be drawn as missing, though a partial window asked 3 s later came in 11 ms. The first guess was
+that the first round waits out its deadline. It doesn't: with a 6 s deadline the first partial reply came after 2.1 s, so queries
+are held for about 2 s after a node is lost, whatever the console asks for.
 
 ## What the screenshots showed to be wrong
 
