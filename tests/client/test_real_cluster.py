@@ -1,5 +1,6 @@
 """The clients against real processes, and the examples in their manual pages."""
 
+import asyncio
 import re
 import subprocess
 import sys
@@ -8,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import livesteer
 from livesteer.launch import LocalCluster
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -38,16 +40,14 @@ def test_the_examples_run_as_written(cluster, page, language):
 
 def test_xarray_coordinates_are_where_the_samples_were_taken(run):
     water, box = run["water"], (1003, 2001, 7011, 5007)
-    water.scatter("inflow", np.random.default_rng(0).uniform(size=(30, 50))).wait()
+    squares = np.arange(96.0).reshape(8, 12)  # of 1 km, made of whole cells at every level, so regrids keep them
+    water.scatter("inflow", squares).wait()
     window = water.window("inflow", region=box, shape=(5, 7)).to_xarray()
     line = water.line("inflow", box[:2], box[2:], samples=9).to_xarray()
     peak = water.max("inflow", region=box).to_xarray()
     assert window.units == "mm/h" and line.distance[-1] == pytest.approx(np.hypot(6008, 3006))
-    assert box[0] <= peak.x < box[2] and box[1] <= peak.y < box[3]
-    # Regridding may change a cell between two replies, so most samples agree rather than all.
-    samples = [*(window[row, row + 1] for row in range(5)), *line]
-    agree = [water.probe("inflow", (float(at.x), float(at.y))).value == at for at in samples]
-    assert sum(agree) > len(agree) / 2
+    for at in (*window.stack(sample=("y", "x")), *line, peak):
+        assert at == squares[int(at.y // 1000), int(at.x // 1000)]
 
 
 def test_a_window_is_the_same_whether_the_client_or_the_gateway_paints_it(run):
@@ -76,6 +76,28 @@ def test_a_subscription_gives_whole_steps_in_order(run):
     replies = [next(updates) for _ in range(6)]
     assert all((reply.value == reply.step).all() for reply in replies)
     assert (np.diff([reply.step for reply in replies]) // 3 - 1).tolist() == [reply.skipped for reply in replies[1:]]
+
+
+async def test_a_large_array_keeps_its_place_among_pipelined_commands(cluster):
+    async with livesteer.aio.connect(cluster.connection, timeout=60) as run:
+        water, values = run["water"], np.full((600, 900), 3.0)
+        acks = [water.set("inflow", 1.0), water.scatter("inflow", values), water.add("inflow", 4.0)]
+        values[:] = 0
+        with pytest.raises(livesteer.BadRequest, match="limit"):
+            water.scatter("inflow", np.broadcast_to(1.0, (1 << 18, 1 << 18)))
+        tickets = await asyncio.gather(*acks)
+        await tickets[-1].wait()
+        assert np.diff([ticket.index for ticket in tickets]).tolist() == [1, 1]
+        assert (await water.min("inflow")).value == (await water.max("inflow")).value == 7
+
+
+def test_the_blocking_client_streams_and_may_stop_early(run):
+    water = run["water"]
+    chunks = list(water.stream("age", region="town"))
+    assert chunks and all((np.asarray(chunk.value) == chunks[0].step).all() for chunk in chunks)
+    with water.stream("age", chunk_bytes=1 << 16) as stream:
+        assert next(stream).step >= chunks[0].step
+    assert water.gather("age").step >= chunks[0].step
 
 
 def test_a_client_sees_its_commands_across_a_gateways_death(cluster, run):

@@ -55,11 +55,11 @@ class Object(Declared):
             named, args = {args[0]: args[1], **named}, ()  # set("inflow", 300), as on a mesh
         given = arguments.named(f"{spec.name}.{name}", self.command_params(name), args, named)
         param = _bulky(given)
-        array = np.array(given.pop(param)) if param else np.empty(0)
+        array = _snapshot(param, given.pop(param)) if param else np.empty(0)
         data = arguments.encoded(given)  # Decoded below, so that a resend is the same whatever the caller changes.
         timeout_s = seconds(timeout, self.run.timeout + array.nbytes / UPLOAD_BYTES_PER_S)
         submit = api.Submit(0, "", 0, 0, spec.name, name, codec.decode(data), spec.incarnation)
-        order = Order(submit, len(data), session.loop.time() + timeout_s, session.loop.create_future())
+        order = Order(submit, len(data) + array.nbytes, session.loop.time() + timeout_s, session.loop.create_future())
         order.ticket = Ticket(order, session, self.run.timeout)
         session.pipeline.add(order, partial(_bulk().upload, self, param, array, timeout_s) if param else None)
         return order.acked
@@ -275,6 +275,11 @@ def _bulky(args: dict[str, Any]) -> str:
     """The name of the array that has to travel apart from its command, or an empty string."""
     sizes = {name: value.nbytes for name, value in args.items() if isinstance(value, np.ndarray)}
     return max(sizes, key=sizes.__getitem__) if sum(sizes.values()) > INLINE_BYTES_MAX else ""
+
+
+def _snapshot(param: str, array: np.ndarray) -> np.ndarray:
+    _bulk().blobs.check_size(param, array.nbytes)
+    return np.array(array, order="C")
 
 
 def _with_region(options: dict[str, Any]) -> dict[str, Any]:

@@ -31,9 +31,10 @@ if TYPE_CHECKING:
     from livesteer.client.session import Session
 
 WAITING_MAX = 65536
-WAITING_BYTES_MAX = 256 << 20
+WAITING_BYTES_MAX = 1 << 30
 FLIGHT_BYTES_MAX = 8 << 20
 OVERDUE_S = 1.0
+ANSWER_S = 0.15  # under overload, a command with less time left is refused, not sent and left in doubt
 FORGOTTEN = "forgotten"  # the code of a Failure from a log that no longer knows this client
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
 
@@ -70,6 +71,7 @@ class Pipeline:
         self._progress_at = 0.0
         self._window = api.PIPELINE_MAX
         self._overload: Overloaded | None = None  # the last that cut the window
+        self._calm_at = 0.0  # a command that is due before this has no time to outlast it
 
     @property
     def busy(self) -> bool:
@@ -80,7 +82,7 @@ class Pipeline:
         session.check_open()
         if not session.welcome.can_steer:
             raise Unauthorized(f"{session.welcome.user}'s token may only watch; ask for one that may steer")
-        if len(self._waiting) >= WAITING_MAX or self._waiting_bytes + order.size > WAITING_BYTES_MAX:
+        if len(self._waiting) >= WAITING_MAX or self._waiting_bytes > WAITING_BYTES_MAX:
             raise Overloaded(f"this client already has {len(self._waiting)} commands queued; wait for some of them")
         if upload is not None:
             order.upload = session.loop.create_task(upload())
@@ -107,6 +109,8 @@ class Pipeline:
         link, flight = self._session.gateways.link, self._flight
         while self._waiting:
             order = self._waiting[0]
+            if self._overload and order.deadline < self._calm_at and self._window < api.PIPELINE_MAX:
+                self._expire(order, self._overload)
             if not order.acked.done():
                 blocked = self._retry_at is not None or (flight and flight[0].acked.done())
                 blocked = blocked or self._session.gateways.welcome is self._outdated
@@ -214,6 +218,7 @@ class Pipeline:
             order.setback = error
         if isinstance(error, Overloaded):
             self._window, self._overload = 1, error
+            self._calm_at = self._session.loop.time() + min(error.retry_after, OVERDUE_S) + ANSWER_S
         if order is not self._flight[0]:
             return
         now, wait_s = self._session.loop.time(), max(self._retry_s, getattr(error, "retry_after", 0.0))
@@ -221,7 +226,7 @@ class Pipeline:
         self._retry_s = min(2 * self._retry_s, RETRY_S_MAX)
         if isinstance(error, Unavailable):
             self._session.gateways.shun(link)
-        elif isinstance(error, Overloaded) and now + wait_s < order.deadline:
+        elif isinstance(error, Overloaded) and now + wait_s + ANSWER_S < order.deadline:
             pass
         elif not order.live_copies:
             self._refuse_oldest(order.setback or error)
