@@ -20,7 +20,7 @@ lint: $(VENV)/.dev
 	$(VENV)/bin/ruff check .
 	$(VENV)/bin/ruff format --check .
 	$(VENV)/bin/mypy
-	$(VENV)/bin/lint-imports
+	$(VENV)/bin/lint-imports --no-logo
 
 # The wheel, and the last commit by its git URL, each in a new environment outside the checkout.
 test-install: $(VENV)/.dev

@@ -13,7 +13,7 @@ from livesteer.launch.hosts import expand_hosts
 from livesteer.launch.placement import crowd_settings, ranks_of_node
 from livesteer.launch.routes import seen_from
 from livesteer.model.cluster import load_cluster, split_address
-from livesteer.model.errors import UsageError
+from livesteer.model.errors import Unauthorized, UsageError
 
 
 def livesteer(*words):
@@ -98,11 +98,16 @@ def test_a_nodes_file_may_have_a_bom_and_crlf(tmp_path):
 def test_a_run_is_replaced_or_moved_only_when_asked(tmp_path):
     first = init(tmp_path, "--nodes", "a,b")
     assert "already holds a run" in livesteer("init", "--dir", tmp_path).output
+    assert "made by `livesteer init`" in livesteer("demo", "--dir", tmp_path).output
     assert load_cluster(tmp_path) == first
+    token = json.loads((tmp_path / "connection.json").read_text())["token"]
     moved = init(tmp_path, "--nodes", "c,d,e", "--resume")
     assert (moved.run_id, moved.secret, moved.nodes) == (first.run_id, first.secret, ["c", "d", "e"])
     assert "can't be moved" in livesteer("init", "--dir", tmp_path, "--resume", "--gateway-hosts", "a,b,c").output
+    assert Keyring(tmp_path).check(token)
     fresh = init(tmp_path, "--force")
+    with pytest.raises(Unauthorized):
+        Keyring(tmp_path).check(token)
     assert fresh.run_id != first.run_id and fresh.secret != first.secret
 
 

@@ -17,6 +17,7 @@ from livesteer.launch import roles, roster, system
 from livesteer.launch.folder import (
     CONNECTION,
     ETCD_FILES,
+    HOSTS,
     issue_owner_token,
     private_folder,
     write_cluster,
@@ -61,13 +62,13 @@ def init(folder: Path, https: bool, ca: Path | None, resume: bool, force: bool, 
     private_folder(folder)
     credentials = {key: _copy_into(folder, getattr(cluster.log, key), f"etcd-{key[:-5]}.pem") for key in ETCD_FILES}
     urls = [f"{'https' if https or ca else 'http'}://{place.public}" for place in cluster.gateways]
-    write_connection(folder, urls, issue_owner_token(folder), ca)
+    write_connection(folder, urls, issue_owner_token(folder, resume), ca)
     click.echo(f"Run {cluster.run_id} is in {folder}. Clients need {CONNECTION} from there. Start:")
     for kind in ("log", "gateway", "station", "agent"):
         hosts = _hosts_of(kind, cluster)
-        write_private(folder / "hosts" / kind, "".join(f"{host}\n" for host in hosts).encode())
+        write_private(folder / HOSTS / kind, "".join(f"{host}\n" for host in hosts).encode())
         if hosts:
-            where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / 'hosts' / kind}"
+            where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / HOSTS / kind}"
             click.echo(f"  livesteer {kind:7}  on {where}")
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
 
@@ -190,6 +191,7 @@ def station(folder: Path, index: int | None, **given: Any) -> None:
 
 @_role_command
 @click.option("--node", help="Its name in the run. Default: LIVESTEER_NODE, or the host name.")
+@_listen
 def agent(folder: Path, node: str | None, **given: Any) -> None:
     """Answer for this node's ranks, from their shared memory."""
     cluster, node = load_cluster(folder), node or _this_node()

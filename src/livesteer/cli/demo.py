@@ -112,15 +112,23 @@ def _announce(cluster: LocalCluster) -> None:
 
 def _watch(cluster: LocalCluster, duration_s: float, signals: list[int]) -> None:
     deadline, running = time.monotonic() + duration_s, True
-    while not signals and time.monotonic() < deadline:
-        time.sleep(POLL_S)
-        was_running, running = running, cluster.simulation_running()
-        if was_running and not running:
-            try:
-                cluster.wait_simulation()
-                click.echo("Saltmarsh has finished. The steering processes go on serving.")
-            except LaunchError as error:
-                click.echo(f"{error}\nEnd the demo and start it with --resume to carry on.", err=True)
+    with (cluster.logs / "supervisor.log").open(errors="replace") as restarts:
+        restarts.read()
+        while not signals and time.monotonic() < deadline:
+            time.sleep(POLL_S)
+            click.echo(restarts.read(), nl=False, err=True)
+            cluster.pid("agent0")  # raises if the agents' parent has died
+            was_running, running = running, cluster.simulation_running()
+            if was_running and not running:
+                _report_end(cluster)
+
+
+def _report_end(cluster: LocalCluster) -> None:
+    try:
+        cluster.wait_simulation()
+        click.echo("Saltmarsh has finished. The steering processes go on serving.")
+    except LaunchError as error:
+        click.echo(f"{error}\nEnd the demo and start it with --resume to carry on.", err=True)
 
 
 def _finish(cluster: LocalCluster) -> None:

@@ -11,10 +11,12 @@ from typing import Any
 
 import msgspec
 
+from livesteer.front.tokens import issue, revoke
 from livesteer.model.cluster import FILE_NAME, Cluster
 from livesteer.model.errors import SteeringError
 
 CONNECTION = "connection.json"
+HOSTS = "hosts"  # only a real cluster's folder has this
 ETCD_FILES = ("ca_file", "cert_file", "key_file")  # fields of LogPlace
 OWNER = "owner"  # the user that connection.json's token belongs to
 
@@ -73,7 +75,8 @@ def write_connection(folder: Path, urls: list[str], token: str, ca: Path | None 
     write_json(folder / CONNECTION, {"gateways": urls, "token": token} | ({"ca": str(ca)} if ca else {}))
 
 
-def issue_owner_token(folder: Path) -> str:
-    from livesteer.front.tokens import issue
-
+def issue_owner_token(folder: Path, resumed: bool) -> str:
+    """An earlier run's connection file doesn't open a new run. Researchers' own tokens stay valid."""
+    if not resumed:
+        revoke(folder, OWNER)
     return issue(folder, OWNER, True)

@@ -51,6 +51,7 @@ class Keeper:
         """Returns when the nursery and all its descendants have ended."""
         with suppress(OSError):
             self._control.shutdown(socket.SHUT_RDWR)  # which reaches it even if we have forked since
+        self._process.terminate()  # it doesn't read the socket while it compiles
         self._process.wait()
         self._answers.close()
         self._control.close()

@@ -23,6 +23,7 @@ from livesteer.launch import roster
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
     CONNECTION,
+    HOSTS,
     LaunchError,
     issue_owner_token,
     private_folder,
@@ -56,7 +57,6 @@ class Saved(Struct):
     """What resuming needs to know about the last start."""
 
     cluster: Cluster
-    token: str
     ranks: int
     cell_size: int
     saltmarsh: list[str]
@@ -136,6 +136,8 @@ class LocalCluster:
     # Starting
 
     def _prepare(self) -> None:
+        if (self.folder / HOSTS).is_dir() and (self.folder / FILE_NAME).exists():
+            raise UsageError(f"{self.folder} holds a run made by `livesteer init`; choose another --dir")
         if self.gateways > 1 and not self._etcd.endpoints and not self.resume:
             from livesteer.log.member import require_etcd
 
@@ -150,11 +152,12 @@ class LocalCluster:
         self.run_folder = run_folder(self.folder, self.cluster)
         self.logs = private_folder(self.run_folder / "output")
         self.checkpoints = private_folder(self.run_folder / "checkpoints")
-        self.token = saved.token if saved else issue_owner_token(self.folder)
+        self.token = issue_owner_token(self.folder, self.resume)
         self.urls = [f"http://{place.public}" for place in self._seen_from("client").gateways]
         write_cluster(self.folder, self._seen_from("ranks"))
+        write_cluster(self.run_folder, self.cluster)  # so that its log can be exported after later runs
         options = list(self.saltmarsh or ())
-        write_json(self.folder / SAVED, Saved(self.cluster, self.token, self.ranks, self.cell_size, options))
+        write_json(self.folder / SAVED, Saved(self.cluster, self.ranks, self.cell_size, options))
         sync_files(self.folder, SAVED)
 
     def _plan(self, old: Cluster | None) -> Cluster:

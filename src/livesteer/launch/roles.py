@@ -31,9 +31,9 @@ FINAL_ERRORS = (UsageError,)
 CLOSE_S_MAX = 10.0
 
 _MODULES = {
-    "agent": ["agent", "views"],
+    "agent": ["agent", "bulk.agent", "views"],
     "station": ["station", "views"],
-    "gateway": ["gateway", "front", "log.opening", "views"],
+    "gateway": ["gateway", "front.server", "bulk.service", "log.opening", "views"],
     "log": ["log.member"],
 }
 
@@ -77,6 +77,7 @@ def preload(kind: str) -> None:
         import_module(f"livesteer.{module}")
     if kind == "agent":
         import_module("livesteer.views").warm()
+        import_module("numpy.ma")  # which NumPy would import during the first query
     system.settle()
 
 
