@@ -41,3 +41,6 @@ With every gateway's bytes delayed by 0.39 s each way, the client dials each gat
 A subscription is a query with `step_min`, sent again when the subscriber asks for more. So it has no state in a gateway, fails
 over like any query, and can't queue up. Reading the gateway's deadline code showed one flaw: a step that comes just as a poll
 runs out is answered in part, which looks like a lost node. A partial answer to a poll is now asked again with the whole timeout.
+
+The console found another: with a node frozen, the step is stuck, so a subscriber heard nothing and its last picture still looked
+complete. A change in the missing ranks now counts as an update.

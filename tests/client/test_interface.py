@@ -135,6 +135,14 @@ def test_a_subscription_skips_survives_a_restart_and_ends_with_the_run(served, r
     assert seen == [(1, 0, 0), (1, 5, 0), (1, 22, 2), (2, 3, 0), (2, 4, 0)]
 
 
+def test_a_subscriber_hears_of_a_lost_node_and_its_return_while_the_step_is_stuck(served, run, monkeypatch):
+    monkeypatch.setattr(follow, "POLL_S", 0.2)
+    updates = run["water"].subscribe("echo", allow_partial=True)
+    for served.world.missing in ([], [api.Gap("node1", [2], "silent")], []):
+        reply = next(updates)
+        assert (reply.step, reply.skipped, reply.missing) == (0, 0, served.world.missing)
+
+
 def test_a_poll_that_runs_out_while_it_is_answered_is_not_taken_for_a_lost_node(served, run):
     def cut_short(request, respond):
         served.world.missing = [api.Gap("node1", [2], "late")] if request.step_min >= 0 else []

@@ -20,12 +20,14 @@ class Follower:
             raise BadRequest(f"every must be a whole number of steps, at least 1, not {every!r}")
         self._ask, self._every, self._timeout_s = ask, every, timeout_s
         self._last: tuple[int, int] | None = None  # attempt and step
+        self._missing: set[int] = set()  # the ranks that the last update lacked
         self.ended = False
 
     async def next(self) -> tuple[api.Reply, int] | None:
         """The next update and the number skipped before it, or None after the run's last step.
 
         Waits for as long as the run answers, however slow its steps. May be called again after an error.
+        Ranks that go missing or come back make an update too, even while the step is stuck.
         """
         while not self.ended:
             try:
@@ -36,8 +38,10 @@ class Follower:
             self.ended = reply.ended
             attempt, step = self._last or (None, 0)
             steps = reply.step - step
-            if reply.attempt != attempt or steps >= self._every or (reply.ended and steps > 0):
-                self._last = reply.attempt, reply.step
+            missing = {rank for gap in reply.missing for rank in gap.ranks}
+            due = steps >= self._every or (reply.ended and steps > 0)
+            if due or reply.attempt != attempt or missing != self._missing:
+                self._last, self._missing = (reply.attempt, reply.step), missing
                 return reply, max(0, steps // self._every - 1) if reply.attempt == attempt else 0
         return None
 
