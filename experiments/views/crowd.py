@@ -34,11 +34,10 @@ def one_round(spec, nodes, view, args):
     cells = [list(filter(None, wire[first : first + CELL])) for first in range(0, len(wire), CELL)]
     merged = [timed(lambda c: codec.encode(view.merge(list(map(codec.decode, c)), args)), c) for c in cells if c]
     result, finish_us = timed(lambda: view.finish(spec, [codec.decode(data) for data, _ in merged], args, True))
-    print(
-        f"  node {np.median([cost for _, cost in answers]):.0f} us, all nodes {sum(map(len, filter(None, wire))) // 1000} kB;",
-        f"station {np.median([cost for _, cost in merged]):.0f} us, all stations",
-        f"{sum(len(data) for data, _ in merged) // 1000} kB; gateway {finish_us:.0f} us",
-    )
+    node_us, station_us = (np.median([cost for _, cost in runs]) for runs in (answers, merged))
+    from_nodes, from_stations = sum(map(len, filter(None, wire))), sum(len(data) for data, _ in merged)
+    print(f"  node {node_us:.0f} us, station {station_us:.0f} us, gateway {finish_us:.0f} us;", end=" ")
+    print(f"{from_nodes // 1000} kB from nodes, {from_stations // 1000} kB from stations")
     return result
 
 

@@ -1,4 +1,4 @@
-"""Two ranks on two nodes share a nested 3-D mesh. One holds the coarse level, and the other the patch that covers it."""
+"""A nested 3-D mesh on two nodes. One holds the coarse level, and the other a patch that covers part of it."""
 
 import multiprocessing
 import os

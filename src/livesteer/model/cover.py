@@ -26,10 +26,6 @@ def rectangle(column0: int, row0: int, column1: int, row1: int) -> int:
 def of_tiles(columns: np.ndarray, rows: np.ndarray) -> int:
     tiles = np.zeros(SIDE * SIDE, bool)
     tiles[rows * SIDE + columns] = True
-    return of_mask(tiles)
-
-
-def of_mask(tiles: np.ndarray) -> int:
     return int.from_bytes(np.packbits(tiles, bitorder="little").tobytes(), "little")
 
 

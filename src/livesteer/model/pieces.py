@@ -16,7 +16,7 @@ import numpy as np
 from livesteer.model import cover
 from livesteer.model.errors import UsageError
 from livesteer.model.grid import grid_of
-from livesteer.model.parts import MeshPart, ParametersPart, Part, PointsPart, Rows, Storage
+from livesteer.model.parts import MeshPart, Packed, ParametersPart, Part, PointsPart, Rows, Storage
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import Stack, interior, read_field, stacks
@@ -70,20 +70,17 @@ class MeshPieces:
         known = self._addresses.get(field)
         if known is None:
             storages = [_stored(self.spec, part, field) for part in self.parts]
-            storages = [list(storage) if isinstance(storage, Sequence) else storage for storage in storages]
+            storages = [storage if isinstance(storage, (np.ndarray, Packed)) else list(storage) for storage in storages]
             known = self._addresses[field] = self.table.addresses(field, storages), storages  # keeps them alive
         return known[0]
 
     def bounds(self, field: str, sign: int) -> np.ndarray:
         """For each patch, a number that no `sign * value` exceeds. It is not finite where the solver gave none."""
-        table, bounds = self.table, np.full(self.count, np.inf)
+        table, bounds = self.table, np.empty(self.count)
         for part, first, end in zip(self.parts, table.starts, table.starts[1:], strict=False):
             by_row = part.bounds.get(field, (None, None))[sign > 0]
-            if by_row is not None:
-                bounds[first:end] = by_row.take(table.patches[ROW, first:end])
-                if sign < 0:
-                    bounds[first:end] *= -1
-        return bounds
+            bounds[first:end] = np.inf if by_row is None else by_row.take(table.patches[ROW, first:end])
+        return bounds if sign > 0 else -bounds
 
 
 class _Index:

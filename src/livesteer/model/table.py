@@ -7,11 +7,12 @@ The values behind an address may change at any time, and no kernel takes an inde
 from __future__ import annotations
 
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cache
+from importlib import import_module
+from typing import Any
 
 import numpy as np
 
-from livesteer.model import cover
 from livesteer.model.errors import UsageError
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout, Packed, Storage
@@ -29,61 +30,43 @@ KINDS = {np.dtype(code): kind for kind, code in enumerate(["f8", "f4", "i8", "i4
 KINDS[np.dtype(bool)] = KINDS[np.dtype("u1")]
 
 
+BAD_NUMBER, EMPTY, OUTSIDE = 1, 2, 3
+_FAULTS = {
+    BAD_NUMBER: "has a negative row, or a level outside those declared",
+    EMPTY: "is empty: hi must be above lo",
+    OUTSIDE: "reaches outside the domain",
+}
+
+
+@cache
+def load_builder() -> Any:
+    return import_module("livesteer.model.table_kernel").build
+
+
 class Table:
     """Built from layouts that each hold at least one patch."""
 
     def __init__(self, spec: ObjectSpec, layouts: Sequence[Layout]) -> None:
         self.spec, self.layouts, self.grid = spec, layouts, grid_of(spec)
-        dim, counts = self.grid.dim, [len(layout.level) for layout in layouts]
-        self.starts = np.cumsum([0, *counts]).tolist()
-        self.patches = patches = np.empty((ROW + 1, self.starts[-1]), np.int64)
-        for part, (layout, first, end) in enumerate(zip(layouts, self.starts, self.starts[1:], strict=False)):
-            if not layout.lo.shape == layout.hi.shape == (end - first, dim) or layout.row.shape != (end - first,):
+        dim, self.starts = self.grid.dim, [0]
+        for layout in layouts:
+            count = len(layout.level)
+            shapes = layout.level.shape, layout.row.shape, layout.lo.shape, layout.hi.shape
+            if shapes != ((count,), (count,), (count, dim), (count, dim)):
                 raise UsageError(f"the columns of a layout of {spec.name} differ in length, or are not {dim}-D")
-            columns = patches[:, first:end]
-            columns[LO : LO + dim], columns[HI : HI + dim] = layout.lo.T, layout.hi.T
-            columns[LEVEL], columns[PART], columns[ROW] = layout.level, part, layout.row
-        patches[LO + dim : HI], patches[HI + dim : SIZE] = 0, 1
-        np.subtract(patches[HI:SIZE], patches[LO:HI], out=patches[SIZE:SCALE])
-        self._place()
-        self.groups = np.empty((SIZE, -(-patches.shape[1] // GROUP)), np.int64)
-        firsts = np.arange(0, patches.shape[1], GROUP)
-        np.minimum.reduceat(patches[LO:HI], firsts, axis=1, out=self.groups[LO:HI])
-        np.maximum.reduceat(patches[HI:SIZE], firsts, axis=1, out=self.groups[HI:SIZE])
-        least = np.minimum.reduceat(patches[SIZE:SCALE], self.starts[:-1], axis=1)
-        most = np.maximum.reduceat(patches[SIZE:SCALE], self.starts[:-1], axis=1)
-        self.cells_max = int(most.prod(0).max(initial=0))
-        with_ghosts = (most[dim - 1 :: -1] + 2 * spec.ghosts).T.tolist()
-        self._shapes = [tuple(s) if same else None for s, same in zip(with_ghosts, (least == most).all(0), strict=True)]
-        self._rows_needed = (np.maximum.reduceat(patches[ROW], self.starts[:-1]) + 1).tolist()
-
-    def _place(self) -> None:
-        """Check the boxes, and turn them into finest cells."""
-        patches, grid, name = self.patches, self.grid, self.spec.name
-        least, most = patches.min(1, initial=1).tolist(), patches[HI:].max(1, initial=0).tolist()
-        if least[LEVEL] < 0 or most[LEVEL - HI] >= len(grid.scales) or least[ROW] < 0:
-            raise UsageError(f"a layout of {name} has a negative row, or a level outside 0 to {len(grid.scales) - 1}")
-        if min(least[SIZE:SCALE]) < 1:
-            raise UsageError(f"a patch of {name} is empty: hi must be above lo")
-        patches[SCALE] = grid.scales[patches[LEVEL]]
-        if min(least[LO:HI]) < 0 or any(
-            (patches[HI + axis] > (count // grid.scales)[patches[LEVEL]]).any()
-            for axis, count in enumerate(grid.counts)
-        ):
-            raise UsageError(f"a patch of {name} reaches outside the domain")
-        patches[LO : LO + grid.dim] *= patches[SCALE]
-        patches[HI : HI + grid.dim] *= patches[SCALE]
-
-    @cached_property
-    def cover(self) -> int:
-        side, width = cover.SIDE, cover.SIDE + 1
-        counts = np.array(self.grid.counts[:2])[:, None]
-        x0, y0 = self.patches[LO : LO + 2] * side // counts
-        x1, y1 = (self.patches[HI : HI + 2] * side - 1) // counts + 1
-        y0, y1 = y0 * width, y1 * width
-        corners = np.bincount(np.concatenate([y0 + x0, y1 + x1]), minlength=width * width)
-        corners -= np.bincount(np.concatenate([y0 + x1, y1 + x0]), minlength=width * width)
-        return cover.of_mask(corners.reshape(width, width).cumsum(0).cumsum(1)[:side, :side] > 0)
+            self.starts.append(self.starts[-1] + count)
+        columns = [getattr(layout, name) for name in ("level", "row", "lo", "hi") for layout in layouts]
+        joined = np.concatenate([self.starts, *columns], axis=None, dtype=np.int64)
+        fault, self.patches, self.groups, tiles, facts = load_builder()(
+            joined[len(self.starts) :], joined[: len(self.starts)], dim, self.grid.scales, self.grid.axes
+        )
+        if fault:
+            raise UsageError(f"a patch of {spec.name} {_FAULTS[fault]}")
+        self.cover = int.from_bytes(tiles.tobytes(), "little")
+        parts, ghosts = facts.tolist(), 2 * spec.ghosts
+        self.cells_max = max([part[4] for part in parts], default=0)
+        self._rows_needed = [part[3] for part in parts]
+        self._shapes = [None if 0 in part else tuple([size + ghosts for size in part[dim - 1 :: -1]]) for part in parts]
 
     def addresses(self, field: str, storages: Sequence[Storage]) -> np.ndarray:
         """Where a field's cells are. The result is good only while the storages live."""

@@ -12,6 +12,7 @@ from functools import cache
 from livesteer.model.errors import UsageError
 from livesteer.model.params import typed
 from livesteer.model.spec import Kind, ViewSpec
+from livesteer.model.table import load_builder
 from livesteer.model.view import load_view
 from livesteer.views import common
 
@@ -56,4 +57,5 @@ def describe(path: str) -> ViewSpec:
 
 def warm() -> None:
     """Load the kernels, compiling them the first time on a machine, so that no query waits for that."""
+    load_builder()
     common.load_kernels()

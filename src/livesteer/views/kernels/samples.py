@@ -7,21 +7,9 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.grid import COUNT, DENSITY, END, ORIGIN
+from livesteer.model.jit import FloatTable, Ints, IntTable, allocating, helper, kernel
 from livesteer.model.table import GROUP, HI, LEVEL, LO, SCALE, STRIDE
-from livesteer.views.kernels.access import (
-    FloatTable,
-    Ints,
-    IntTable,
-    allocating,
-    helper,
-    kernel,
-    load,
-    meets,
-    origin,
-    prefetch,
-    trailing_zeros,
-    value_at,
-)
+from livesteer.views.kernels.access import load, meets, origin, prefetch, trailing_zeros, value_at
 
 
 @helper

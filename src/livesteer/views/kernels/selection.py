@@ -10,9 +10,10 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.grid import COUNT, ORIGIN, SPACING
+from livesteer.model.jit import FloatTable, Ints, IntTable, helper, kernel
 from livesteer.model.region import EDGE_SIGN, EDGE_SLOPE, EDGE_X0, EDGE_Y0, EDGE_Y1
 from livesteer.model.table import GROUP, HI, LEVEL, LO, PART, SCALE, SIZE
-from livesteer.views.kernels.access import FloatTable, Ints, IntTable, helper, kernel, meets
+from livesteer.views.kernels.access import meets
 
 # Columns of a job. FIRST and END are three each, counted from the patch's own first cell.
 PATCH, FIRST, END, FLAGS = 0, 1, 4, 7

@@ -8,8 +8,9 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.grid import SPACING
+from livesteer.model.jit import Floats, FloatTable, Ints, IntTable, helper, kernel
 from livesteer.model.table import LEVEL, LO, STRIDE
-from livesteer.views.kernels.access import Floats, FloatTable, Ints, IntTable, helper, kernel, load, origin, value_at
+from livesteer.views.kernels.access import load, origin, value_at
 from livesteer.views.kernels.selection import (
     CLIPPED,
     COVERED,

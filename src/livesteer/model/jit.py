@@ -1,0 +1,55 @@
+"""Declaring compiled kernels. Only a process that answers views imports this, and with it Numba."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from functools import partial
+from hashlib import blake2b
+from pathlib import Path
+from typing import Any, cast
+
+import numpy as np
+from numba import njit, types
+
+from livesteer.model import cover, grid, region, table
+
+_TYPES = {
+    "bool": types.boolean,
+    "int": types.int64,
+    "float": types.float64,
+    "Ints": types.int64[::1],
+    "Floats": types.float64[::1],
+    "IntTable": types.int64[:, ::1],
+    "FloatTable": types.float64[:, ::1],
+}
+Ints = np.ndarray
+Floats = np.ndarray
+IntTable = np.ndarray
+FloatTable = np.ndarray
+
+
+def _fingerprint() -> str:
+    """Numba notices changes only in a function's own file, and kernels take in code and constants from others."""
+    here = Path(__file__)
+    paths = [here, here.with_name("table_kernel.py"), *sorted(here.parent.parent.glob("views/kernels/*.py"))]
+    sources = [path.read_bytes() for path in paths]
+    constants = [
+        item for module in (cover, grid, region, table) for item in vars(module).items() if type(item[1]) is int
+    ]
+    return blake2b(b"".join(sources) + repr(constants).encode(), digest_size=4).hexdigest()
+
+
+_FINGERPRINT = _fingerprint()
+_jit: Any = partial(cast(Any, njit), error_model="numpy", no_cfunc_wrapper=True)
+
+
+def kernel(function: Callable[..., Any]) -> Any:
+    """Compile now, for the annotated types alone, so that no query ever waits for the compiler."""
+    signature = tuple(_TYPES[hint] for name, hint in function.__annotations__.items() if name != "return")
+    function.__qualname__ += f"_{_FINGERPRINT}"  # names its files in the cache
+    return _jit(signature, cache=True)(function)
+
+
+# These are called only from kernels. A helper allocates nothing, so it can do without costly reference counts.
+allocating: Any = partial(_jit, no_cpython_wrapper=True)
+helper: Any = partial(allocating, _nrt=False, forceinline=True)
