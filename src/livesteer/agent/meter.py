@@ -9,7 +9,7 @@ from time import monotonic, process_time
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
-from livesteer.model.budget import AGENT_BURST_S, FRAME_INTERVAL_S
+from livesteer.model.budget import AGENT_BURST_S, CHARGED_LEAST, FRAME_INTERVAL_S
 
 _PAUSE_S_MAX, _STUCK_S = 30.0, 2.0
 _REST_S_MAX = 0.05
@@ -57,7 +57,8 @@ class Meter:
         if not floats[control.SHARE] or readers[0].ints[control.ENDED]:
             return 0.0
         unseen_s = self._box.floats[mailbox.AGENT_CPU_S] - floats[control.AGENT_CPU_SEEN_S]
-        debt_s = unseen_s + reserve_s - floats[control.CREDIT_S]
+        slack_s = min([reader.floats[control.SLACK_S] for reader in readers])
+        debt_s = max(unseen_s - slack_s, unseen_s * CHARGED_LEAST) + reserve_s - floats[control.CREDIT_S]
         since_s = monotonic() - floats[control.COUNTED_AT]
         if since_s > max(4 * floats[control.STEP_S], _STUCK_S):
             return 0.0  # the step is stuck, so there is nothing to slow down

@@ -10,6 +10,8 @@ kind of work can starve another.
 from __future__ import annotations
 
 FRAME_INTERVAL_S = 0.04
+# A rank with time to spare can still hold up a neighbour in mid-step, so this much of its cost always counts.
+CHARGED_LEAST = 0.25
 AGENT_BURST_S = 1.0  # agents may save up this long a stretch of their share
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 # Fractions of the budget. The rest is slack for costs that no clock in a rank sees, such as cache misses.

@@ -12,7 +12,7 @@ import numpy as np
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
-from livesteer.model.budget import FRAME_INTERVAL_S, Budget
+from livesteer.model.budget import CHARGED_LEAST, FRAME_INTERVAL_S, Budget
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
 from livesteer.rank.ballot import Ballot
@@ -20,8 +20,6 @@ from livesteer.rank.comm import Communicator
 from livesteer.rank.ledger import Ledger
 
 _VALUE, _ELAPSED, _COST, _COMMANDS, _FRAMES, _BEYOND_WAIT, _WAIT, _ACTIVITY, _BUDGET, _FIRST, _LAST, _OWN = range(12)
-# A rank with time to spare can still hold up a neighbour in mid-step, so this much of its cost always counts.
-_CHARGED_LEAST = 0.25
 _VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
 _DRIFT_STEPS = 4  # how far ranks may drift before a ballot of the library's own makes one wait
 _SLOW_STEP_S = 1.0
@@ -83,14 +81,14 @@ class Voter:
     def count(self, waited: bool = True) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
         votes, budget, now = self._votes.tolist(), self.budget, monotonic()
-        self._wait_s = now - self._cast_at if waited else 0.0
+        slack_s, self._wait_s = self._wait_s - votes[_WAIT], now - self._cast_at if waited else 0.0
         if votes[_FIRST] != -votes[_LAST]:
             raise UsageError(f"ranks gave apply steps from {votes[_FIRST]:.0f} to {-votes[_LAST]:.0f} at one boundary")
         if votes[_BUDGET] < math.inf:
             budget.budget = votes[_BUDGET]
         elapsed_s, cost_s, commands_s, frames_s, activity = self._costs
         self._costs = (-votes[_ELAPSED], -votes[_COST], -votes[_COMMANDS], -votes[_FRAMES], -votes[_ACTIVITY])
-        felt = min(max((votes[_WAIT] - votes[_BEYOND_WAIT]) / cost_s, _CHARGED_LEAST), 1.0) if cost_s else 1.0
+        felt = min(max((votes[_WAIT] - votes[_BEYOND_WAIT]) / cost_s, CHARGED_LEAST), 1.0) if cost_s else 1.0
         budget.settle(elapsed_s, cost_s * felt, commands_s * felt, frames_s * felt, activity)
         budget.pass_time(-votes[_ELAPSED])
         if self.ballot.count(votes[_OWN:]):
@@ -102,6 +100,7 @@ class Voter:
             ints[control.PROVED], ints[control.HELD_ANYWHERE] = self._cast_published, self.ballot.highest
             ints[control.VOTING], ints[control.FORKED] = 0, self.ballot.forked
             ints[control.BALLOTS] += 1
+            floats[control.SLACK_S] += (slack_s - floats[control.SLACK_S]) / 4
             # The step just ended is settled at the next ballot; until then assume that as much of it was felt.
             floats[control.CREDIT_S] = budget.credit_after(-votes[_ELAPSED], -(votes[_COST] - votes[_COMMANDS]) * felt)
             floats[control.COUNTED_AT], floats[control.AGENT_CPU_SEEN_S] = self._cast_at, self._agent_cpu_s
