@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.model.errors import BadRequest, UsageError
-from livesteer.model.region import Point, Region, box, brief, coordinates
+from livesteer.model.region import NUMBERS, Point, Region, box, brief, coordinates
 from livesteer.model.spec import ObjectSpec, Param, ParamType
 
 TEXT_CHARS_MAX = 4096
@@ -149,7 +149,7 @@ def check_range(name: str, value: float, low: float | None, high: float | None, 
 
 def _float(spec: ObjectSpec, name: str, param: Param, value: Any) -> float:
     if type(value) is not float:
-        if isinstance(value, bool) or not isinstance(value, (int, Real)):
+        if isinstance(value, bool) or not isinstance(value, NUMBERS):
             raise BadRequest(f"{name} must be a number, not {brief(value)}")
         value = float(value) if abs(value) < 1e308 else math.inf
     if not math.isfinite(value):
@@ -226,7 +226,8 @@ def _shape(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[int]:
 
 def _from_lists(name: str, lists: Any) -> np.ndarray:
     """Everything is looked at before NumPy sees it: one long string would make every element that long."""
-    items, shape = [lists], []
+    items = [lists]
+    shape: list[int] = []
     while (kinds := set(map(type, items))) and kinds <= {list, tuple, np.ndarray} and len(shape) < ARRAY_DIMS_MAX:
         if any(not item.ndim for item in items if type(item) is np.ndarray):
             break

@@ -22,6 +22,7 @@ VERTICES_MAX = 4096
 CROSSINGS_MAX = 512  # of one line of constant y; with VERTICES_MAX it bounds the work per cell
 FILE_BYTES_MAX = 16 << 20
 COORDINATE_MAX = 1e100  # far from overflow, whatever is multiplied
+NUMBERS: Any = (int, Real)  # int first, since it is the quicker test
 _NESTING_MAX = 8
 
 # Columns of `Region.edges`. Level edges are left out, and each of the others runs upwards.
@@ -41,7 +42,7 @@ def coordinates(value: Any, what: str, lengths: tuple[int, ...]) -> list[float]:
     if not isinstance(value, (list, tuple)) or len(value) not in lengths:
         raise BadRequest(f"{what} must be a list of {' or '.join(map(str, lengths))} numbers, not {brief(value)}")
     for number in value:
-        if type(number) is not float and (isinstance(number, bool) or not isinstance(number, (int, Real))):
+        if type(number) is not float and (isinstance(number, bool) or not isinstance(number, NUMBERS)):
             raise BadRequest(f"{what} must hold numbers, not {brief(number)}")
         if not -COORDINATE_MAX <= number <= COORDINATE_MAX:
             raise BadRequest(f"{what} must hold finite numbers within ±{COORDINATE_MAX:g}, not {brief(number)}")
@@ -123,7 +124,7 @@ class Region:
         """Which positions are inside. The arguments broadcast, and a grid is quickest with x along the last axis."""
         axes = [np.asarray(axis, np.float64) for axis in ((x, y) if z is None else (x, y, z))]
         dim = len(self.bounds) // 2
-        inside = np.bool_(True)
+        inside: Any = np.True_
         for axis, low, high in zip(axes, self.bounds[:dim], self.bounds[dim:], strict=False):
             inside = inside & ((low <= axis) & (axis < high))
         if self._polygons is not None and inside.any():
