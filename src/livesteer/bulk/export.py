@@ -15,7 +15,10 @@ from livesteer.model.grid import grid_of
 
 
 def write_vtkhdf(gathered: Gathered, path: str | os.PathLike[str]) -> None:
-    """An OverlappingAMR file, which appears whole or not at all."""
+    """An OverlappingAMR file, which appears whole or not at all.
+
+    VTK's reader takes only solid boxes, so a 2-D mesh is written one cell thick.
+    """
     h5py, path = _library("h5py", "vtk"), Path(path).expanduser()
     cells, grid = _cells(gathered), grid_of(gathered.spec)
     draft, flat = path.with_name(f"{path.name}.unfinished-{os.getpid()}"), 3 - grid.dim
@@ -24,11 +27,11 @@ def write_vtkhdf(gathered: Gathered, path: str | os.PathLike[str]) -> None:
             root = file.create_group("VTKHDF", track_order=True)
             root.attrs["Version"], root.attrs["Origin"] = [2, 2], [*grid.low, *[0.0] * flat]
             root.attrs["Type"] = np.bytes_("OverlappingAMR")
-            root.attrs["GridDescription"] = np.bytes_("XYZ"[: grid.dim])
+            root.attrs["GridDescription"] = np.bytes_("XYZ")
             # VTK wants levels numbered without gaps. Each has its own spacing, so they need not be the mesh's.
             for number, level in enumerate(np.unique(gathered.patches["level"]).tolist()):
                 chosen = np.flatnonzero(gathered.patches["level"] == level)
-                patches, boxes = gathered.patches[chosen], np.tile([0, -1], (len(chosen), 3))
+                patches, boxes = gathered.patches[chosen], np.zeros((len(chosen), 6), np.int64)
                 boxes[:, 0 : 2 * grid.dim : 2], boxes[:, 1 : 2 * grid.dim : 2] = patches["lo"], patches["hi"] - 1
                 if boxes.max() >= 1 << 31:
                     raise BadRequest(f"level {level} is too fine for VTK, which counts cells in 32 bits")

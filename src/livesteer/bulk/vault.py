@@ -229,9 +229,7 @@ class Vault:
                 if not np.isfinite(found[-2:]).all():
                     first = int(np.argmin(np.isfinite(values)))
                     at = [*map(int, np.unravel_index((done + first) % np.prod(blob.shape), blob.shape))]
-                    raise BadRequest(
-                        f"{blob.param} must be finite, but {blob.param}{at} is {values[first]}"
-                    )
+                    raise BadRequest(f"{blob.param} must be finite, but {blob.param}{at} is {values[first]}")
                 if dtype.kind == "f":
                     found.append(values[np.argmax(values != np.floor(values))])
                 done += len(values)

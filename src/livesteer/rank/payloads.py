@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -17,10 +18,11 @@ class Payloads:
         self._folder = folder
         self._data: dict[str, np.ndarray] = {}
         self._uses: Counter[str] = Counter()
+        self._promised: dict[str, Callable[[], bytes]] = {}  # collective: gets it from rank 0
 
     def hold(self, blob: Blob) -> bool:
         """Map the file that the agent has staged. The mapping outlives the file, and the agent."""
-        if blob.digest not in self._data:
+        if blob.digest not in self._data and blob.digest not in self._promised:
             if self._folder is None:
                 return False
             try:
@@ -31,13 +33,23 @@ class Payloads:
         return True
 
     def take(self, blob: Blob) -> np.ndarray:
+        """Collective, for a blob that was shared."""
+        promise = self._promised.get(blob.digest)
+        data = np.frombuffer(promise(), np.uint8) if promise else self._data[blob.digest]
         self._uses[blob.digest] -= 1
-        data = self._data[blob.digest]
         if not self._uses[blob.digest]:
-            del self._uses[blob.digest], self._data[blob.digest]
+            del self._uses[blob.digest]
+            (self._promised if promise else self._data).pop(blob.digest)
         return np.asarray(data).view(blob.dtype).reshape(blob.shape)
 
     def share(self, blobs: list[Blob], comm: Communicator, read: Callable[[Blob], bytes]) -> None:
-        """Collective: hand every rank the blobs that rank 0 has, when a run resumes, replays or ends."""
-        for digest, blob in {blob.digest: blob for blob in blobs}.items():
-            self._data[digest] = np.frombuffer(comm.broadcast(read(blob) if comm.rank == 0 else None, 0), np.uint8)
+        """On all ranks: hold, in place of any others, the blobs that rank 0 has when a run resumes, replays or ends.
+
+        Each is broadcast only as its command applies, so that the other ranks never have more than one.
+        """
+        self._data.clear()
+        self._uses.clear()
+        self._promised = {
+            digest: partial(comm.broadcast, read(blob) if comm.rank == 0 else None, 0)
+            for digest, blob in {blob.digest: blob for blob in blobs}.items()
+        }

@@ -1,0 +1,193 @@
+"""Measure gathers under load: their rate, the gateways' memory, step time and the other clients' waits.
+
+    python -m bench.gather --gb 2 --witness
+    python -m bench.gather --connection run/connection.json --step-log steps --witness
+
+Quiet spans and gathering spans alternate within one run and one load. Every gather is checked: its patches must tile
+the domain, and with --witness every cell must hold the number of the gather's step.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import secrets
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import click
+import numpy as np
+import psutil
+
+import livesteer
+from bench.desk import interval, livesteer_system
+from bench.load import run_load
+from bench.record import Header
+from bench.setting import Setting
+from bench.waits import Steps, Waits, spread
+from bench.workload import Load
+
+Span = tuple[float, float]
+
+
+@dataclass
+class Trial:
+    connection: Path
+    witness: bool
+    streams: int | None
+    span_s: float
+    rounds: int
+    quiet: list[Span] = field(default_factory=list)
+    busy: list[Span] = field(default_factory=list)
+    gathers: list[dict[str, float]] = field(default_factory=list)
+    faults: list[str] = field(default_factory=list)
+
+    def alternate(self, until: float = float("inf")) -> None:
+        """A span that the load doesn't cover to its end is left out of the waits, but its gathers still count."""
+        with livesteer.connect(self.connection, timeout=30) as run:
+            for _ in range(self.rounds):
+                begin = time.time()
+                time.sleep(self.span_s)
+                middle = time.time()
+                while time.time() < middle + self.span_s:
+                    self.gather(run["water"])
+                self.quiet.append((begin, middle))
+                self.busy.append((middle, time.time()))
+                if time.time() + 2 * self.span_s > until:
+                    break
+
+    def gather(self, water: Any) -> None:
+        began, size, tables = time.perf_counter(), 0, []
+        chunks = water.stream("age" if self.witness else "level", streams=self.streams, progress=False)
+        for chunk in chunks:
+            size += chunk.value.nbytes
+            tables.append(chunk.patches)
+            if chunk.step != chunks.step or (self.witness and (chunk.value != chunk.step).any()):
+                self.faults.append(f"a chunk from {chunk.node} is not all from step {chunks.step}")
+        seconds = time.perf_counter() - began
+        if not tiles(water.spec, np.concatenate(tables)):
+            self.faults.append(f"the patches of step {chunks.step} don't tile the domain")
+        self.gathers.append({"bytes": size, "seconds": seconds, "resumed": chunks.resumed})
+
+
+def tiles(spec: Any, patches: np.ndarray) -> bool:
+    """Whether the areas add up, and no two patches have the same corner."""
+    scale = spec.ratio ** (spec.levels - 1 - patches["level"])[:, None]
+    width, height = (cells * spec.ratio ** (spec.levels - 1) for cells in spec.cells)
+    lo, hi = patches["lo"] * scale, patches["hi"] * scale
+    return (hi - lo).prod(1).sum() == width * height and len(np.unique(lo[:, 1] * width + lo[:, 0])) == len(lo)
+
+
+@contextmanager
+def peak_memory(pids: dict[str, list[int]]) -> Iterator[dict[str, int]]:
+    """The greatest resident size of any one gateway, and of any one station, in MB."""
+    peaks = {role: 0 for role in ("gateway", "station") if role in pids}
+    done = threading.Event()
+
+    def watch() -> None:
+        while not done.wait(0.1):
+            for role in peaks:
+                peaks[role] = max(peaks[role], *(psutil.Process(pid).memory_info().rss // 10**6 for pid in pids[role]))
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield peaks
+    finally:
+        done.set()
+        watcher.join()
+
+
+def step_ms(steps: Steps, span: Span, cycle: int) -> float:
+    """Over whole regrid cycles, where the span holds one."""
+    first, last = steps.between(*span)
+    return steps.mean_ms(first, last - (last - first) % cycle if last - first >= cycle else last)
+
+
+def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str, Any]:
+    rates = [it["bytes"] / it["seconds"] / 1e9 for it in trial.gathers]
+    spans = {"quiet": trial.quiet, "gathering": trial.busy}
+    times = {name: [step_ms(steps, span, cycle) for span in some] for name, some in spans.items()}
+    return {
+        "gathers": len(rates),
+        "gb": round(trial.gathers[-1]["bytes"] / 1e9, 3),
+        "gb_per_s": {name: round(float(how(rates)), 3) for name, how in (("least", min), ("median", np.median))},
+        "streams_resumed": sum(it["resumed"] for it in trial.gathers),
+        "step_ms": {name: [round(ms, 2) for ms in some] for name, some in times.items()},
+        "step_added_percent": interval([(busy / quiet - 1) * 100 for quiet, busy in zip(*times.values(), strict=True)]),
+        "other_clients": {
+            name: spread([wait for due, wait in waits.timed if any(begin <= due < end for begin, end in some)])
+            for name, some in spans.items()
+        },
+        "failures": dict(waits.failures.most_common(4)),
+        "faults": trial.faults[:8],
+    }
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--connection", type=click.Path(exists=True, path_type=Path), help="A running Saltmarsh, not a new one.")
+@click.option("--step-log", type=click.Path(path_type=Path), help="Its --step-log. Without, replies time the steps.")
+@click.option("--witness", is_flag=True, help="Gather `age`, and check every cell.")
+@click.option("--gb", type=click.FloatRange(0.001), default=2.0, help="The field's size.")
+@click.option("--one-field", is_flag=True, help="Store only `level`, for the largest sizes.")
+@click.option("--nodes", type=click.IntRange(1), default=4)
+@click.option("--ranks-per-node", type=click.IntRange(1), default=4)
+@click.option("--gateways", type=click.IntRange(1), default=1)
+@click.option("--placement", type=click.Choice(["spare", "shared"]), default="spare", help="Agents' cores.")
+@click.option("--regrid-every", type=click.IntRange(1), default=4)
+@click.option("--streams", type=click.IntRange(1), help="By default the client chooses.")
+@click.option("--rate", type=click.FloatRange(1), default=400.0, help="The other clients' queries a second.")
+@click.option("--span", "span_s", type=click.FloatRange(0.1), default=4.0, help="Seconds in each span.")
+@click.option("--rounds", type=click.IntRange(1), default=3)
+@click.option("--duration", "duration_s", type=float, help="Of the load. Raise it for gathers that outlast a span.")
+def main(connection: Path | None, step_log: Path | None, gb: float, one_field: bool, **options: Any) -> None:
+    sizes = {name: options[name] for name in ("nodes", "ranks_per_node", "gateways", "placement", "regrid_every")}
+    setting, seed = (
+        Setting(patches=max(32, round(gb * 1e9 / (64 * 64 * 8))), patch_size=64, **sizes),
+        secrets.randbits(31),
+    )
+    duration_s = options["duration_s"] or 2.3 * options["span_s"] * options["rounds"] + 1
+    load = Load(
+        seed,
+        duration_s,
+        rate=options["rate"],
+        witness=options["witness"],
+        processes=2,
+        command_rate=4.0 * (not one_field),
+    )
+    with ExitStack() as stack:
+        folder, pids, cores = Path(stack.enter_context(tempfile.TemporaryDirectory())), {}, []
+        if connection is None:
+            step_log = folder / "steps"
+            solver = setting.solver(seed, witness=options["witness"], one_field=one_field, step_log=step_log)
+            served = stack.enter_context(livesteer_system(setting, solver, folder / "run"))
+            connection, pids, spare = served.connection, served.pids, setting.cores()["load"]
+            cores = spare[:2]
+            os.sched_setaffinity(0, spare[2:] or spare)
+        trial = Trial(connection, options["witness"], options["streams"], options["span_s"], options["rounds"])
+
+        def meanwhile(header: Header) -> None:
+            begin, end = header.measured
+            time.sleep(max(begin - time.time(), 0))
+            trial.alternate(end)
+
+        with peak_memory(pids) as peaks:
+            record = run_load(connection, load, folder / "load", cores, meanwhile)
+        steps = Steps.read(step_log) if step_log else Steps.seen(record)
+    if one_field:  # questions about the fields that it lacks were refused at once, and say nothing
+        record.asked = [it for it in record.asked if it.question.field in ("level", "age", "")]
+        record.planned = []
+    result = summarise(trial, steps, Waits().add(record, steps), setting.regrid_every) | {"memory_mb": peaks}
+    click.echo(json.dumps(result))
+    if trial.faults:
+        raise click.ClickException("a gather was wrong")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,134 @@
+"""Gathers that are interrupted, overlap or are left. The field is too large to wait in the sockets' buffers."""
+
+import gc
+import signal
+import subprocess
+import sys
+from itertools import islice
+
+import pytest
+
+import livesteer
+from livesteer.bulk import open_gather
+from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, descriptors, pinned
+from tests.support import wait_until
+
+LARGE = ["--patches", "2600", "--patch-size", "64", "--one-field", *CHURN]
+SLOWLY = {"streams": 2, "chunk_bytes": 1 << 16}
+
+
+@pytest.fixture
+def start(start_cluster):
+    options = {"nodes": 2, "ranks": 2, "saltmarsh": LARGE, "keep_checkpoints": False}
+    return lambda **more: start_cluster(**options, settings={"shared_cores": False}, **more)
+
+
+def connect(cluster):
+    return livesteer.connect(cluster.connection, timeout=TIMEOUT_S)
+
+
+def let_steps_pass(water, count):
+    last = water.max("age").step + count
+    wait_until(lambda: water.max("age").step >= last)
+
+
+def test_a_gather_keeps_its_step_while_gateways_and_a_station_fail(start):
+    cluster = start(gateways=3, cell_size=1)
+    with connect(cluster) as run:
+        water = run["water"]
+        stream = water.stream("age", streams=3, chunk_bytes=1 << 16)
+        chunks = list(islice(stream, 5))
+        let_steps_pass(water, 5)
+        cluster.hold("station0")
+        cluster.hold("gateway0")
+        cluster.stop("gateway1")
+        chunks += stream
+        assert assert_whole(water.spec, chunks) < water.max("age").step and stream.resumed
+        cluster.cont("gateway1")
+
+
+def test_a_gather_outlives_its_only_gateway_but_not_an_agent(start, tmp_path):
+    cluster = start()
+    with connect(cluster) as run:
+        water = run["water"]
+        stream = water.stream("age", **SLOWLY)
+        chunks = list(islice(stream, 5))
+        cluster.kill("gateway0")
+        assert_whole(water.spec, [*chunks, *stream])
+        assert stream.resumed
+
+        stream = water.stream("age", **SLOWLY)
+        next(stream)
+        cluster.kill("agent1")
+        with pytest.raises(livesteer.Incomplete, match=r"node1 \(ranks 1: it no longer keeps the step") as error:
+            list(stream)
+        assert [gap.node for gap in error.value.reply.missing] == ["node1"]
+
+        cluster.hold("agent0")
+        (tmp_path / "out").mkdir()
+        with pytest.raises(livesteer.Incomplete, match="node0"):
+            water.gather("age", out=tmp_path / "out/age.zarr")
+        assert not list((tmp_path / "out").iterdir())
+        some = water.gather("age", allow_partial=True)
+        assert not some.complete and set(some.patches.rank) == {1} and some.missing[0].node == "node0"
+
+
+def test_overlapping_gathers_share_steps_and_those_that_are_left_leak_nothing(start):
+    cluster = start()
+    with connect(cluster) as run, connect(cluster) as newcomer:
+        water, streams, firsts = run["water"], [], []
+        let_steps_pass(water, 1)
+        later = newcomer["water"]
+        before = descriptors(cluster)
+        for _ in range(2):
+            streams.append(water.stream("age", **SLOWLY))
+            firsts.append(next(streams[-1]))
+            let_steps_pass(water, 3)
+        with pytest.raises(livesteer.Overloaded, match="other gathers"):  # it has seen later steps than theirs
+            water.gather("age", timeout=2)
+        assert assert_whole(water.spec, list(later.stream("age"))) == firsts[1].step > firsts[0].step
+        assert_whole(water.spec, [firsts[0], *streams[0]])
+        assert pinned(cluster)
+        del streams
+        gc.collect()
+        wait_until(lambda: not pinned(cluster) and all(n <= before[it] for it, n in descriptors(cluster).items()))
+
+
+def test_a_reader_that_stalls_loses_its_step_and_is_told(start, monkeypatch):
+    monkeypatch.setattr("livesteer.bulk.transfer.STALL_S", 0.1)
+    cluster = start()
+    with connect(cluster) as run:
+        stream = run["water"].stream("age", timeout=2, **SLOWLY)
+        next(stream)
+        wait_until(lambda: not pinned(cluster))
+        with pytest.raises(livesteer.Incomplete, match="no chunk was taken"):
+            list(stream)
+
+
+FROZEN = """
+import os, signal, sys, livesteer
+from livesteer.bulk.zarr_store import ZarrSink
+write = ZarrSink.write
+def write_and_freeze(self, *args):
+    ZarrSink.write = write
+    write(self, *args)
+    os.kill(os.getpid(), signal.SIGSTOP)
+ZarrSink.write = write_and_freeze
+livesteer.connect(sys.argv[1], timeout=60)["water"].gather("age", out=sys.argv[2], timeout=3, streams=1)
+"""
+
+
+def test_a_frozen_client_loses_its_pin_and_leaves_nothing_that_opens(start, tmp_path):
+    cluster, out = start(), tmp_path / "age.zarr"
+    with subprocess.Popen([sys.executable, "-c", FROZEN, cluster.connection, out], stderr=subprocess.PIPE) as client:
+        try:
+            (scratch,) = wait_until(lambda: list(tmp_path.glob("age.zarr.unfinished-*/values/c.0*")))
+            wait_until(lambda: not pinned(cluster))
+            for path in (out, *list(scratch.parents)[:2]):
+                with pytest.raises(livesteer.BadRequest, match="not a whole gather"):
+                    open_gather(path)
+            client.send_signal(signal.SIGCONT)
+            assert b"Incomplete" in client.communicate(timeout=TIMEOUT_S)[1]
+        finally:
+            client.kill()
+    assert not list(tmp_path.glob("age.zarr*"))
