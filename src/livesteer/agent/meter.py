@@ -38,7 +38,7 @@ class Meter:
                 theirs |= own
         spare = own - theirs or len(theirs) > len(readers)
         self.shared = not spare if self._setting is None else self._setting
-        self._box.floats[mailbox.RANKS_PER_CORE] = max(len(readers) / max(len(theirs), 1), 1.0)
+        self._box.floats[mailbox.CROWDED_CORES] = len(theirs) if len(theirs) < len(readers) else 0
         self._cpu_s = process_time()
 
     def charge(self) -> None:

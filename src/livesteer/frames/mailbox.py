@@ -21,7 +21,9 @@ _RECORD = struct.Struct("<Iq16s")
 # Integer words.
 EPOCH, END, STAGED, ARMED, WORKED = range(5)
 # Float words.
-WATCHED_UNTIL, AGENT_CPU_S, RANKS_PER_CORE, BUDGET = range(8, 12)
+WATCHED_UNTIL, AGENT_CPU_S, CROWDED_CORES, BUDGET = range(8, 12)
+# Where ranks outnumber cores, their costs add up, so they sum them here. An addition lost in a race does no harm.
+COMMANDS_S, FRAMES_S = range(16, 18)
 
 
 class Mailbox:

@@ -159,7 +159,7 @@ class Steering:
         self._comm.minimum(votes)
         self._agreed = True
         value = voter.count()
-        voter.spent_s += 2 * cast_s  # counting costs about as much as casting
+        voter.ballots_s += 2 * cast_s  # counting costs about as much as casting
         return value
 
     def apply(self, step: int) -> frozenset[str]:
@@ -255,8 +255,7 @@ class Steering:
                     self._reactions[effect]()
                     last = last if closing else 0
         voter.budget.count_commands(ledger.applied - first)
-        voter.spent_s += spent_s
-        voter.commands_s += spent_s
+        voter.spend(spent_s, 0.0)
         return frozenset(effects)
 
     def _apply_remaining(self) -> bool:
@@ -281,10 +280,8 @@ class Steering:
         self._publisher.publish(voter.published, int(self.step), float(self._time), self._shown, self._objects.values())
         if self._writer:
             self._writer.announce(self._shown)
-        spent_s = thread_time() - started
-        voter.spent_s += spent_s
         if voter.published > 3:  # the first frames pay for their pages, once
-            voter.frames_s += spent_s
+            voter.spend(0.0, thread_time() - started)
 
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if spec.name in self._objects:

@@ -26,11 +26,10 @@ _SLOW_STEP_S = 1.0
 
 
 class Voter:
-    """The owner adds CPU time to `spent_s`, and the parts of it that go on commands and frames to their own sums."""
-
     def __init__(self, ledger: Ledger, comm: Communicator, writer: FrameWriter | None, budget: float) -> None:
         self.ballot, self.budget = Ballot(ledger, comm), Budget(budget)
-        self.spent_s = self.commands_s = self.frames_s = 0.0
+        self.ballots_s = self._commands_s = self._frames_s = 0.0
+        self._node_commands_s = self._node_frames_s = 0.0
         self.published = 0
         self._ledger, self._comm, self._writer = ledger, comm, writer
         self._votes = np.zeros(_OWN + Ballot.WIDTH)
@@ -43,10 +42,18 @@ class Voter:
         self._request: Any = None
         self._calls_left = 0
 
+    def spend(self, commands_s: float, frames_s: float) -> None:
+        """Count CPU time towards the next ballot."""
+        self._commands_s += commands_s
+        self._frames_s += frames_s
+        if self._writer and (floats := self._writer.mailbox.floats)[mailbox.CROWDED_CORES]:
+            floats[mailbox.COMMANDS_S] += commands_s
+            floats[mailbox.FRAMES_S] += frames_s
+
     def cast(self, value: float, step: int) -> np.ndarray:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
         now, ledger = monotonic(), self._ledger
-        crowding, agent_s, activity, budget = 1.0, 0.0, 0, math.inf
+        commands_s, frames_s, agent_s, activity, budget = self._commands_s, self._frames_s, 0.0, 0, math.inf
         if writer := self._writer:
             box = writer.mailbox
             ints, floats = box.ints, box.floats
@@ -55,17 +62,21 @@ class Voter:
             agent_cpu_s, worked = floats[mailbox.AGENT_CPU_S], ints[mailbox.WORKED]
             agent_s, self._agent_cpu_s = agent_cpu_s - self._agent_cpu_s, agent_cpu_s
             activity, self._worked = 2 if worked != self._worked else floats[mailbox.WATCHED_UNTIL] > now, worked
-            crowding, budget = floats[mailbox.RANKS_PER_CORE] or 1.0, floats[mailbox.BUDGET] or budget
+            budget = floats[mailbox.BUDGET] or budget
+            if cores := floats[mailbox.CROWDED_CORES]:
+                commands_s = max(commands_s, (floats[mailbox.COMMANDS_S] - self._node_commands_s) / cores)
+                frames_s = max(frames_s, (floats[mailbox.FRAMES_S] - self._node_frames_s) / cores)
+                self._node_commands_s, self._node_frames_s = floats[mailbox.COMMANDS_S], floats[mailbox.FRAMES_S]
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
-        cost_s = self.spent_s * crowding + agent_s + self._relay_s
+        cost_s = self.ballots_s + commands_s + frames_s + agent_s + self._relay_s
         _VOTES.pack_into(
             self._votes,  # type: ignore[arg-type]
             0,
             value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
             self._cast_at - now,
             -cost_s,
-            -self.commands_s * crowding - self._relay_s,
-            -self.frames_s * crowding,
+            -commands_s - self._relay_s,
+            -frames_s,
             self._wait_s - self._cost_s,  # these two are of the ballot before: a wait is known only afterwards
             self._wait_s,
             -activity,
@@ -75,7 +86,7 @@ class Voter:
             *self.ballot.cast(),
         )
         self._cast_at, self._cast_published, self._cost_s = now, self.published, cost_s
-        self.spent_s = self.commands_s = self.frames_s = self._relay_s = 0.0
+        self.ballots_s = self._commands_s = self._frames_s = self._relay_s = 0.0
         return self._votes
 
     def count(self, waited: bool = True) -> float:
