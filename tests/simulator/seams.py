@@ -1,0 +1,170 @@
+"""Everything that the simulator replaces in the product, and the marks that show which branches a run reached.
+
+Replaced: clocks, sleep, rank 0's blocking socket and its nonce, CPU affinity, and bulk data, which uses threads.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import importlib
+import logging
+import os
+import sys
+import time
+from collections.abc import Callable, Iterator
+from functools import cache
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, Any
+from unittest.mock import patch
+
+from livesteer.agent.answers import Answerer
+from livesteer.frames.folder import NodeFolder
+from livesteer.frames.mailbox import Mailbox
+from livesteer.frames.writer import FrameWriter
+from livesteer.gateway.queries import Queries
+from livesteer.gateway.recorder import Recorder
+from livesteer.log.rules import Draft
+from livesteer.rank.ballot import Ballot
+from livesteer.tree.uplink import Uplink
+from tests.simulator import ranks
+
+if TYPE_CHECKING:
+    from tests.simulator.world import World
+
+_SIMULATED = ("agent", "client", "frames", "front", "gateway", "log", "model", "rank", "station", "tree", "wire")
+_CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
+_EPOCH = 1.7e9
+
+
+class NoBulk:
+    def __init__(self, agent: Any) -> None:
+        pass
+
+    async def start(self) -> str:
+        return ""
+
+    def __getattr__(self, name: str) -> Callable[..., None]:
+        return lambda *args: None
+
+
+@cache
+def _clock_users() -> list[tuple[Any, str, str]]:
+    """(module, its attribute, the clock's name), wherever a simulated module has imported a clock or `time`."""
+    for name in (*_SIMULATED, "rank.steering", "aio"):
+        importlib.import_module(f"livesteer.{name}")
+    real = {id(getattr(time, name)): name for name in _CLOCKS} | {id(time): ""}
+    prefixes = tuple(f"livesteer.{name}" for name in _SIMULATED)
+    modules = [module for name, module in sys.modules.items() if name.startswith(prefixes)]
+    return [(it, key, real[id(value)]) for it in modules for key, value in vars(it).items() if id(value) in real]
+
+
+def _clocks(world: World) -> SimpleNamespace:
+    scheduler = world.scheduler
+
+    def cpu_time() -> float:
+        scheduler.running.cpu_s += world.shape.cpu_s
+        return scheduler.running.cpu_s
+
+    def sleep(seconds: float) -> None:
+        world.note_waiting()
+        scheduler.running.sleep(seconds)
+
+    return SimpleNamespace(
+        monotonic=lambda: scheduler.now,
+        perf_counter=lambda: scheduler.now + cpu_time(),
+        thread_time=cpu_time,
+        process_time=cpu_time,
+        sleep=sleep,
+        time=lambda: _EPOCH + scheduler.now,
+    )
+
+
+class _Logs(logging.Handler):
+    def __init__(self, world: World) -> None:
+        super().__init__()
+        self._world = world
+
+    def emit(self, record: logging.LogRecord) -> None:
+        world = self._world
+        world.say(f"{record.levelname.lower()}: {record.getMessage()}")
+        if record.exc_info and record.levelno >= logging.WARNING and not record.name.endswith("applier"):
+            world.scheduler.fail("exception", self.format(record))
+
+
+@contextlib.contextmanager
+def installed(world: World) -> Iterator[None]:
+    def exchange(*args: Any) -> Any:
+        world.note_waiting()
+        return ranks.exchange(world.scheduler.running, *args)
+
+    clocks, logger = _clocks(world), logging.getLogger("livesteer")
+    patches = [
+        *(patch.object(it, key, getattr(clocks, name) if name else clocks) for it, key, name in _clock_users()),
+        patch("livesteer.wire.link.exchange", exchange),
+        patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
+        patch("os.sched_getaffinity", lambda pid: set(range(8))),
+        patch("livesteer.bulk.agent.AgentBulk", NoBulk),
+        patch("livesteer.bulk.service.install", lambda front: None),
+        patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
+        *_descriptors(world),
+        *_marks(world),
+    ]
+    with contextlib.ExitStack() as stack:
+        for it in patches:
+            stack.enter_context(it)
+        yield
+
+
+def watch(owner: type, name: str, before: Callable[..., Any] | None = None, after: Any = None) -> Any:
+    """A patch that calls `before(self, *args)`, or `after(self, result)`, around a method."""
+    method = getattr(owner, name)
+
+    def watched(self: Any, *args: Any, **named: Any) -> Any:
+        if before:
+            before(self, *args, **named)
+        result = method(self, *args, **named)
+        if after:
+            after(self, result)
+        return result
+
+    return patch.object(owner, name, watched)
+
+
+def _descriptors(world: World) -> list[Any]:
+    """A killed process's files are closed and its locks dropped, as the kernel would."""
+    held: dict[Any, tuple[int, ...]] = {}
+
+    def opened(owner: Any, _: None) -> None:
+        held[owner] = (owner._fd, owner.doorbell) if isinstance(owner, NodeFolder) else (owner._fd,)
+        world.scheduler.running.on_death.append(lambda: [os.close(fd) for fd in held.pop(owner, ())])
+
+    closers = ((NodeFolder, "leave"), (Mailbox, "close"), (FrameWriter, "close"))
+    return [
+        *(watch(kind, "__init__", after=opened) for kind, _ in closers),
+        *(watch(kind, name, before=lambda owner: held.pop(owner, None)) for kind, name in closers),
+    ]
+
+
+def _marks(world: World) -> list[Any]:
+    mark = world.mark
+
+    def linked(uplink: Uplink, link: Any, address: str) -> None:
+        mark("station change", address != uplink._addresses[0])
+
+    def submitted(draft: Draft, submission: Any) -> None:
+        known = draft.state.clients.get(submission.client)
+        mark("resend of a logged command", known and submission.seq <= known.seq)
+
+    def answered(answerer: Answerer, parts: list[Any]) -> None:
+        mark("frame lost", any(part.lost for part in parts))
+        mark("frame overwritten", answerer.lost)
+
+    return [
+        watch(Ballot, "relay", before=lambda ballot: mark("relay")),
+        watch(Ballot, "count", after=lambda ballot, _: mark("fork", ballot.forked)),
+        watch(Uplink, "_adopt", before=linked),
+        watch(Draft, "submit", before=submitted),
+        watch(Answerer, "take_parts", after=answered),
+        watch(Queries, "_retry", before=lambda *_: mark("query retried")),
+        watch(Recorder, "_break", before=lambda *_: mark("log distrusted")),
+    ]

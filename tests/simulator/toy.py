@@ -1,0 +1,213 @@
+"""A simulation whose right answers are easy to work out: a row of patches that keep changing owner.
+
+A patch's only state is a number that commands stir, in a way that depends on their order. Every cell of the patch
+shows that number and the step, so a piece from another step, or one command too many, changes any sum.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from random import Random
+from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
+
+import numpy as np
+
+import livesteer
+from livesteer.model.errors import UsageError
+from tests.simulator.loop import Process
+from tests.simulator.ranks import Collective, Comm, OverlappingComm
+
+if TYPE_CHECKING:
+    from tests.simulator.world import World
+
+PATCHES, SIDE = 12, 2
+MODULUS = 1_000_003
+REJECTED_EVERY = 4
+Patch = Annotated[int, livesteer.Param(0, low=0, high=PATCHES)]
+
+
+def stirred(state: int, number: int) -> int:
+    return (state * 31 + number) % MODULUS
+
+
+def shown(state: int, step: int) -> int:
+    return step * MODULUS + state
+
+
+class Applied(NamedTuple):
+    """One run of a handler. `number` is unique among all clients' commands; `end` is exclusive."""
+
+    index: int
+    step: int
+    number: int
+    first: int
+    end: int
+
+
+@dataclass
+class Checkpoint:
+    step: int
+    steering: bytes
+    applied: list[Applied]
+    states: dict[int, int] = field(default_factory=dict)
+    ranks: int = 0  # that have written their share
+
+
+class Census(livesteer.View):
+    """Each patch, with its value. It has no proof by area, so every rank must answer or be ruled out."""
+
+    def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
+        return [
+            [lo // SIDE, part.fields["level"][row, 0, 0].item()]
+            for part in pieces.parts
+            for lo, row in zip(part.layout.lo[:, 0].tolist(), part.layout.row.tolist(), strict=True)
+        ], 0
+
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        return [patch for partial in partials for patch in partial]
+
+
+class Job:
+    """One attempt. `nodes` names each rank's node."""
+
+    def __init__(self, world: World, nodes: list[str], resume: Checkpoint | None, skip: tuple[int, ...]) -> None:
+        self.world, self.nodes, self.resume, self.skip = world, nodes, resume, skip
+        self.last_step = 1 << 60
+        self.refusal = ""  # why `attach` raised
+        self.checkpoints: list[Checkpoint] = []
+        self.drafts: dict[int, Checkpoint] = {}
+        self.in_transit: dict[tuple[int, int], int] = {}  # states, by step and patch
+        self.collectives: dict[int, Collective] = {}
+        self._owners: dict[int, list[int]] = {}
+        self.ranks = [world.shape.toy(self, rank) for rank in range(len(nodes))]
+
+    @property
+    def attempt(self) -> int:
+        return max((rank.steering.attempt for rank in self.ranks if rank.steering), default=0)
+
+    @property
+    def step(self) -> int:
+        return max(rank.step for rank in self.ranks)
+
+    @property
+    def ended(self) -> bool:
+        return all(rank.phase == "ended" for rank in self.ranks)
+
+    def owners(self, step: int) -> list[int]:
+        """Each patch's rank."""
+        shape = self.world.shape
+        era = step // shape.move_every if shape.reduces else 0
+        if era not in self._owners:
+            self._owners[era] = Random(era).choices(range(len(self.nodes)), k=PATCHES)
+        return self._owners[era]
+
+    def end(self) -> None:
+        self.last_step = self.step + 1
+
+    def kill(self) -> None:
+        for rank in self.ranks:
+            rank.process.kill()
+
+
+class Toy:
+    """One rank. A test can add objects in `declare`, and change them in `between_steps`."""
+
+    def __init__(self, job: Job, rank: int) -> None:
+        world, shape = job.world, job.world.shape
+        self.job, self.rank, self.shape, self.phase = job, rank, shape, "opening"
+        self.process: Process = world.new_process(f"rank{rank}", job.nodes[rank])
+        kind = OverlappingComm if shape.overlaps else Comm
+        self.comm = kind(self.process, rank, len(job.nodes), job.collectives, shape.collective_s)
+        self.steering: Any = None
+        self.step = job.resume.step if job.resume else -1
+        self.applied = list(job.resume.applied) if job.resume else []
+        self.states: dict[int, int] = {}
+        self.closing_s = 0.0
+        self._random = Random(world.random.random())
+        self._laid_out: list[int] | None = None
+        self.process.start_thread(self._main)
+
+    def declare(self) -> None:
+        box, cells = (0, 0, PATCHES, 1), (PATCHES * SIDE, SIDE)
+        self.mesh = self.steering.mesh("row", domain=box, cells=cells, fields={"level": "m"})
+        self.mesh.view("census", f"{__name__}:Census")
+        self.mesh.command(self._stir, name="stir")
+        self.mesh.command(self._stir, name="stir_checked", check=self._check)
+        self.mesh.command(self._stir, name="stir_last", effects=("regrid",))
+        self.steering.react("regrid", lambda: None)
+
+    def between_steps(self) -> None:
+        pass
+
+    def _stir(self, target: Any, number: int, first: Patch = 0, end: Patch = PATCHES) -> int:
+        self.applied.append(Applied(self.steering.index, self.steering.step, number, first, end))
+        mine = [patch for patch in self.states if first <= patch < end]
+        for patch in mine:
+            self.states[patch] = stirred(self.states[patch], number)
+        if self.phase == "closing":
+            self._show()
+        return len(mine)
+
+    def _check(self, target: Any, number: int, first: int = 0, end: int = PATCHES) -> None:
+        if first in self.states and not number % REJECTED_EVERY:
+            raise ValueError(f"patch {first} refuses")
+
+    def _main(self) -> None:
+        job, world = self.job, self.job.world
+        resume = job.resume and job.resume.steering
+        try:
+            node = job.nodes[self.rank]
+            self.steering = livesteer.attach(self.comm, resume=resume, skip=job.skip, folder=world.folder, node=node)
+        except UsageError as error:
+            job.refusal, self.phase = str(error), "ended"
+            return
+        self.phase = "stepping"
+        self.declare()
+        start = job.resume.states if job.resume else range(PATCHES)
+        self.states = {patch: start[patch] for patch in self._mine(self.step + 1)}
+        while self.step < job.last_step:
+            self.step += 1
+            self._advance()
+        self.phase, began = "closing", self.process.time()
+        self.steering.close()
+        self.phase, self.closing_s = "ended", self.process.time() - began
+
+    def _advance(self) -> None:
+        job, shape, step = self.job, self.shape, self.step
+        self.process.sleep(shape.step_s * self._random.uniform(1 - shape.unevenness, 1))
+        if shape.reduces:
+            job.in_transit.update({(step, patch): state for patch, state in self.states.items()})
+            if self.steering.agree(step + self.rank) != step:
+                self.process.scheduler.fail("reduction", f"rank {self.rank} got another minimum at step {step}")
+            self.states = {patch: job.in_transit.pop((step, patch)) for patch in self._mine(step)}
+        self.between_steps()
+        self.steering.apply(step)
+        self._show()
+        self.steering.publish(step, step / 10)
+        if step and not step % shape.checkpoint_every:
+            self._checkpoint()
+
+    def _mine(self, step: int) -> list[int]:
+        return [patch for patch, owner in enumerate(self.job.owners(step)) if owner == self.rank]
+
+    def _show(self) -> None:
+        patches, mesh = list(self.states), self.mesh
+        if patches != self._laid_out:
+            self._laid_out = patches
+            corners = np.array([(patch * SIDE, 0) for patch in patches], int)
+            mesh.set_layout([0] * len(patches), corners, corners + SIDE)
+        old = mesh.arrays.get("level")
+        mesh["level"] = level = (self.steering.empty if self.shape.lends else np.empty)((len(patches), SIDE, SIDE))
+        level.T[...] = [shown(state, self.step) for state in self.states.values()]
+        if self.shape.lends and old is not None:
+            self.steering.release(old)
+
+    def _checkpoint(self) -> None:
+        job, data = self.job, self.steering.checkpoint()
+        draft = job.drafts.setdefault(self.step, Checkpoint(self.step, data, list(self.applied)))
+        if data != draft.steering:
+            self.process.scheduler.fail("checkpoint", f"ranks' checkpoints differ at step {self.step}")
+        draft.states.update(self.states)
+        draft.ranks += 1
+        if draft.ranks == len(job.ranks):
+            job.checkpoints.append(job.drafts.pop(self.step))

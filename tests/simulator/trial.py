@@ -1,0 +1,257 @@
+"""One seed's trial: a random cluster and load, a spell of random faults, then healing, closing and the checks."""
+
+from __future__ import annotations
+
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+
+from tests.simulator import checks
+from tests.simulator.checks import require
+from tests.simulator.loop import Violation
+from tests.simulator.toy import PATCHES, Checkpoint
+from tests.simulator.users import User
+from tests.simulator.world import Shape, World
+
+HEALED_S = 12.0  # after the last fault is undone, everything must work again within this
+Undo = Callable[[], None] | None
+
+
+@dataclass
+class Result:
+    seed: int
+    kind: str  # of the violation; empty if there was none
+    detail: str
+    marks: set[str]
+    counts: dict[str, float]
+    digest: int  # of all traffic, with its timing
+    story: list[str]
+
+
+def random_shape(random: Random) -> Shape:
+    pick = random.choice
+    nodes, step_s = pick((2, 2, 3, 3, 4, 6)), pick((0.015, 0.05, 0.05, 0.05, 0.12, 0.12, 0.3))
+    return Shape(
+        gateways=pick((1, 3)),
+        stations=pick((1, 2, 2, 3)),
+        nodes=nodes,
+        ranks=nodes + pick((0, 0, 1, 2)),
+        step_s=step_s,
+        unevenness=pick((0.05, 0.5, 0.9)),
+        move_every=pick((1, 3)),
+        checkpoint_every=pick((1, 3, 10)) * max(round(0.05 / step_s), 1),
+        lends=random.random() < 0.6,
+        reduces=random.random() < 0.85,
+        overlaps=random.random() < 0.7,
+        shared_cores=random.random() < 0.3,
+        cpu_s=pick((2e-6, 2e-6, 3e-5)),
+        collective_s=pick((5e-5, 2e-3)),
+        delay_s=pick((1e-4, 1e-3, 8e-3)),
+        splitting=pick((0.0, 0.1, 0.5)),
+        log_s=pick((2e-4, 3e-3, 0.015)),
+    )
+
+
+class Trial:
+    def __init__(self, world: World, random: Random) -> None:
+        self.world, self.random = world, random
+        self.faults = 0
+        self._loaded = True
+        self._undos: dict[int, Callable[[], None]] = {}
+        self._checkpoints: list[Checkpoint] = []
+
+    def run(self) -> None:
+        world, random = self.world, self.random
+        for start in [*(partial(world.start, name) for name in world.names), world.launch]:
+            world.scheduler.later(random.uniform(0, 0.1), start)
+        for number in range(random.randint(2, 3)):
+            self._work(world.user(f"user{number}"), random.choice((0.05, 0.15, 0.3)))
+        world.run(random.choice((0.11, 0.6, 0.6)))
+        kinds = self._kinds()
+        for _ in range(random.randint(2, 9)):
+            self._inject(random.choice(kinds))
+            world.run(random.expovariate(1 / random.choice((0.02, 0.5))))
+        world.run(random.uniform(0, 1))
+        for number in list(self._undos):
+            self._undo(number)
+        if not world.rolled_back:
+            self._prove_life()
+        else:
+            world.run(1.5)
+        self._close(kinds)
+        checks.check(world)
+
+    def _work(self, user: User, gap_s: float) -> None:
+        if not self._loaded:
+            return
+        random = self.random
+        self.world.scheduler.later(random.expovariate(1 / gap_s), lambda: self._work(user, gap_s))
+        if not user.run:
+            return
+        timeout_s, draw = random.choice((0.25, 1.0, 3.0)), random.random()
+        first, end = sorted(random.sample(range(PATCHES + 1), 2))
+        if draw < 0.3:
+            user.ask("census", timeout_s=timeout_s)
+        elif draw < 0.6:
+            user.ask(random.choice(("sum", "probe")), first, end, timeout_s)
+        elif draw < 0.95:
+            for _ in range(random.choice((1, 1, 1, 5))):
+                command = random.choice(("stir", "stir", "stir", "stir", "stir_checked", "stir_last"))
+                user.send(command, first, end if random.random() < 0.9 else PATCHES + 1, timeout_s)
+        elif doubted := [it for it in user.sent if it.ticket and not it.index and not it.refused]:
+            self.world.mark("withdrawal")
+            user.withdraw(random.choice(doubted))
+
+    def _kinds(self) -> list[Callable[[], Undo]]:
+        """A trial uses only some kinds of fault, so that each is sometimes met in quantity."""
+        kinds = [self._crash, self._crash, self._freeze, self._cut, self._cut, self._reset, self._slow]
+        kinds += [self._pause_node, self._crash_ranks]
+        kinds += [self._lose_log_calls] if self.world.shape.gateways > 1 else []
+        kinds = self.random.sample(kinds, self.random.randint(2, len(kinds)))
+        if self.world.shape.gateways == 1 and self.random.random() < 0.2:
+            kinds = [kind for kind in kinds if kind != self._crash_ranks] + [self._roll_back] * 2
+        return kinds
+
+    def _inject(self, kind: Callable[[], Undo]) -> None:
+        self.faults += 1
+        if undo := kind():
+            self._undos[self.faults] = undo
+            lasts_s = self.random.uniform(0, self.random.choice((0.1, 1.0, 2.5, 5.0)))
+            self.world.scheduler.later(lasts_s, partial(self._undo, self.faults))
+
+    def _undo(self, number: int) -> None:
+        if number in self._undos:
+            self._undos.pop(number)()
+
+    def _host(self) -> str:
+        hosts = [name.replace("agent", "node") for name in self.world.names]
+        return self.random.choice(hosts + [user.name for user in self.world.users[:1]])
+
+    def _crash(self) -> Undo:
+        world, name = self.world, self.random.choice(self.world.names)
+        quietly = self.random.random() < 0.3 and not name.startswith("agent")
+        world.kill(name, quietly)
+        mend = world.cut(name) if quietly else lambda: None
+        return lambda: (mend(), world.start(name))[1]
+
+    def _freeze(self) -> Undo:
+        return self.world.freeze(self.random.choice(self.world.names))
+
+    def _cut(self) -> Undo:
+        hosts = [self._host(), self.random.choice(("*", "*", self._host()))]
+        self.random.shuffle(hosts)
+        return self.world.cut(*hosts, one_way=self.random.random() < 0.4)
+
+    def _reset(self) -> Undo:
+        self.world.say(f"reset the connections of {(host := self._host())}")
+        return self.world.network.reset(host)
+
+    def _slow(self) -> Undo:
+        host, slow = self._host(), self.world.network.slow
+        slow[host] = self.random.choice((0.03, 0.15, 0.5))
+        self.world.say(f"slow {host} by {slow[host]} s")
+        return lambda: slow.pop(host, None)
+
+    def _lose_log_calls(self) -> Undo:
+        self.world.say("lose calls to the log")
+        self.world.log_loss = self.random.choice((0.1, 0.5))
+        return lambda: setattr(self.world, "log_loss", 0.0)
+
+    def _pause_node(self) -> Undo:
+        """A rank stops, and sometimes its node's agent too."""
+        rank = self.random.choice(self.world.job.ranks)
+        names = [rank.process.name, rank.process.host.replace("node", "agent")][: self.random.randint(1, 2)]
+        thaws = [self.world.freeze(name) for name in names]
+        return lambda: [thaw() for thaw in thaws]
+
+    def _crash_ranks(self) -> Undo:
+        job = self.world.job
+        if job.ranks[0].process.dead:
+            return None
+        self.world.say("kill the ranks")
+        job.kill()
+        return self._resume
+
+    def _resume(self) -> None:
+        """From the newest checkpoint or the one before, and sometimes on another number of ranks."""
+        world, random = self.world, self.random
+        self._checkpoints += world.job.checkpoints
+        if self._checkpoints and random.random() < 0.3:
+            self._checkpoints.pop()
+        ranks = random.randint(1, world.shape.ranks + 1) if random.random() < 0.3 else 0
+        world.mark("resume", self._checkpoints)
+        world.launch(self._checkpoints[-1] if self._checkpoints else None, ranks)
+
+    def _roll_back(self) -> Undo:
+        world = self.world
+        world.kill("gateway0")
+        world.roll_back(max(len(world.disk.records) - self.random.choice((1, 2, 4, 1000)), 0))
+        return lambda: world.start("gateway0")
+
+    def _prove_life(self) -> None:
+        """Every doubt is settled, and each client gets a whole answer and has a new command applied."""
+        world = self.world
+        deadline = world.now + HEALED_S
+        world.run(self.random.uniform(0, 0.4))
+        self._loaded = False
+        self._until(world.is_whole, "some gateway can't reach all ranks", deadline)
+        self._until(lambda: all(user.run for user in world.users), "a client can't connect", deadline)
+        self._until(self._all_settled, "a command is in doubt or not applied", deadline)
+        calls = [(user.ask(timeout_s=HEALED_S), user.send(timeout_s=HEALED_S)) for user in world.users]
+        self._until(lambda: all(a.finished and s.outcome for a, s in calls), "a new call has not ended", deadline)
+        for asked, _ in calls:
+            require(asked.reply and asked.reply.complete, "not whole", f"after healing: {asked}")
+
+    def _all_settled(self) -> bool:
+        return all(sent.outcome or sent.refused for user in self.world.users for sent in user.sent)
+
+    def _until(self, condition: Callable[[], object], what: str, deadline: float) -> None:
+        while not condition():
+            require(self.world.now < deadline, "stuck", f"{what}, {HEALED_S} s after healing {self.world.job.refusal}")
+            self.world.run(0.05)
+
+    def _close(self, kinds: list[Callable[[], Undo]]) -> None:
+        """End the run with commands on their way, and sometimes with one more fault."""
+        world, random = self.world, self.random
+        self._loaded = False
+        world.job.end()
+        if hurt := random.random() < 0.3:
+            self._inject(random.choice([kind for kind in kinds if kind != self._crash_ranks]))
+        for user in world.users:
+            for _ in range(3 if user.run else 0):
+                world.scheduler.later(random.uniform(0, 2 * world.shape.step_s), user.send)
+        self._until(lambda: world.job.ended, "the ranks have not closed", world.now + 30)
+        world.run(2 * world.shape.step_s)
+        for number in list(self._undos):
+            self._undo(number)
+        if hurt or world.rolled_back:
+            return world.run(1.0)
+        self._until(self._all_settled, "a command has no outcome after closing", world.now + HEALED_S)
+        unapplied = [it for user in world.users for it in user.sent if it.outcome and it.outcome.step is None]
+        require(not unapplied, "lost", f"a healthy run closed without {unapplied}")
+        asked = world.users[0].ask()
+        self._until(lambda: asked.finished, "no last answer", world.now + HEALED_S)
+        require(asked.reply and asked.reply.complete, "not whole", f"after closing: {asked}")
+
+
+def run_trial(seed: int) -> Result:
+    random, kind, detail = Random(seed), "", ""
+    with World(random_shape(random), seed) as world:
+        trial = Trial(world, random)
+        world.say(str(world.shape))
+        try:
+            trial.run()
+        except Violation as violation:
+            kind, detail = (
+                violation.kind,
+                "".join(traceback.format_exception(violation.__cause__ or violation, limit=-4)),
+            )
+    counts = {
+        "faults": trial.faults,
+        "replies": sum(bool(it.reply) for user in world.users for it in user.asked),
+        "acks": sum(bool(it.index) for user in world.users for it in user.sent),
+        "virtual seconds": world.now - 100,
+    }
+    return Result(seed, kind, detail, world.marks, counts, world.network.digest, world.story)

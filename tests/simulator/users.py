@@ -1,0 +1,149 @@
+"""Clients, and the record of what each one sent and was told."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from random import Random
+from typing import TYPE_CHECKING, Any
+
+from livesteer import aio
+from livesteer.model.entries import Outcome
+from livesteer.model.errors import SteeringError
+from tests.simulator.toy import PATCHES
+
+if TYPE_CHECKING:
+    from tests.simulator.world import World
+
+
+@dataclass
+class Asked:
+    view: str
+    first: int
+    end: int
+    timeout_s: float
+    began: float
+    finished: float | None = None
+    reply: aio.Reply | None = None
+    error: SteeringError | None = None
+
+
+@dataclass
+class Sent:
+    command: str
+    number: int
+    first: int
+    end: int
+    timeout_s: float
+    began: float
+    finished: float | None = None  # when the call returned or raised
+    ticket: aio.Ticket | None = None
+    error: SteeringError | None = None
+    refused: bool = False  # the client was told that it will never apply
+    index: int | None = None
+    acked_at: float | None = None
+    stored: int = 0  # how many records the disk held then
+    outcome: Outcome | None = None
+    confirmed_at: float | None = None
+
+
+class User:
+    """`ask` and `send` return at once, with a record that fills in as time passes."""
+
+    def __init__(self, world: World, name: str, gateways: tuple[int, ...]) -> None:
+        self.world, self.name = world, name
+        self.process = world.new_process(name, name)
+        self.run: aio.Run | None = None
+        self.asked: list[Asked] = []
+        self.sent: list[Sent] = []
+        self._numbers = (len(world.users) + 1) * 100_000
+        self._urls = [f"http://{world.cluster.gateways[number].public}" for number in gateways]
+        self.process.create_task(self._connect(Random(world.random.random())))
+
+    def ready(self) -> User:
+        self.world.until(lambda: self.run, f"{self.name} can't connect")
+        return self
+
+    def call(self, action: Callable[[aio.Run], Awaitable[Any]]) -> Any:
+        """Do anything with the connection, off the record, and run the world until it returns or raises."""
+
+        async def act() -> Any:
+            return await action(self.run)
+
+        task = self.ready().process.create_task(act())
+        self.world.until(task.done, f"{self.name}'s call has not ended", 60)
+        return task.result()
+
+    def ask(self, view: str = "census", first: int = 0, end: int = PATCHES, timeout_s: float = 5.0) -> Asked:
+        self.asked.append(Asked(view, first, end, timeout_s, self.world.now))
+        self.process.create_task(self._ask(self.asked[-1]))
+        return self.asked[-1]
+
+    def send(self, command: str = "stir", first: int = 0, end: int = PATCHES, timeout_s: float = 5.0) -> Sent:
+        self._numbers += 1
+        self.sent.append(Sent(command, self._numbers, first, end, timeout_s, self.world.now))
+        self.process.create_task(self._send(self.sent[-1]))
+        return self.sent[-1]
+
+    def withdraw(self, sent: Sent) -> None:
+        """`_send` is still waiting on the ticket, and records the answer."""
+        self.process.create_task(sent.ticket.withdraw(60))
+
+    async def _connect(self, random: Random) -> None:
+        while not self.run:
+            try:
+                run = await aio.connect(self._urls, self.world.token, timeout=2, describe=False, random=random)
+            except SteeringError:
+                continue
+            while not self.run:
+                try:
+                    await run.objects()
+                    self.run = run
+                except SteeringError:
+                    pass
+
+    async def _ask(self, asked: Asked) -> None:
+        args = {
+            "census": {},
+            "sum": {"field": "level", "region": (asked.first, 0, asked.end, 1)},
+            "probe": {"field": "level", "at": (asked.first + 0.5, 0.5)},
+        }[asked.view]
+        try:
+            asked.reply = await self.run["row"].query(asked.view, timeout=asked.timeout_s, allow_partial=True, **args)
+        except SteeringError as error:
+            asked.error = error
+        asked.finished = self.world.now
+        self.world.mark("partial reply", asked.reply and asked.reply.missing)
+        self.world.say(f"{asked.view} of {asked.began:.4f}: {asked.error or asked.reply!r} {_gaps(asked.reply)}")
+
+    async def _send(self, sent: Sent) -> None:
+        world, args = self.world, {"number": sent.number, "first": sent.first, "end": sent.end}
+        try:
+            sent.ticket = await self.run["row"].command(sent.command, timeout=sent.timeout_s, **args)
+        except SteeringError as error:
+            sent.error, sent.ticket = error, error.ticket
+            world.mark("in doubt", sent.ticket)
+        sent.finished = world.now
+        world.say(f"command {sent.number}: {sent.error or sent.ticket!r}")
+        while sent.ticket and not sent.outcome and not sent.refused:
+            try:
+                await self._follow(sent)
+            except SteeringError as error:
+                sent.error, sent.refused = error, not error.ticket and not sent.index
+                await asyncio.sleep(0.1)
+        sent.refused |= not sent.ticket
+        world.say(f"command {sent.number}: {sent.outcome or 'refused'}")
+
+    async def _follow(self, sent: Sent) -> None:
+        if not sent.index:
+            sent.index, sent.acked_at = await sent.ticket.settle(3), self.world.now
+            self.world.mark("doubt settled as logged", sent.error)
+            sent.stored = len(self.world.disk.records)
+        sent.outcome, sent.confirmed_at = await sent.ticket.wait(3), self.world.now
+
+
+def _gaps(reply: aio.Reply | None) -> str:
+    return (
+        f"attempt {reply.attempt}, index {reply.index}, missing {[it.ranks for it in reply.missing]}" if reply else ""
+    )
