@@ -6,6 +6,8 @@ from typing import Any, Protocol
 
 import numpy as np
 
+from livesteer.model.errors import UsageError
+
 
 class Communicator(Protocol):
     """One may also offer `start_minimum(values)`, returning a request with MPI's `Test` and `Wait`."""
@@ -59,4 +61,16 @@ class Mpi:
 def adapt(comm: Any) -> Communicator:
     if comm is None:
         return Alone()
-    return Mpi(comm) if hasattr(comm, "Allreduce") else comm
+    if hasattr(comm, "Allreduce"):
+        return Mpi(comm)
+    if lacking := [name for name in ("rank", "size", "minimum", "broadcast") if not hasattr(comm, name)]:
+        raise UsageError(f"attach needs an mpi4py communicator or None; a {type(comm).__name__} lacks {lacking[0]}")
+    return comm
+
+
+def from_first(comm: Communicator, data: bytes | None) -> tuple[int, bytes] | None:
+    """The lowest rank that has data, and its data, or None if no rank has any. Collective."""
+    first = np.array([comm.size if data is None else comm.rank], np.float64)
+    comm.minimum(first)
+    root = int(first[0])
+    return (root, comm.broadcast(data if comm.rank == root else None, root)) if root < comm.size else None

@@ -1,14 +1,27 @@
-"""Checks what a simulation declares about a mesh or a point set."""
+"""Checks what a simulation declares: on each rank as it is declared, and between ranks at the next ballot."""
 
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Iterable, Mapping, Sequence
+from pkgutil import resolve_name
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
 
 from livesteer.model.errors import UsageError
+from livesteer.model.parts import Layout
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, Kind, ObjectSpec
+from livesteer.rank.comm import Communicator, from_first
+
+_ABSENT = object()
+
+
+class Declared(Protocol):
+    spec: ObjectSpec
+    compared: bool
 
 
 def spatial_spec(
@@ -26,11 +39,93 @@ def spatial_spec(
         raise UsageError(f"the domain of {name} must be a low corner then a high one, in 2-D or 3-D, not {box}")
     if kind == "mesh" and (len(cells) != dim or min(cells) < 1):
         raise UsageError(f"{name} needs a positive number of cells along each of its {dim} axes, not {cells}")
+    for key, least in (("levels", 1), ("ratio", 2), ("ghosts", 0)):
+        if key in mesh:
+            if not isinstance(mesh[key], int | np.integer) or mesh[key] < least:
+                raise UsageError(f"{key} of {name} must be a whole number, {least} or more, not {mesh[key]!r}")
+            mesh[key] = int(mesh[key])
     declared = {key: Field(field) if isinstance(field, str) else field for key, field in fields.items()}
-    for key, field in declared.items():
-        if field.derive and not (
-            field.inputs and all(it in declared and not declared[it].derive for it in field.inputs)
-        ):
-            raise UsageError(f"the derived field {key!r} of {name} needs stored fields as its inputs")
+    declared = {key: _checked_field(name, key, declared) for key in declared}
     named = {key: Region.parse(region).to_wire() for key, region in (regions or {}).items()}
     return ObjectSpec(name, kind, domain=box, cells=tuple(map(int, cells)), fields=declared, regions=named, **mesh)
+
+
+def _checked_field(name: str, key: str, fields: Mapping[str, Field]) -> Field:
+    field, what = fields[key], f"the field {key!r} of {name}"
+    if not key or not isinstance(field, Field):
+        raise UsageError(f"{what} needs a name, and a unit or a livesteer.Field")
+    try:
+        dtype = np.dtype(field.dtype)
+    except TypeError as error:
+        raise UsageError(f"{what} needs a NumPy dtype, not {field.dtype!r}") from error
+    if dtype.kind not in "fiub" or not dtype.isnative:
+        raise UsageError(f"{what} must hold real numbers or booleans in this machine's byte order, not {dtype}")
+    if field.derive:
+        if not (field.inputs and all(it in fields and not fields[it].derive for it in field.inputs)):
+            raise UsageError(f"{what} is derived, and needs stored fields as its inputs")
+        check_importable(field.derive, what)
+    return msgspec.structs.replace(field, dtype=dtype.name)
+
+
+def check_importable(path: str, what: str) -> None:
+    """Agents import views and derived fields by name, and they have a `__main__` of their own."""
+    if not isinstance(path, str) or path.startswith("__main__"):
+        raise UsageError(f"{what} must be in a module that agents can import, named as 'module:name', not {path!r}")
+    try:
+        resolve_name(path)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise UsageError(f"cannot load {path!r} for {what}: {error}; name it as 'module:name'") from error
+
+
+def check_layout(spec: ObjectSpec, layout: Layout, corners: Sequence[Any]) -> None:
+    level, lo, hi = layout.level, layout.lo, layout.hi
+    if any(np.any(np.asarray(corner) % 1) for corner in corners):
+        raise UsageError(f"the corners of patches of {spec.name} are counted in whole cells, not in model units")
+    cells = np.array(spec.cells) * float(spec.ratio) ** level.clip(0, spec.levels)[:, None]
+    for wrong, problem in (
+        ((level < 0) | (level >= spec.levels), f"is not on one of the {spec.levels} declared levels"),
+        ((hi <= lo).any(1), "is empty: hi is exclusive"),
+        (((lo < 0) | (hi > cells)).any(1), f"reaches outside the domain's {spec.cells} cells at level 0, x first"),
+        (layout.row < 0, "has a negative row"),
+    ):
+        if wrong.any():
+            at = wrong.argmax()
+            box = f"from {lo[at].tolist()} to {hi[at].tolist()} at level {level[at]}"
+            raise UsageError(f"the patch of {spec.name} {box} {problem}")
+
+
+def compare(comm: Communicator, objects: Iterable[Declared]) -> None:
+    """Raise UsageError on all ranks if two declare an object differently. Collective.
+
+    An object may be on some ranks only. Each round, the first rank with declarations that are not yet compared shows
+    them to the others, so it takes one round unless ranks hold different objects.
+    """
+    own, problem = {it.spec.name: it for it in objects}, None
+    while True:
+        news = [it.spec for it in own.values() if not it.compared]
+        shown = from_first(comm, msgspec.msgpack.encode(news) if news else None)
+        if shown is None:
+            break
+        for theirs in msgspec.msgpack.decode(shown[1]):
+            if it := own.get(theirs["name"]):
+                it.compared = True
+                ours = msgspec.msgpack.decode(msgspec.msgpack.encode(it.spec))
+                if not problem and (found := _difference(theirs, ours, shown[0], comm.rank)):
+                    problem = f"ranks declare {it.spec.name!r} differently: {found}".encode()
+    if told := from_first(comm, problem):
+        raise UsageError(f"{told[1].decode()}. Declare it alike, between the same two boundaries, wherever it exists")
+
+
+def _difference(theirs: Any, ours: Any, their_rank: int, our_rank: int, path: str = "") -> str | None:
+    if theirs is _ABSENT or ours is _ABSENT:
+        has, lacks = (our_rank, their_rank) if theirs is _ABSENT else (their_rank, our_rank)
+        return f"rank {has} has {path}, and rank {lacks} does not"
+    if isinstance(theirs, dict) and isinstance(ours, dict):
+        for key in theirs | ours:
+            pair = theirs.get(key, _ABSENT), ours.get(key, _ABSENT)
+            if found := _difference(*pair, their_rank, our_rank, f"{path}.{key}" if path else key):
+                return found
+        return None
+    if theirs == ours or repr(theirs) == repr(ours):  # the second is for NaN
+        return None
+    return f"{path} is {theirs!r:.200} on rank {their_rank}, and {ours!r:.200} on rank {our_rank}"

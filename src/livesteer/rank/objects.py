@@ -14,10 +14,13 @@ from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, ParametersPart, PointsPart, Rows
 from livesteer.model.spec import CommandSpec, ObjectSpec
+from livesteer.rank.declare import check_importable, check_layout
 from livesteer.views import describe, stock_views
 
 if TYPE_CHECKING:
     from livesteer.rank.publisher import Publisher
+
+_SAMPLES = 64
 
 
 class Handler(NamedTuple):
@@ -33,6 +36,7 @@ class Steerable:
         self.spec = replace(spec, views=stock_views(spec.kind), commands={name: it[0] for name, it in stock.items()})
         self.key = spec.key
         self.handlers = {name: Handler(it[1]) for name, it in stock.items()}
+        self.compared = False  # with the other ranks' declarations, since it last changed
         self._rank, self._publisher = rank, publisher
 
     def command(
@@ -60,13 +64,14 @@ class Steerable:
 
     def view(self, name: str, path: str) -> None:
         """Declare a view by the import path of a `livesteer.View` subclass, which agents and gateways import."""
+        check_importable(path, f"the view {name!r} of {self.spec.name}")
         self._redeclare(views={**self.spec.views, name: describe(path)})
 
     def touched(self) -> None:
         """A command has changed something here."""
 
     def _redeclare(self, **changes: Any) -> None:
-        self.spec = replace(self.spec, **changes)
+        self.spec, self.compared = replace(self.spec, **changes), False
         self._publisher.redeclare()
 
 
@@ -79,6 +84,8 @@ class Fielded(Steerable):
         self.arrays: dict[str, Any] = {}
         self.unchanged: set[str] = set()  # static fields whose last copy still stands
         self.bounds: dict[str, tuple[np.ndarray | None, np.ndarray | None]] = {}
+        self._dtypes = {name: np.dtype(field.dtype) for name, field in self.stored.items()}
+        self._samples: dict[str, tuple[np.ndarray, Any, bytes]] = {}  # of those static fields: array, where, what
 
     def __getitem__(self, field: str) -> Any:
         return self.arrays[field]
@@ -86,6 +93,13 @@ class Fielded(Steerable):
     def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray]) -> None:
         if field not in self.stored:
             raise UsageError(f"{self.spec.name} stores no field {field!r}; it has {', '.join(self.stored)}")
+        if isinstance(array, np.ndarray):
+            self._check_dtype(field, array)
+        elif not isinstance(array, Sequence) or not all(isinstance(patch, np.ndarray) for patch in array):
+            raise self._misfit(field, "must be a NumPy array or a list of them, so that commands can write to it")
+        else:
+            for patch in array:
+                self._check_dtype(field, patch)
         self.arrays[field] = array
         self.unchanged.discard(field)
 
@@ -109,8 +123,32 @@ class Fielded(Steerable):
         raise NotImplementedError
 
     def check(self, field: str) -> None:
-        """Raise UsageError unless the field's array fits the table."""
+        """Raise UsageError unless the field's array, which is about to be published, fits the table."""
+        self._samples.pop(field, None)
+
+    def check_unchanged(self, field: str) -> None:
+        """Raise UsageError if a few cells show that a static field was written to behind the library's back."""
+        if field not in self._samples:
+            array = self._interior(field)
+            spread = (np.arange(min(_SAMPLES, array.size)) * 0.6180339887 % 1 * array.size).astype(np.int64)
+            where = np.unravel_index(spread, array.shape) if array.size else ()
+            self._samples[field] = (array, where, array[where].tobytes())
+        array, where, before = self._samples[field]
+        if array[where].tobytes() != before:
+            name = self.spec.name
+            raise self._misfit(field, f"is static, and was written to in place; call {name}.edit({field!r}) first")
+
+    def _interior(self, field: str) -> np.ndarray:
+        """A view of some cells of the field that are not ghosts."""
         raise NotImplementedError
+
+    def _check_dtype(self, field: str, array: np.ndarray) -> None:
+        if array.dtype != self._dtypes[field]:
+            raise self._misfit(
+                field,
+                f"holds {array.dtype}, and is declared as {self._dtypes[field]}; "
+                f"declare it as Field(dtype={array.dtype.name!r})",
+            )
 
     def _misfit(self, field: str, problem: str) -> UsageError:
         return UsageError(f"{self.spec.name}[{field!r}] on rank {self._rank} {problem}")
@@ -119,13 +157,21 @@ class Fielded(Steerable):
 class Mesh(Fielded):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         super().__init__(spec, rank, publisher)
+        self._vetted = False
         self.set_layout([], [], [])
+
+    def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray]) -> None:
+        """A rank with one patch may bind its array as it is. It is then a stack of one, and still not a copy."""
+        alone = isinstance(array, np.ndarray) and array.ndim == self.spec.dim
+        super().__setitem__(field, array[None] if alone else array)  # type: ignore[call-overload]
 
     def set_layout(self, level: Any, lo: Any, hi: Any, row: Any = None) -> None:
         """Say which patches this rank owns now: x first, in cells of each patch's level, `hi` exclusive.
 
         `row` says where each patch lies in the fields' arrays; by default they are in the same order.
+        For one patch, the arguments need no lists around them: `set_layout(0, (x0, y0), (x1, y1))`.
         """
+        given = (lo, hi)
         level = np.array(level, np.int64).reshape(-1)
         count, dim = len(level), self.spec.dim
         try:
@@ -133,13 +179,19 @@ class Mesh(Fielded):
             row = np.arange(count) if row is None else np.array(row, np.int64).reshape(count)
         except ValueError as error:
             raise UsageError(f"{self.spec.name} needs a level, a row and two {dim}-D corners a patch") from error
-        self.layout = Layout(level, lo, hi, row)
+        layout = Layout(level, lo, hi, row)
+        if count and not self._vetted:  # agents check every layout; this tells the modeller at once about the first
+            check_layout(self.spec, layout, given)
+            self._vetted = True
+        self.layout = layout
         self._extent: tuple[int, tuple[int, ...] | None] | None = None
         self.unchanged.clear()
         self.bounds = {}
 
     def set_bounds(self, field: str, high: np.ndarray | None = None, low: np.ndarray | None = None) -> None:
         """Hand over bounds of a field, by row, that the solver has anyway. They hold for the next publish only."""
+        if field not in self.spec.fields:
+            raise UsageError(f"{self.spec.name} has no field {field!r}; it has {', '.join(self.spec.fields)}")
         self.bounds[field] = (low, high)
 
     def part(self) -> MeshPart:
@@ -152,6 +204,7 @@ class Mesh(Fielded):
         return [self.layout.level, self.layout.lo, self.layout.hi, self.layout.row]
 
     def check(self, field: str) -> None:
+        super().check(field)
         array, layout = self.arrays[field], self.layout
         if not len(layout.row):
             return
@@ -163,18 +216,22 @@ class Mesh(Fielded):
         if len(array) < rows:
             raise self._misfit(field, f"has {len(array)} rows, and the layout needs {rows}")
         if isinstance(array, np.ndarray) and array.shape[1:] != shape:
-            raise self._misfit(
-                field, f"has patches of shape {array.shape[1:]}, and the layout needs {shape or 'a list'}"
-            )
+            wanted = f"{shape}, with ghosts and with x last" if shape else "a list, since its patches differ in size"
+            raise self._misfit(field, f"has patches of shape {array.shape[1:]}, and the layout needs {wanted}")
 
     def interiors(self, field: str) -> list[np.ndarray]:
         """Each patch of a listed field, without ghosts."""
-        ghosts, layout = self.spec.ghosts, self.layout
-        inside = (slice(ghosts, -ghosts or None),) * self.spec.dim
+        layout, inside = self.layout, self._inside()
         patches = [self.arrays[field][row][inside] for row in layout.row.tolist()]
         if [list(patch.shape) for patch in patches] != (layout.hi - layout.lo)[:, ::-1].tolist():
             raise self._misfit(field, "has a patch whose shape is not its box plus ghosts, with x last")
         return patches
+
+    def _interior(self, field: str) -> np.ndarray:
+        return self.arrays[field][self.layout.row[len(self.layout.row) // 2]][self._inside()]
+
+    def _inside(self) -> tuple[slice, ...]:
+        return (slice(self.spec.ghosts, -self.spec.ghosts or None),) * self.spec.dim
 
 
 class Points(Fielded):
@@ -203,9 +260,14 @@ class Points(Fielded):
         return [self.rows.ids, self.rows.positions, self.rows.ghost]
 
     def check(self, field: str) -> None:
+        super().check(field)
         array = self.arrays[field]
         if not isinstance(array, np.ndarray) or len(array) != len(self.rows.ids):
             raise self._misfit(field, f"must be an array with a row for each of the {len(self.rows.ids)} points")
+
+    def _interior(self, field: str) -> np.ndarray:
+        """The owned rows before the first ghost."""
+        return self.arrays[field][: np.argmax(np.append(self.rows.ghost, True))]
 
 
 class Parameters(Steerable):
