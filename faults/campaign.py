@@ -15,7 +15,7 @@ from msgspec import Struct
 from bench.waits import Steps
 from faults import recovery, scenarios
 from faults.checks import check
-from faults.stage import Setting, Stage, perform
+from faults.stage import Setting, Stage, Stuck, perform
 
 Scenario = Callable[[Stage], None]
 _LOG = ("log", "leader")
@@ -29,8 +29,10 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "singly-lone": (1, partial(scenarios.singly, roles=("gateway",)), 1),
     "resumes": (3, scenarios.resumes, 1),
     "resumes-lone": (1, scenarios.resumes, 1),
+    "resumes-stormy": (3, partial(scenarios.resumes, rounds=3, faults=20), 1),
     "paused": (3, scenarios.paused_node, 1),
     "blackout": (3, scenarios.blackout, 1),
+    "resume-on-old-log": (1, scenarios.resume_on_old_log, 1),
     "end-gateways-frozen": (3, partial(scenarios.ending, kind="freeze", role="gateway"), 1),
     "end-gateway-down": (1, partial(scenarios.ending, kind="down", role="gateway"), 1),
     "end-agents-down": (1, partial(scenarios.ending, kind="down", role="agent"), 1),
@@ -55,6 +57,8 @@ def run_trial(name: str, scenario: Scenario, setting: Setting, folder: Path) -> 
     try:
         trial = perform(folder, setting, scenario)
         verdict, steps = check(trial, setting), Steps.read(folder / "steps")
+    except Stuck as error:
+        result.violations = [str(error)]
     except Exception:
         result.violations = [f"the trial could not be finished: {traceback.format_exc()}"]
     else:
@@ -63,7 +67,7 @@ def run_trial(name: str, scenario: Scenario, setting: Setting, folder: Path) -> 
         counts.update(f"queries {read.status}" for read in trial.reads)
         counts.update(f"commands {sent.status}" for sent in trial.sent)
         result.violations, result.counts = verdict.violations, dict(counts) | recovery.commands_met(trial)
-        result.costs, result.timings = list(recovery.costs(trial, steps)), trial.timings
+        result.costs, result.timings = list(recovery.costs(trial, steps, setting.gateways)), trial.timings
         result.timings["mean step"] = [float((steps.time[-1] - steps.time[0]) / len(steps.time))]
     for disk in [*folder.glob("old-log*"), *folder.glob("run/runs/*/log[0-9]")]:
         shutil.rmtree(disk)  # each is over 100 MB, and the exports hold what matters

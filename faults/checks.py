@@ -12,11 +12,14 @@ import msgspec
 
 import saltmarsh
 from bench import oracle, promises
+from bench.answers import Extreme, Patches
 from bench.record import Header, Logged, Record
 from bench.workload import Load
 from faults.record import Attempt, Read, Sent, Trial
 from faults.stage import Setting
 from livesteer.log import read_script
+
+EMPTY = (Extreme(None, None), Patches(0, b"", b""))
 
 
 def _name(sent: Sent) -> str:
@@ -30,7 +33,7 @@ def _describe(read: Read) -> str:
 
 def _mark(entry: Logged) -> float | None:
     """The random number by which a command is known, with no trust in the log's own client names and numbers."""
-    if entry.name == "refine":
+    if entry.name in ("refine", "scatter"):
         return entry.args["region"][0]
     return entry.args.get("inflow", entry.args.get("value"))
 
@@ -114,10 +117,10 @@ def never_backwards(trial: Trial) -> Iterator[str]:
 def honest_gaps(trial: Trial) -> Iterator[str]:
     """An incomplete reply names real ranks on their real nodes. No fault is blamed on the request."""
     for read in trial.reads:
-        if read.status not in ("ok", "incomplete", "unavailable", "overloaded"):
+        if read.status not in ("ok", "gathered", "incomplete", "unavailable", "overloaded"):
             yield f"{_describe(read)} is valid, yet got {read.status}: {read.error}"
         elif read.flaw:
-            yield f"{_describe(read)} is incomplete, and {read.flaw}"
+            yield f"{_describe(read)} is {read.status}, and {read.flaw}"
         for gap in read.missing:
             size = trial.attempts[read.attempt - 1].ranks
             nodes = {f"node{rank * trial.nodes // size}" for rank in gap.ranks}
@@ -154,7 +157,9 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
         for entry, step in zip(trial.history, script.steps, strict=False)
     ]
     record = Record(Header(Load(0), trial.grid, 0.0), ordered=trial.sent, logged=logged)
-    wrong = list(promises.foresee(record, usable + [read for read in unsaved if read.question.field != "inflow"]))
+    witnessed = usable + [read for read in unsaved if read.question.field != "inflow"]
+    # A small box may hold no cell's centre. Only the replay can tell whether an empty answer is right.
+    wrong = list(promises.foresee(record, [read for read in witnessed if read.answer not in EMPTY]))
     wrong += oracle.replay(setting.replay(attempt.log), trial.grid, usable, owners=number == 1)
     verdict.violations += [f"{_describe(read)}: {symptom}" for read, symptom in wrong if symptom]
     verdict.replayed += len(usable)

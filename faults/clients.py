@@ -2,7 +2,8 @@
 
 Most clients send the benchmark's standard load, half of them about witness fields. A few more are writers. They
 pipeline commands, some with deadlines so short that any fault leaves them in doubt; they settle or withdraw those,
-and read back what they wrote. So every fault meets commands at each stage of their way.
+and read back what they wrote. So every fault meets commands at each stage of their way. The last client gathers a
+field, and scatters arrays that are too large for the log.
 """
 
 from __future__ import annotations
@@ -11,7 +12,7 @@ import asyncio
 import gc
 import sys
 import time
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Coroutine
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -23,8 +24,10 @@ from msgspec import Struct
 
 import livesteer
 import livesteer.aio
-from bench.answers import compact, digest
+from bench.answers import Patches, compact, digest, patch_keys
 from bench.load import ask, send
+from bench.promises import tiling
+from bench.record import Asked
 from bench.workload import Grid, Load, Order, Question, Schedule
 from faults.record import Read, Sent
 
@@ -33,6 +36,7 @@ QUERY_S = 4.0
 PATIENT_S = 90.0
 WRITER_DEADLINES_S = (0.1, 0.4, PATIENT_S, PATIENT_S)
 WITHDRAWN_SHARE = 0.3
+SCATTERED_SHAPE = (150, 150)
 
 
 class Crowd(Struct, frozen=True):
@@ -56,7 +60,8 @@ class Client:
         if self._writes:
             load = Load(crowd.seed, ROUND_S, 0.0, 0.0, 1, crowd.writer_rate, "storm")
         spec = run["water"].spec
-        self._schedule = Schedule(load, Grid(tuple(spec.domain), tuple(spec.cells)), number)
+        self._grid = Grid(tuple(spec.domain), tuple(spec.cells))
+        self._schedule = Schedule(load, self._grid, number)
 
     async def keep_sending(self) -> None:
         start = time.time() + self._random.random() * ROUND_S / 4
@@ -113,10 +118,13 @@ class Client:
         if self._writes:
             await self._ask(Question("window", "inflow", inset(order), (7, 11)), time.time())
 
+    def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
+        return send(self._run, order, deadline_s)
+
     async def _until_logged(self, sent: Sent, deadline_s: float) -> Any:
         """The ticket, or None if the command was withdrawn."""
         try:
-            return await send(self._run, sent.order, deadline_s)
+            return await self._send(sent.order, deadline_s)
         except livesteer.SteeringError as error:
             if (ticket := error.ticket) is None:
                 raise
@@ -125,6 +133,36 @@ class Client:
             return None
         await ticket.settle(timeout=PATIENT_S)
         return ticket
+
+
+class BulkClient(Client):
+    async def keep_sending(self) -> None:
+        while True:
+            box = self._grid.box([self._random.uniform(0.1, 0.3), 0.4, 0.5, 0.6])
+            self._spawn(self._order(Order("scatter", box, box[0]), time.time()))
+            for _ in range(3):
+                self._spawn(self._gather())
+                await asyncio.sleep(ROUND_S / 3)
+
+    def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
+        values = np.random.default_rng(self._random.getrandbits(64)).uniform(-0.1, 0.1, SCATTERED_SHAPE)
+        return self._run["water"].scatter("u", values, region=order.box, timeout=max(deadline_s, QUERY_S))
+
+    async def _gather(self) -> None:
+        read = Read(self._number, Question("gather", "age", self._grid.domain), time.time(), time.time())
+        self.reads.append(read)
+        try:
+            got = await self._run["water"].gather("age", timeout=QUERY_S, progress=False)
+        except livesteer.SteeringError as error:
+            read.status, read.error = error.code, str(error)[:300]
+        else:
+            read.status, read.attempt, read.step, read.index = "gathered", got.attempt, got.step, got.index
+            level, lo, hi = (got.patches[column] for column in ("level", "lo", "hi"))
+            layout = Patches(len(level), patch_keys(level, lo, hi).tobytes(), b"")
+            whole = Asked(0, Question("layout", "", self._grid.domain, (len(level),), True), 0, 0, answer=layout)
+            mixed = (got.value != got.step).any() and f"its cells come from steps {np.unique(got.value).tolist()}"
+            read.flaw = mixed or tiling(self._grid, whole) or ""
+        read.done = time.time()
 
 
 def inset(order: Order) -> tuple[float, float, float, float]:
@@ -148,8 +186,10 @@ def flaw_in_part(question: Question, reply: Any) -> str:
 
 
 async def serve(connection: Path, crowd: Crowd, part: int, out: Path) -> None:
-    numbers = range(part, crowd.clients + crowd.writers, crowd.processes)
-    clients = [Client(crowd, n, await livesteer.aio.connect(connection, timeout=PATIENT_S)) for n in numbers]
+    last, clients = crowd.clients + crowd.writers, []
+    for number in range(part, last + 1, crowd.processes):
+        run = await livesteer.aio.connect(connection, timeout=PATIENT_S)
+        clients.append((BulkClient if number == last else Client)(crowd, number, run))
     digest([0.0])  # makes its table now
     gc.freeze()
     print("ready", flush=True)

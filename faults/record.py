@@ -10,10 +10,10 @@ from livesteer.wire.api import Gap
 
 
 class Read(Asked, tag="read"):
-    """A query. Its status is "ok", "incomplete" or an error's code."""
+    """A query. Its status is "ok", "gathered", "incomplete" or an error's code."""
 
     missing: list[Gap] = []  # noqa: RUF012
-    flaw: str = ""  # what is wrong with the pieces of an incomplete reply, which is not kept
+    flaw: str = ""  # what is wrong with the pieces of a gather or an incomplete reply, which are not kept
 
 
 class Sent(Ordered, tag="sent"):
@@ -37,7 +37,6 @@ class Fault(Struct):
 class Attempt(Struct):
     ranks: int
     log: str = ""  # an export, made after its ranks had gone and before the next began
-    ended: float = 0.0  # when its ranks were killed, or told to end
 
 
 class Trial(Struct):

@@ -40,18 +40,18 @@ def _longest(fault: Fault, requests: list[tuple[float, float, bool]]) -> float:
     return max(waits, default=0.0)
 
 
-def costs(trial: Trial, steps: Steps) -> Iterator[Cost]:
-    queries = [(it.due, it.done, it.status == "ok" and not steps.stale(it.step, it.sent)) for it in trial.reads]
-    acks = [(it.due, it.acked, True) for it in trial.sent if it.acked]
-    applied = [(it.due, it.confirmed, True) for it in trial.sent if it.confirmed]
+def costs(trial: Trial, steps: Steps, gateways: int) -> Iterator[Cost]:
+    """Gathers and large arrays are checked, but are no part of the standard load, and are not timed."""
+    reads = [it for it in trial.reads if it.question.kind != "gather"]
+    sent = [it for it in trial.sent if it.order.kind != "scatter"]
+    queries = [(it.due, it.done, it.status == "ok" and not steps.stale(it.step, it.sent)) for it in reads]
+    acks = [(it.due, it.acked, True) for it in sent if it.acked]
+    applied = [(it.due, it.confirmed, True) for it in sent if it.confirmed]
     lengths, ends = np.diff(steps.time), steps.time[1:]
-    lone = not any(fault.role in ("log", "leader") for fault in trial.faults) and any(
-        fault.role == "gateway" and not fault.spare for fault in trial.faults
-    )
     for fault in (fault for fault in trial.faults if fault.alone):
         before = lengths[(ends > fault.begun - AFTER_S) & (ends <= fault.begun)]
         during = lengths[(ends > fault.begun) & (ends - lengths < fault.healed)]
-        role = "lone gateway" if lone and fault.role == "gateway" else fault.role
+        role = "lone gateway" if gateways == 1 and fault.role == "gateway" else fault.role
         waits = (_longest(fault, requests) for requests in (queries, acks, applied))
         ratio = float(during.mean() / before.mean()) if len(before) else math.nan
         yield Cost(f"{role}: {fault.kind}", not fault.spare, *waits, ratio, float(during.max() * 1e3))
@@ -59,7 +59,7 @@ def costs(trial: Trial, steps: Steps) -> Iterator[Cost]:
 
 def commands_met(trial: Trial) -> dict[str, int]:
     """How many commands were on their way when some fault began, by stage."""
-    begun = np.sort([fault.begun for fault in trial.faults] + [fault.healed for fault in trial.faults])
+    begun = np.sort([fault.begun for fault in trial.faults])
 
     def met(start: float | None, end: float | None) -> bool:
         return bool(start and end and np.searchsorted(begun, start) < np.searchsorted(begun, end))

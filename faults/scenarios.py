@@ -16,11 +16,11 @@ import livesteer
 from bench.waits import Steps
 from bench.workload import Question, sample_points
 from faults.injuries import LOSSES, inflicted, keep_old_disks, kinds
-from faults.stage import Stage
+from faults.stage import CHECKPOINT_STEPS, RECOVERY_S, Stage, Stuck
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.placement import ranks_of_node
 
-HOLD_S = {"leader": 2.5}  # longer than the target for recovery, so that healing can't pass for a failover
+HOLD_S = {"leader": 2.5, "station": 2.0}  # longer than the target, so that healing can't pass for a failover
 HOLD_S_USUAL, CALM_S = 1.5, 0.6
 BRIEF = ("kill", "restart", "reset")
 
@@ -73,7 +73,13 @@ def storm(stage: Stage, faults: int) -> None:
     """
     keep_old_disks(stage)
     time.sleep(1.0)
+    _waves(stage, faults)
+    stage.note("whole again after a storm", stage.wait(stage.ailment))
+
+
+def _waves(stage: Stage, faults: int) -> None:
     random, gateways, whole = stage.random, stage.setting.gateways, True
+    faults += len(stage.trial.faults)
     roles = [role for role in _roles(stage) if role != "leader"]
     victims = [(role, name) for role in roles for name in stage.cluster.names(role)]
 
@@ -96,7 +102,6 @@ def storm(stage: Stage, faults: int) -> None:
             for each in wave:
                 each.result()
             time.sleep(random.choice((0.0, 0.2, 0.7)))
-    stage.note("whole again after a storm", stage.wait(stage.ailment))
 
 
 def blackout(stage: Stage) -> None:
@@ -113,14 +118,17 @@ def blackout(stage: Stage) -> None:
 
 
 def paused_node(stage: Stage, rounds: int = 2) -> None:
-    """A node's ranks and agent freeze together, so the step is stuck."""
-    for node in stage.random.sample(range(stage.setting.nodes), rounds):
+    """A node's ranks and agent freeze together, so the step is stuck. The second time, the gateways restart too."""
+    for turn, node in enumerate(stage.random.sample(range(stage.setting.nodes), rounds)):
         ranks = list(ranks_of_node(node, stage.trial.attempts[-1].ranks, stage.setting.nodes))
         with ExitStack() as stack:
             for role, index in [*(("rank", rank) for rank in ranks), ("agent", node)]:
                 stack.enter_context(inflicted(stage, "freeze", role, f"{role}{index}"))
             named_s = stage.wait(lambda node=node: _unnamed(stage, f"node{node}"))
             stage.note("status names a paused node", named_s)
+            for name in stage.cluster.names("gateway") if turn else ():
+                stack.enter_context(inflicted(stage, "kill", "gateway", name))
+                stage.wait(lambda node=node, name=name: _unnamed(stage, f"node{node}", int(name[-1])))
             argv = [sys.executable, "-m", "livesteer", "status", "--dir", stage.cluster.folder]
             shown = subprocess.run(argv, capture_output=True, text=True, timeout=60).stdout
             lines = [line for line in shown.lower().splitlines() if "held up by" in line and f"node{node}" in line]
@@ -132,9 +140,9 @@ def paused_node(stage: Stage, rounds: int = 2) -> None:
         time.sleep(1.0)
 
 
-def _unnamed(stage: Stage, node: str) -> str | None:
+def _unnamed(stage: Stage, node: str, gateway: int | None = None) -> str | None:
     with suppress(livesteer.SteeringError):
-        if (named := stage.status().holding_up) != [node]:
+        if (named := stage.status(gateway).holding_up) != [node]:
             return f"status says that {named} hold up the step, not {node}"
         return None
     return "status does not answer"
@@ -163,11 +171,20 @@ def _look_around(stage: Stage, water: Any, node: str, ranks: list[int]) -> None:
         stage.expect(right, f"with {node} paused at step {whole.step}, a probe (touches: {touches}) gave {reply!r}")
 
 
-def resumes(stage: Stage, rounds: int = 4) -> None:
+def _kill_rank(stage: Stage) -> None:
+    attempt = stage.trial.attempts[-1]
+    with inflicted(stage, "kill", "rank", f"rank{stage.random.randrange(attempt.ranks)}"), suppress(LaunchError):
+        stage.cluster.wait_simulation(60.0)
+
+
+def resumes(stage: Stage, rounds: int = 4, faults: int = 0) -> None:
     """A rank is killed, and the run resumes on another number of ranks.
 
     Every other time a command is left behind. In the others, the gateways have not heard the last steps' outcomes.
+    Each new attempt starts in a storm of `faults`.
     """
+    if faults:
+        keep_old_disks(stage)
     for turn in range(rounds):
         time.sleep(stage.random.uniform(1.0, 3.0))
         attempt = stage.trial.attempts[-1]
@@ -176,12 +193,7 @@ def resumes(stage: Stage, rounds: int = 4) -> None:
                 for name in stage.cluster.names("agent"):
                     stack.enter_context(inflicted(stage, "mute", "agent", name))
                 time.sleep(0.3)
-            attempt.ended = time.time()
-            with (
-                inflicted(stage, "kill", "rank", f"rank{stage.random.randrange(attempt.ranks)}"),
-                suppress(LaunchError),
-            ):
-                stage.cluster.wait_simulation(60.0)
+            _kill_rank(stage)
             time.sleep(0.3)
             stage.end_attempt()
             newest = stage.history()[-1].index
@@ -189,18 +201,48 @@ def resumes(stage: Stage, rounds: int = 4) -> None:
             skip = [] if turn % 2 else [_last_after_checkpoint(stage, newest)]
             stage.resume(stage.random.choice([n for n in (2, 3, 4, 5, 7) if n != attempt.ranks]), skip)
             time.sleep(stage.random.choice((0.0, 2.0)))
+        _waves(stage, faults)
         stage.wait(stage.ailment)
-        stage.note("resumed after a rank's death", time.time() - attempt.ended)
 
 
 def _last_after_checkpoint(stage: Stage, newest: int) -> int:
     """A command that was applied, if any was since the last checkpoint, and otherwise one that is waiting."""
-    checkpointed = int(Steps.read(stage.folder / "steps").step[-1] + 1) // 100 * 100
+    checkpointed = int(Steps.read(stage.folder / "steps").step[-1] + 1) // CHECKPOINT_STEPS * CHECKPOINT_STEPS
     later = [it.index for it in stage.history() if it.status == "applied" and it.step > checkpointed]
     if later:
         return later[-1]
     stage.wait(lambda: None if stage.history()[-1].index > newest else "no command is logged while the ranks are dead")
     return newest + 1
+
+
+def resume_on_old_log(stage: Stage) -> None:
+    """A rank dies and the lone gateway's disk goes back, though not as far as the checkpoint.
+
+    The agents still hold later commands, so the resume must be refused, even if rank 0 reaches the gateway first.
+    """
+
+    def step_in_cycle() -> int:
+        return int(Steps.read(stage.folder / "steps").step[-1]) % CHECKPOINT_STEPS
+
+    stage.wait(lambda: None if 2 < step_in_cycle() < CHECKPOINT_STEPS // 4 else "no checkpoint is written")
+    keep_old_disks(stage)
+    with stage.connect(timeout=RECOVERY_S) as run:
+        kept = run.status().logged
+        stage.wait(lambda: None if run.status().applied > kept + 1 else "no command applies")
+    _kill_rank(stage)
+    time.sleep(0.3)
+    stage.end_attempt()
+    with inflicted(stage, "rollback", "gateway", "gateway0"):
+        with inflicted(stage, "cut from tree", "gateway", "gateway0"):
+            stage.cluster.kill("gateway0")
+            stage.cluster.start_saltmarsh(stage.cluster.saltmarsh or (), resume=True)
+            time.sleep(3.0)
+        try:
+            stage.cluster.wait_simulation(20.0)
+        except LaunchError as error:
+            if stage.cluster.simulation_running():
+                raise Stuck("the run resumed on a log that lacks acked commands, which its agents held") from error
+    stage.resume(stage.setting.nodes, [])
 
 
 def ending(stage: Stage, kind: str, role: str) -> None:

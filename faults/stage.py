@@ -30,10 +30,11 @@ from saltmarsh.options import flag
 
 ROOT = Path(__file__).parent.parent
 RECOVERY_S = 60.0
+CHECKPOINT_STEPS = 100
 
 
 class Stuck(Exception):
-    """The cluster did not recover, though every fault was healed."""
+    """The trial can't go on: the cluster did not recover, or went where it must not."""
 
 
 @dataclass(frozen=True)
@@ -139,9 +140,9 @@ class Stage:
     def end_run(self) -> None:
         """While the load goes on."""
         if not self.trial.checksum:
-            self.trial.attempts[-1].ended = time.time()
+            began = time.monotonic()
             summary = self.cluster.end_simulation()
-            self.note("end of the run", time.time() - self.trial.attempts[-1].ended)
+            self.note("end of the run", time.monotonic() - began)
             self.trial.steps, self.trial.checksum = summary["steps"], summary["checksum"]
 
     def history(self) -> list[Logged]:
@@ -180,7 +181,8 @@ class Stage:
 
 def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -> Trial:
     """Play a scenario under load. Every trial then recovers, and ends with commands in flight."""
-    options = setting.problem | {"work": setting.work, "step_log": folder / "steps", "checkpoint_every": 100}
+    options = setting.problem | {"work": setting.work, "step_log": folder / "steps"}
+    options["checkpoint_every"] = CHECKPOINT_STEPS
     with ExitStack() as stack:
         network = Network()
         stack.callback(network.close)
@@ -197,16 +199,12 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -
         )
         stage = Stage(folder, setting, network, stack.enter_context(cluster))
         with stage.loaded():
-            try:
+            stage.wait(stage.ailment)
+            time.sleep(1.0)
+            scenario(stage)
+            if not stage.trial.checksum:
                 stage.wait(stage.ailment)
                 time.sleep(1.0)
-                scenario(stage)
-                if not stage.trial.checksum:
-                    stage.wait(stage.ailment)
-                    time.sleep(1.0)
-            except Stuck as error:
-                stage.trial.violations.append(f"no recovery: {error}")
-                stage.trial.clean_end = False
             stage.end_run()
             time.sleep(0.5)
         stage.trial.history = stage.history()

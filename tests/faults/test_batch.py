@@ -1,0 +1,80 @@
+"""A short seeded batch of the fault harness under a light load, and proof that its checks can fail."""
+
+import copy
+from functools import partial
+
+import pytest
+
+from faults import checks, scenarios
+from faults.clients import Crowd
+from faults.stage import Setting, perform
+
+
+def light(seed, gateways):
+    return Setting(Crowd(seed, rate=20.0, clients=4, writers=2, writer_rate=4.0, processes=1), gateways, work=1.0)
+
+
+def play(folder, setting, scenario):
+    trial = perform(folder, setting, scenario)
+    verdict = checks.check(trial, setting)
+    assert not verdict.violations, f"seed {setting.crowd.seed}, in {folder}"
+    assert verdict.replayed and any(sent.status == "applied" for sent in trial.sent)
+    return trial
+
+
+@pytest.mark.parametrize(("seed", "gateways"), [(1, 3), (2, 1)])
+def test_overlapping_faults_break_no_promise(tmp_path, seed, gateways):
+    assert len(play(tmp_path, light(seed, gateways), partial(scenarios.storm, faults=25)).faults) >= 25
+
+
+def test_a_lone_gateway_with_an_old_empty_or_full_disk_never_forks(tmp_path):
+    scenario = partial(scenarios.singly, roles=("gateway",), only=("wipe", "rollback", "full"))
+    assert len(play(tmp_path, light(3, 1), scenario).faults) == 3
+
+
+def test_a_paused_node_is_named_and_spoils_only_the_queries_that_touch_it(tmp_path):
+    assert (
+        "query that avoids a paused node"
+        in play(tmp_path, light(4, 1), partial(scenarios.paused_node, rounds=1)).timings
+    )
+
+
+def test_a_run_resumes_on_other_ranks_with_every_command_once_but_the_skipped(tmp_path):
+    trial = play(tmp_path, light(5, 1), partial(scenarios.resumes, rounds=2))
+    assert [entry.index for entry in trial.history if entry.status == "skipped"] == trial.skipped != []
+
+
+def test_a_run_that_ends_with_no_gateway_reports_what_was_not_applied(tmp_path):
+    play(tmp_path, light(6, 1), partial(scenarios.ending, kind="down", role="gateway"))
+
+
+def test_the_checks_catch_planted_violations(tmp_path):
+    setting = light(7, 1)
+    sound = play(tmp_path, setting, partial(scenarios.singly, roles=("agent",), only=("kill",), rounds=2))
+
+    def caught(check, plant):
+        trial = copy.deepcopy(sound)
+        writes = [sent for sent in trial.sent if sent.client == 4 and sent.status == "applied"]
+        reads = [read for read in trial.reads if read.client == 4 and read.status == "ok"]
+        plant(trial, writes, reads)
+        return "\n".join(check(trial))
+
+    def repeat(trial, writes, reads):
+        trial.history[writes[1].index - 1].args = trial.history[writes[0].index - 1].args
+
+    def swap(trial, writes, reads):
+        writes[0].number, writes[1].number = writes[1].number, writes[0].number
+
+    def everything(trial):
+        return checks.check(trial, setting).violations
+
+    assert "the log has it at []" in caught(checks.logged_once, lambda trial, w, r: trial.history.pop(w[0].index - 1))
+    assert "no client sent" in caught(checks.logged_once, lambda trial, w, r: trial.sent.remove(w[0]))
+    assert "was refused" in caught(checks.logged_once, lambda trial, w, r: setattr(w[0], "status", "refused"))
+    assert len(caught(checks.logged_once, repeat).splitlines()) == 2
+    assert "the log says" in caught(checks.applied_once, lambda trial, w, r: setattr(w[0], "step", w[0].step + 1))
+    assert "the one before it" in caught(checks.in_order, swap)
+    assert "was confirmed" in caught(checks.never_backwards, lambda trial, w, r: setattr(r[-1], "index", 0))
+    assert "went backwards" in caught(checks.never_backwards, lambda trial, w, r: setattr(r[-1], "attempt", 0))
+    assert "samples differ" in caught(everything, lambda trial, w, r: setattr(r[-1], "answer", r[0].answer))
+    assert "its replay" in caught(everything, lambda trial, w, r: setattr(trial, "steps", trial.steps - 1))
