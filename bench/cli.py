@@ -3,23 +3,29 @@
 from __future__ import annotations
 
 import dataclasses
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import click
+from msgspec.structs import replace
 
 from bench import desk as benchmark
 from bench import report
 from bench.check import Verdict
 from bench.check import check as check_record
 from bench.load import run_load
+from bench.peers.inband import inband_system
+from bench.peers.sst import sst_system
 from bench.record import read_record
 from bench.setting import Setting, calibrate
+from bench.twin import twin_round
 from bench.waits import Steps, Waits
 from bench.workload import MIXES, STORM_RATE, Load
 from livesteer import SteeringError
 
+SYSTEMS = {"livesteer": benchmark.livesteer_system, "in-band": inband_system, "sst": sst_system}
 COUNT = click.IntRange(1, 100_000)
 POSITIVE = click.FloatRange(0, 1e6, min_open=True)
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -74,8 +80,8 @@ setting_options = options(
     click.option("--regrid-every", type=COUNT, default=4),
     click.option("--upheaval-every", type=click.IntRange(0), default=0, help="Steps between upheavals; 0 for none."),
     click.option("--duration", "duration_s", type=POSITIVE, help="Seconds of load a round: 5, or 16 steps if longer."),
-    click.option("--overhead/--no-overhead", default=True, help="Time a bare and a replayed run in each round."),
 )
+overhead_option = click.option("--overhead/--no-overhead", default=True, help="Time a bare and a replayed run too.")
 wait_options = options(
     click.option("--step-log", type=FILE, help="Saltmarsh's, for exact staleness and for waits after upheavals."),
     click.option("--window", "window_s", type=POSITIVE, help="Also give the waits in windows of this many seconds."),
@@ -161,6 +167,7 @@ def check(
 @click.option("--rounds", type=COUNT, default=6, help="More rounds narrow the overhead's interval.")
 @click.option("--capacity", is_flag=True, help="Search, from --rate, for the most served within 50 ms and 5%.")
 @click.option("--keep", type=FOLDER, help="Keep each round's record and logs in this folder.")
+@overhead_option
 @setting_options
 @load_options
 def desk(rounds: int, capacity: bool, overhead: bool, keep: Path | None, **given: Any) -> None:
@@ -187,28 +194,46 @@ def desk(rounds: int, capacity: bool, overhead: bool, keep: Path | None, **given
     "names",
     multiple=True,
     default=["livesteer", "in-band"],
-    type=click.Choice(["livesteer", "in-band", "sst"]),
+    type=click.Choice(list(SYSTEMS)),
 )
 @click.option("--at", "rates", multiple=True, default=[400, 1600, 4000], type=POSITIVE, help="Each rate to try.")
 @click.option("--rounds", type=COUNT, default=3)
 @click.option("--plot", type=click.Path(dir_okay=False, path_type=Path), default="compare.png")
+@overhead_option
 @setting_options
 @load_options
 def compare(names: list[str], rates: list[float], rounds: int, plot: Path, overhead: bool, **given: Any) -> None:
     """Run Livesteer and its peers on the same Saltmarsh, loads and cores. Checks answers, and plots the results."""
-    from bench.peers.inband import inband_system
-    from bench.peers.sst import sst_system
-
     setting, standard = _conditions(given)
-    systems = {"livesteer": benchmark.livesteer_system, "in-band": inband_system, "sst": sst_system}
     results: dict[str, list[benchmark.Result]] = {name: [] for name in names}
     for rate in rates:
         load = benchmark.at_rate(standard, rate)
         for name, found in results.items():
             click.echo(f"{name}:", err=True)
-            found.append(benchmark.measure(systems[name], setting, load, rounds, overhead))
+            found.append(benchmark.measure(SYSTEMS[name], setting, load, rounds, overhead))
     series = {name: [result.summary() for result in found] for name, found in results.items()}
     report.print_series(series)
     title = f"{setting.ranks} ranks, {setting.patches:,} patches, steps of about {given['step_ms']:g} ms"
     report.plot_series(series, title, plot)
     _conclude([result.verdict for found in results.values() for result in found], series)
+
+
+@main.command()
+@click.option("--system", type=click.Choice(list(SYSTEMS)), default="livesteer")
+@click.option("--rounds", type=COUNT, default=6)
+@click.option("--turn", "turn_s", type=POSITIVE, default=0.25, help="Seconds for which each simulation runs at a time.")
+@setting_options
+@load_options
+def overhead(system: str, rounds: int, **given: Any) -> None:
+    """Measure added step time against a bare twin that takes turns on the same cores, so that drift cancels."""
+    setting, load = _conditions(given)
+    results = []
+    for number in range(rounds):
+        with tempfile.TemporaryDirectory(prefix="round-") as folder:
+            results.append(twin_round(SYSTEMS[system], setting, replace(load, seed=load.seed + number), Path(folder)))
+        print(f"round {number + 1}: steered {results[-1][0]:.2f} ms, bare {results[-1][1]:.2f} ms", flush=True)
+    steered, bare, verdicts = zip(*results, strict=True)
+    added = benchmark.interval([(over / under - 1) * 100 for over, under in zip(steered, bare, strict=True)])
+    print(f"Step time added, with its 95% interval: {report.percent(added)}")
+    summary = {"added_percent": added, "step_ms": {"steered": steered, "bare": bare}, "setting": setting, "load": load}
+    _conclude(list(verdicts), summary, added_percent=added["mean"])

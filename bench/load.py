@@ -164,8 +164,12 @@ def run_load(
     folder: Path,
     cores: Sequence[int] = (),
     meanwhile: Callable[[Header], None] | None = None,
+    connected: Callable[[], None] | None = None,
 ) -> Record:
-    """Send the load, record it in a new folder, and return the record. `meanwhile` is called as the load starts."""
+    """Send the load, record it in a new folder, and return the record.
+
+    `connected` is called once all clients are ready, and holds up the start. `meanwhile` is called as the load starts.
+    """
     if any(folder.glob("*.record")):
         raise ValueError(f"{folder} already holds a record; name another folder")
     folder.mkdir(parents=True, exist_ok=True)
@@ -184,6 +188,8 @@ def run_load(
             pipes.append(ours)
         for pipe in pipes:
             pipe.recv()
+        if connected:
+            connected()
         header.start = time.time() + 0.05
         writer.add(header)
         writer.flush()

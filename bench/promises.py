@@ -15,7 +15,7 @@ import numpy as np
 
 from bench.answers import Extreme, Patches, Samples, digest, patch_boxes
 from bench.record import Asked, Logged, Ordered, Record
-from bench.workload import Grid, Lattice, sample_points
+from bench.workload import Grid, Lattice, Question, sample_points
 
 
 def describe(asked: Asked) -> str:
@@ -108,6 +108,13 @@ def split_by_history(record: Record) -> tuple[list[Asked], list[str]]:
     return usable, faults
 
 
+def _whole_cells(grid: Grid, question: Question) -> np.ndarray:
+    """The low and high corner of the level-0 cells that lie wholly in the region."""
+    low, high = np.array(grid.domain).reshape(2, 2)
+    corners = (np.array(question.box).reshape(2, 2) - low) / (high - low) * grid.cells
+    return np.array(np.round(corners) if question.whole else [np.ceil(corners[0]), np.floor(corners[1])], np.int64)
+
+
 def tiling(grid: Grid, asked: Asked) -> str | None:
     """A layout's patches never overlap, and unless it was cut they leave no hole in its region."""
     assert isinstance(asked.answer, Patches)
@@ -124,11 +131,7 @@ def tiling(grid: Grid, asked: Asked) -> str | None:
             return "its patches overlap"
     if len(level) < asked.answer.total:
         return None
-    # The level-0 cells that lie wholly in the region, in units of the finest cells.
-    low, high = np.array(grid.domain).reshape(2, 2)
-    corners = (np.array(asked.question.box).reshape(2, 2) - low) / (high - low) * grid.cells
-    first, last = np.round(corners) if asked.question.whole else (np.ceil(corners[0]), np.floor(corners[1]))
-    first, last = first.astype(np.int64) << level.max(), last.astype(np.int64) << level.max()
+    first, last = _whole_cells(grid, asked.question) << level.max()
     shift = (level.max() - level)[:, None]
     covered = (np.minimum(hi << shift, last) - np.maximum(lo << shift, first)).clip(0).prod(axis=1).sum()
     return None if covered == (last - first).clip(0).prod() else "its patches leave a hole"
@@ -165,6 +168,9 @@ def foresee(record: Record, answered: list[Asked]) -> Iterator[tuple[Asked, str 
             yield asked, None if right else "it differs from what the commands add up to"
     for asked in answered:
         answer, shape = asked.answer, asked.question.shape
+        empty = answer in (Extreme(None, None), Patches(0, b"", b""))
+        if empty and np.diff(_whole_cells(record.header.grid, asked.question), axis=0).min() < 1:
+            continue  # so small a region may hold no cell's centre; only a replay can tell
         if isinstance(answer, Patches):
             yield asked, tiling(record.header.grid, asked)
         elif asked.question.field == "age":

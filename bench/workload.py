@@ -41,6 +41,7 @@ class Load(Struct, frozen=True):
     witness: bool = False  # ask only what can be checked with no replay
     timeout_s: float = 5.0
     processes: int = 4
+    turn_s: float = 0.0  # if set, the load pauses for this long after each such span of sending
 
     @property
     def runaway(self) -> int | None:
@@ -110,6 +111,8 @@ class Schedule:
         timed: list[tuple[float, Question | Order]] = [(at, self._question()) for at in self._bursts(rate)]
         if not self.floods:  # in pairs on average, so that one client has several commands in flight
             timed += [(at, self._order()) for at in self._bursts(load.command_rate / load.clients, mean=2)]
+        if load.turn_s:
+            timed = [(at + at // load.turn_s * load.turn_s, what) for at, what in timed]
         return sorted(timed, key=lambda pair: pair[0])
 
     def _bursts(self, rate: float, mean: int = BURST_MEAN) -> list[float]:

@@ -21,11 +21,11 @@ from pathlib import Path
 from typing import Any
 
 import psutil
-from livesteer.model.pieces import make_pieces
 
 from bench.peers.marsh import Marsh, declare, repeat_commands
 from bench.peers.server import Job, Server, Steer, running
 from bench.setting import Served, Setting
+from livesteer.model.pieces import make_pieces
 from livesteer.model.view import load_view
 from livesteer.wire import codec
 from livesteer.wire.link import LENGTH, frame

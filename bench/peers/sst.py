@@ -19,13 +19,13 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from livesteer.model.pieces import make_pieces
 
 from bench.peers.inband import InbandServer, Rank, peer_system
 from bench.peers.marsh import FIELDS
 from bench.peers.server import Job, Steer
 from bench.setting import Served, Setting
 from livesteer.model.parts import Layout, MeshPart
+from livesteer.model.pieces import make_pieces
 from livesteer.model.view import load_view
 
 RUN_GAP_ROWS = 8  # a gap this short is cheaper to read than to skip

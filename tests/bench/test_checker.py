@@ -7,16 +7,16 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from livesteer.model.pieces import make_pieces
 from msgspec.structs import replace
 
 import saltmarsh
-from bench.answers import compact
+from bench.answers import Extreme, Patches, compact
 from bench.check import check
 from bench.peers.marsh import Marsh, repeat_commands
 from bench.record import Asked, Header, Logged, Ordered, Record
 from bench.workload import Grid, Lattice, Load, Order, Question
 from livesteer.model.parts import Layout, MeshPart
+from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field
 from livesteer.model.view import load_view
 
@@ -129,6 +129,14 @@ def test_a_maximum_must_be_right_and_where_it_is_said_to_be(honest):
     position, value = check(honest, OPTIONS, steer=repeat_commands(honest)).faults
     assert "its position" in position
     assert "and the replay" in value
+
+
+@pytest.mark.parametrize(("side_m", "faults"), [(1.0, 0), (3000.0, 2)])
+def test_an_empty_answer_is_a_fault_only_where_the_region_must_hold_a_cell(honest, side_m, faults):
+    box = (10.0, 10.0, 10.0 + side_m, 10.0 + side_m)
+    honest.asked[0].question, honest.asked[0].answer = Question("max", "age", box), Extreme(None, None)
+    honest.asked[1].question, honest.asked[1].answer = Question("layout", "", box, (10,)), Patches(0, b"", b"")
+    assert len(check(honest).faults) == faults
 
 
 def log_twice(record):

@@ -44,3 +44,9 @@ def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_clu
     cluster.close()
     assert bench("check", record, "--", *replay)[1]["wrong"] == "0"
     assert bench("check", record, "--", *replay, "--patches=256", status=1)[1]["wrong"] != "0"
+
+
+def test_overhead_times_a_steered_run_and_its_twin():
+    summary, _ = bench("overhead", *SMALL, *LIGHT, "--rate=60", "--clients=4")
+    assert [len(times) for times in summary["step_ms"].values()] == [1, 1]
+    assert summary["added_percent"]["mean"] > -100
