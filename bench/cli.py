@@ -133,7 +133,7 @@ def _report_record(record: Any, verdict: Verdict, step_log: Path | None, window_
 @click.option("--out", type=FOLDER, required=True, help="A new folder for the record.")
 @click.option("--duration", "duration_s", type=POSITIVE, default=10.0, help="Seconds, after the warm-up.")
 @click.option("--processes", type=COUNT, default=4)
-@click.option("--witness", is_flag=True, help="Ask only what can be checked with no replay. Needs saltmarsh --witness.")
+@click.option("--witness", is_flag=True, help="Sample fields that need no replay. Needs saltmarsh --witness.")
 @load_options
 @wait_options
 def load(connection: Path, out: Path, step_log: Path | None, window_s: float | None, **given: Any) -> None:

@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from bench.answers import Extreme, Patches, Samples, digest, patch_boxes
+from bench.oracle import inside
 from bench.record import Asked, Logged, Ordered, Record
 from bench.workload import Grid, Lattice, Question, sample_points
 
@@ -161,7 +162,7 @@ def _inflows(record: Record, answered: list[Asked]) -> Iterator[tuple[Asked, np.
 
 
 def foresee(record: Record, answered: list[Asked]) -> Iterator[tuple[Asked, str | None]]:
-    """Each answer that can be judged with no replay, and what is wrong with it, if anything."""
+    """Each answer that can be judged with no replay, and what is wrong with it. A speed is only checked for sense."""
     for asked, expected in _inflows(record, answered):
         if not np.isnan(expected).any():
             right = asked.answer == Samples(asked.question.shape, digest(expected))
@@ -173,6 +174,9 @@ def foresee(record: Record, answered: list[Asked]) -> Iterator[tuple[Asked, str 
             continue  # so small a region may hold no cell's centre; only a replay can tell
         if isinstance(answer, Patches):
             yield asked, tiling(record.header.grid, asked)
+        elif isinstance(answer, Extreme) and asked.question.field == "speed":
+            sound = answer.position and inside(asked.question.box, answer.position) and 0 <= answer.value < math.inf
+            yield asked, None if sound else f"{answer} is not a speed inside the region"
         elif asked.question.field == "age":
             if isinstance(answer, Extreme):
                 right = answer.value == asked.step

@@ -38,7 +38,7 @@ class Load(Struct, frozen=True):
     command_rate: float = 4.0
     mix: str = "standard"
     runaway_rate: float = 4000.0
-    witness: bool = False  # ask only what can be checked with no replay
+    witness: bool = False  # sample only fields whose values can be foreseen with no replay
     timeout_s: float = 5.0
     processes: int = 4
     turn_s: float = 0.0  # if set, the load pauses for this long after each such span of sending
@@ -163,8 +163,8 @@ class Schedule:
         if kind == "layout":
             return ""
         extreme = kind in ("max", "min")
-        if self.load.witness:
-            return "age" if extreme or self.random.random() < 0.7 else "inflow"
+        if self.load.witness and not extreme:
+            return "age" if self.random.random() < 0.7 else "inflow"
         if extreme or costly:
             return "speed"
         return "level" if self.random.random() < 0.9 else "inflow"

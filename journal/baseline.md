@@ -35,7 +35,7 @@ Waits are the median of the six runs, with their range. Step times are means ove
   10 ms, is missed in every run.
 - The overhead of 5% is not shown: the mean is above it, and the interval is too wide to say more. The target of 2% is
   missed at 25 ms steps.
-- Acks are within 20 ms. Confirmations are within 2 steps + 50 ms at 25 ms steps, but not in four runs of six at 100 ms.
+- Acks are within 20 ms. Confirmations are within 2 steps + 50 ms at 25 ms steps, but not in three runs of six at 100 ms.
 
 The load generator's own lateness is in the waits: 0.4 ms at the median and 1.5 ms at p99.
 
