@@ -166,7 +166,8 @@ class Agent:
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
         elif isinstance(message, tree.Settings):
-            self._box.floats[mailbox.BUDGET] = message.budget
+            self._box.floats[mailbox.BUDGET] = message.budget or 0.0
+            self.frames.outlive(message.attempt)
 
     def _take_entries(self, message: tree.Entries) -> None:
         self._stager.stage(message.entries)
@@ -225,7 +226,7 @@ class Agent:
         assert link
         figures = details.process_figures() | {
             "shared_cores": self.meter.shared,
-            "slack_s": min(reader.floats[control.SLACK_S] for reader in self.frames.readers),
+            "slack_s": min((reader.floats[control.SLACK_S] for reader in self.frames.readers), default=0.0),
             "answered": self.answerer.answered,
             "frames_lost": self.answerer.lost,
             "dials": self._uplink.dials,

@@ -83,13 +83,19 @@ class NodeFrames:
     def scan(self) -> None:
         files = [name.split("-") for name in os.listdir(self._folder) if name.startswith("rank-")]
         found = sorted((int(attempt), int(rank)) for _, attempt, rank in files)
-        if found and found[-1][0] > self.attempt:
-            self.attempt, self.readers = found[-1][0], []
+        if found:
+            self.outlive(found[-1][0])
         known = {reader.rank for reader in self.readers}
         for attempt, rank in found:
             if attempt < self.attempt or rank not in known:
                 with contextlib.suppress(FileNotFoundError):
                     self._adopt(attempt, rank)
+
+    def outlive(self, attempt: int) -> None:
+        """Let go of attempts before this one, even if it has no rank here. The next scan removes their files."""
+        if attempt > self.attempt:
+            self.attempt, self.readers, self.ranks = attempt, [], b""
+            self._frames, self._latest, self._routing = {}, {}, {}
 
     def least(self, word: int) -> int:
         return min([reader.ints[word] for reader in self.readers], default=0)

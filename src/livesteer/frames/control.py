@@ -18,7 +18,7 @@ SLOTS = 1024
 FRAME_RING = 4
 OUTCOME_RING = 2 * BACKLOG_MAX
 ERROR_RING, ERROR_BYTES = 32, 256
-FATES: tuple[Fate, ...] = get_args(Fate)
+FATES = (*get_args(Fate), "failed elsewhere")
 
 # Integer words.
 SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)

@@ -81,6 +81,9 @@ class FrameWriter:
         if error:
             self.control.write_error(entry.index, error)
 
+    def amend(self, index: int, fate: str) -> None:
+        self.control.outcomes["fate"][index % control.OUTCOME_RING] = control.FATES.index(fate)
+
     def announce(self, applied: int) -> None:
         """Say that there is news. Only the rank that the agent is waiting for wakes it."""
         fence()

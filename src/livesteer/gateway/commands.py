@@ -92,9 +92,13 @@ class Commands:
         args, effects = commands.prepare(spec, request.command, request.args, request.blob)
         if request.blob:
             self.vouch(spec, request.command, args, request.blob)
-        checked = spec.commands[request.command].checked
+        declared = spec.commands[request.command]
         origin = (caller.user, request.client, request.seq, time.time())
-        body = codec.encode(Command(spec.key, request.command, args, *origin, tuple(effects), checked, request.blob))
+        body = codec.encode(
+            Command(
+                spec.key, request.command, args, *origin, tuple(effects), declared.checked, declared.stock, request.blob
+            )
+        )
         if len(body) > ENTRY_BYTES_MAX:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
         return body

@@ -40,7 +40,7 @@ class Gateway:
         self.counters: Counter[str] = Counter()
         self.on_bulk: Callable[[Link, bytes], None] = lambda link, request: link.close()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._budget: float | None = None
+        self._settings = tree.Settings(0, None)
 
     async def start(self) -> None:
         cluster, log, self._loop = self.cluster, self.log, asyncio.get_running_loop()
@@ -99,8 +99,8 @@ class Gateway:
         task.add_done_callback(self._tasks.discard)
 
     def roster_changed(self, child: Child) -> None:
-        if self._budget:
-            child.link.send(tree.Settings(self._budget))
+        if not child.roster.attempt:
+            child.link.send(self._settings)
         self.picture.take_rosters()
         self.fanout.child_changed(child)
         self.queries.picture_changed()
@@ -132,10 +132,10 @@ class Gateway:
     def _log_changed(self) -> None:
         self._feed()
         self.recorder.poke()
-        if self.log.budget and self.log.budget != self._budget:
-            self._budget = self.log.budget
+        if (settings := tree.Settings(self.log.attempt, self.log.budget)) != self._settings:
+            self._settings = settings
             for child in self.children.by_name.values():
-                child.link.send(tree.Settings(self._budget))
+                child.link.send(settings)
 
     def _feed(self) -> None:
         for after, stations in self._desk.ripe():
@@ -158,6 +158,7 @@ class Gateway:
         picture = self.picture
         match request:
             case api.Await():
+                await self._check_index(request)
                 outcome = await self.recorder.outcome(request.index)
                 return api.Done(request.id, self.log.attempt, outcome)
             case api.Describe():
@@ -180,6 +181,19 @@ class Gateway:
                 await self.log.set_budget(request.budget)
                 return api.Ack(request.id, self.log.head)
         raise BadRequest(f"{type(request).__name__} is not a request")
+
+    async def _check_index(self, request: api.Await) -> None:
+        log, index = self.log, request.index
+        if index > log.head:
+            await log.refresh()
+        if request.client:
+            found = _decode_command((await log.entries(index - 1, 1))[0].body) if 1 <= index <= log.head else None
+            if not found or (found.client, found.seq) != (request.client, request.seq):
+                raise Unavailable(f"the log no longer holds command {index}; it has been lost or rolled back")
+        elif not 1 <= index <= log.head:
+            if self.recorder.broken or not (self.picture.heard or log.sealed):
+                raise Unavailable(self.recorder.broken or f"command {index} is not in the log, which may be behind")
+            raise BadRequest(f"there is no command {index}; the log has {log.head}")
 
     async def _history(self, request: api.History) -> api.Records:
         log = self.log

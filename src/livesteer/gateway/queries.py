@@ -35,6 +35,7 @@ _TRIES_MAX, _ROUNDS_MAX = 6, 4
 _SWEEP_S, _PAUSE_WAITED_S = 0.02, 1.0
 _ROUND_S_PER_NODE, _ROUND_S_MAX = 2e-5, 0.01
 _REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 20
+_CUT_OFF = "this gateway can reach none of the run's nodes"
 _TOO_LATE = "the query waited for its turn until its deadline"
 logger = logging.getLogger(__name__)
 
@@ -77,7 +78,7 @@ class Flight:
 class Queries:
     def __init__(self, cluster: Cluster, picture: Picture, fanout: Fanout, counters: Counter[str]) -> None:
         self._picture, self._fanout, self._counters = picture, fanout, counters
-        self._nodes = len(cluster.nodes)
+        self._nodes, self._alone = len(cluster.nodes), len(cluster.gateways) == 1
         self._grace_s = 3 * cluster.silence_s
         self._loop = asyncio.get_running_loop()
         self._parked: list[Waiter] = []
@@ -103,7 +104,7 @@ class Queries:
 
     def picture_changed(self) -> None:
         newest = (self._picture.attempt, self._picture.mark)
-        if newest != self._newest or self._picture.vitals.ended:
+        if newest != self._newest or self._picture.vitals.ended or self._cut_off:
             self._newest = newest
             self._joinable.clear()
             self._remembered.clear()
@@ -115,6 +116,11 @@ class Queries:
         for timer in (self._pump_timer, self._sweep_timer):
             if timer:
                 timer.cancel()
+
+    @property
+    def _cut_off(self) -> bool:
+        """Another gateway may do better, so clients should hear at once."""
+        return not self._alone and not self._picture.heard and self._picture.mark is not None
 
     def _fresh_enough(self, query: api.Query) -> bool:
         picture, seen = self._picture, query.seen
@@ -131,6 +137,8 @@ class Queries:
     def _admit(self, waiter: Waiter) -> None:
         query, now = waiter.query, self._loop.time()
         try:
+            if self._cut_off:
+                raise Unavailable(_CUT_OFF)
             if not self._fresh_enough(query):
                 if len(self._parked) >= PARKED_MAX:
                     raise Overloaded("too many queries are waiting for a later step", 1.0)
@@ -275,7 +283,7 @@ class Queries:
         tally = flight.tally
         try:
             if not self._picture.heard or flight.attempt != self._picture.attempt:
-                raise Unavailable("this gateway can reach none of the run's nodes")
+                raise Unavailable(_CUT_OFF)
             if not tally:
                 raise Overloaded("the query could not be tried again before its deadline", 1.0)
             result, answered = self._result(flight, tally.partials, whole=False), tally.ranks
@@ -363,7 +371,7 @@ class Queries:
             return
         elif flight.epoch != picture.epoch or (tally.lost and flight.tries < _TRIES_MAX) or tally.expires_at < now:
             self._retry(flight)
-        elif now > picture.shrunk_at + self._grace_s:
+        elif now > picture.shrunk_at + self._grace_s or self._cut_off:
             self._finish_in_part(flight, flight.waiters)
 
     def _why_parked(self) -> str:

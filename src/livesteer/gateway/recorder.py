@@ -17,7 +17,7 @@ from msgspec import Raw
 from livesteer.frames.control import short_hash
 from livesteer.gateway.picture import Picture
 from livesteer.model.entries import Outcome
-from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+from livesteer.model.errors import Overloaded, SteeringError, Unavailable
 from livesteer.model.view import load_view
 from livesteer.tree import outcomes
 from livesteer.tree.fanout import Fanout
@@ -59,7 +59,7 @@ class Recorder:
         self._log, self._picture, self._fanout = log, picture, fanout
         self._patience_s, self._alone = patience_s, alone
         self._loop = asyncio.get_running_loop()
-        self._wake = asyncio.Event()
+        self._wake, self._wanted = asyncio.Event(), asyncio.Event()
         self._changed: asyncio.Future[None] = self._loop.create_future()
         self._awaiting = 0
         self._task = self._loop.create_task(self._work())
@@ -84,6 +84,7 @@ class Recorder:
         if self._awaiting >= AWAITING_MAX:
             raise Overloaded("too many requests are waiting on this gateway", 1.0)
         self._awaiting += 1
+        self._wanted.set()
         try:
             while not condition():
                 await asyncio.shield(self._changed)
@@ -92,10 +93,6 @@ class Recorder:
 
     async def outcome(self, index: int) -> Outcome:
         log = self._log
-        if index > log.head:
-            await log.refresh()
-        if not 1 <= index <= log.head:
-            raise BadRequest(f"there is no command {index}; the log has {log.head}")
         await self.until(lambda: log.saved >= index or self.ended or self.broken)
         if self.broken:
             raise Unavailable(self.broken)
@@ -132,7 +129,9 @@ class Recorder:
         if attempt != log.attempt:
             return True
         if vitals.applied > log.saved and not self._alone and not self._awaiting:
-            await asyncio.sleep(_DEFER_S)  # the gateway whose client is waiting will save it sooner
+            self._wanted.clear()
+            with contextlib.suppress(TimeoutError):  # a gateway whose client is waiting will save it sooner
+                await asyncio.wait_for(self._wanted.wait(), _DEFER_S)
         if vitals.applied > log.saved:
             await self._save(attempt, log.saved, min(vitals.applied, log.saved + _BATCH_MAX))
             return log.saved >= vitals.applied

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livesteer.log.history import History
 from livesteer.log.rules import Draft
-from livesteer.model.entries import BACKLOG_MAX, Outcome, Progress
+from livesteer.model.entries import BACKLOG_MAX, Fate, Outcome, Progress
 from livesteer.model.errors import BadRequest
 
 NONCES_MAX = 16
@@ -79,8 +79,9 @@ async def _check_steps(history: History, progress: Progress) -> list[Outcome]:
     lacking = range(saved + 1, progress.index + 1)
     if any(index not in steps for index in lacking):
         raise _contradiction(f"neither says at which steps commands {saved + 1} to {progress.index} applied")
-    rejected = set(progress.rejected)
-    return [Outcome(index, steps[index], "rejected" if index in rejected else "applied") for index in lacking]
+    fates: dict[int, Fate] = dict.fromkeys(progress.rejected, "rejected")
+    fates.update(dict.fromkeys(progress.failed, "failed"))
+    return [Outcome(index, steps[index], fates.get(index, "applied")) for index in lacking]
 
 
 async def _last_at_same_step(history: History, progress: Progress) -> int:

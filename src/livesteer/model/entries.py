@@ -37,6 +37,7 @@ class Command(Struct, frozen=True, omit_defaults=True):
     logged_at: float = 0.0  # Unix time
     effects: tuple[str, ...] = ()
     checked: bool = False
+    stock: bool = False  # it can't fail, so ranks need not compare how it went
     blob: Blob | None = None
 
 
@@ -77,6 +78,7 @@ class Progress(Struct, frozen=True):
     incarnations: dict[str, int] = {}
     values: dict[str, dict[str, Any]] = {}  # of parameters objects, by key
     rejected: list[int] = []  # those of the recent entries whose checks failed
+    failed: list[int] = []  # those whose handlers raised
     format: int = 1
 
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
@@ -19,6 +20,7 @@ from livesteer.rank.objects import Steerable
 from livesteer.rank.payloads import Payloads
 from livesteer.wire import codec
 
+_WORST_FIRST: tuple[Fate, ...] = ("failed", "applied", "deleted")
 logger = logging.getLogger(__name__)
 
 
@@ -28,11 +30,13 @@ class Applier:
         self.ledger = Ledger(progress.index, progress.hash, self.payloads.hold)
         self.targets: dict[str, Steerable] = {}  # by key
         fates: dict[int, Fate] = dict.fromkeys(progress.rejected, "rejected")
+        fates.update(dict.fromkeys(progress.failed, "failed"))
         fates.update(dict.fromkeys(progress.skipped, "skipped"))
         self.recent = deque((Outcome(at, step, fates.get(at, "applied")) for at, step in progress.recent), BACKLOG_MAX)
         self.skipped = set(progress.skipped)
         self.due: deque[int] = deque()  # the saved steps of the first pending entries
         self._skip: set[int] = set()
+        self._uncompared: list[tuple[int, Fate]] = []
         self._comm, self._writer = comm, writer
 
     def load(self, script: Script, read_blob: Callable[[Any], bytes]) -> None:
@@ -68,9 +72,25 @@ class Applier:
             fate, pieces, error = self._run(command, payload)
         refused = fate in ("skipped", "rejected")
         self.recent.append(Outcome(entry.index, step, fate if refused else "applied"))
+        if not refused and not command.stock:
+            self._uncompared.append((entry.index, fate))
         if self._writer:
             self._writer.record(entry, step, fate, pieces, error)
         return () if refused else ("applied", *command.effects)
+
+    def compare_fates(self) -> None:
+        """Collective, after a batch: let every rank know of a handler that raised, in case its node can't be asked."""
+        batch, self._uncompared = self._uncompared, []
+        if not batch:
+            return
+        worst = np.array([_WORST_FIRST.index(fate) for _, fate in batch], np.float64)
+        self._comm.minimum(worst)
+        for (index, own), place in zip(batch, worst.tolist(), strict=True):
+            fate, back = _WORST_FIRST[int(place)], self.ledger.applied - index + 1
+            if back <= len(self.recent):
+                self.recent[-back] = replace(self.recent[-back], status=fate)
+            if self._writer and fate != own:
+                self._writer.amend(index, "failed elsewhere" if fate == "failed" else fate)
 
     def _run(self, command: Command, payload: dict[str, Any]) -> tuple[Fate, int, str]:
         target = self.targets.get(command.key)

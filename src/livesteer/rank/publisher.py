@@ -107,6 +107,7 @@ class Publisher:
             if array is None:
                 raise UsageError(f"{owner.spec.name}[{field!r}] must be bound to an array before it is published")
             if field in owner.unchanged:
+                owner.check_unchanged(field)
                 fields[field] = self._use(self._copies[name], buffers)
                 continue
             owner.check(field)

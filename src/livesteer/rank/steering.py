@@ -23,7 +23,7 @@ from livesteer.model.errors import SteeringError, UsageError
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.rank.applier import Applier
 from livesteer.rank.comm import Communicator, adapt
-from livesteer.rank.declare import spatial_spec
+from livesteer.rank.declare import compare, spatial_spec
 from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
 from livesteer.rank.opening import Opening, Source, open_run
 from livesteer.rank.publisher import Publisher
@@ -180,6 +180,9 @@ class Steering:
         if self._counted:
             voter.budget.count_steps(max(step - self._counted_step, 1))
             self._counted_step = step
+        if voter.any_declared:
+            voter.declared = voter.any_declared = False
+            compare(self._comm, self._objects.values())
         if not self._ledger.pending:
             return _NOTHING
         limit = voter.budget.commands_affordable() if self._counted else 0
@@ -198,6 +201,8 @@ class Steering:
         self._announced, self._counted = applied, False
         for it in self._objects.values():
             it.touched()
+            if not it.compared:
+                self._voter.declared = True
 
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
@@ -216,6 +221,7 @@ class Steering:
                 self._incarnations,
                 values,
                 rejected=rejected,
+                failed=[outcome.index for outcome in applier.recent if outcome.status == "failed"],
             )
         )
 
@@ -254,6 +260,7 @@ class Steering:
                 if effect in self._reactions:
                     self._reactions[effect]()
                     last = last if closing else 0
+        applier.compare_fates()
         voter.budget.count_commands(ledger.applied - first)
         voter.spend(spent_s, 0.0)
         return frozenset(effects)

@@ -19,7 +19,10 @@ from livesteer.rank.ballot import Ballot
 from livesteer.rank.comm import Communicator
 from livesteer.rank.ledger import Ledger
 
-_VALUE, _ELAPSED, _COST, _COMMANDS, _FRAMES, _BEYOND_WAIT, _WAIT, _ACTIVITY, _BUDGET, _FIRST, _LAST, _OWN = range(12)
+_VALUE, _ELAPSED, _COST, _COMMANDS, _FRAMES, _BEYOND_WAIT, _WAIT, _ACTIVITY, _BUDGET, _FIRST, _LAST, _DECLARED = range(
+    12
+)
+_OWN = _DECLARED + 1
 _VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
 _DRIFT_STEPS = 4  # how far ranks may drift before a ballot of the library's own makes one wait
 _SLOW_STEP_S = 1.0
@@ -31,6 +34,7 @@ class Voter:
         self.ballots_s = self._commands_s = self._frames_s = 0.0
         self._node_commands_s = self._node_frames_s = 0.0
         self.published = 0
+        self.declared = self.any_declared = False  # something that the ranks have not compared yet
         self._ledger, self._comm, self._writer = ledger, comm, writer
         self._votes = np.zeros(_OWN + Ballot.WIDTH)
         self._cast_at = monotonic()
@@ -83,6 +87,7 @@ class Voter:
             budget,
             step,
             -step,
+            -self.declared,
             *self.ballot.cast(),
         )
         self._cast_at, self._cast_published, self._cost_s = now, self.published, cost_s
@@ -95,6 +100,7 @@ class Voter:
         slack_s, self._wait_s = self._wait_s - votes[_WAIT], now - self._cast_at if waited else 0.0
         if votes[_FIRST] != -votes[_LAST]:
             raise UsageError(f"ranks gave apply steps from {votes[_FIRST]:.0f} to {-votes[_LAST]:.0f} at one boundary")
+        self.any_declared = votes[_DECLARED] < 0
         if votes[_BUDGET] < math.inf:
             budget.budget = votes[_BUDGET]
         elapsed_s, cost_s, commands_s, frames_s, activity = self._costs

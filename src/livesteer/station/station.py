@@ -20,7 +20,7 @@ from livesteer.wire.link import Link
 class Station:
     def __init__(self, cluster: Cluster, index: int, listen: str | None = None) -> None:
         self._cluster, self._index, self._listen = cluster, index, listen
-        self._children = Children(cluster, self)
+        self._children = Children(cluster, self, orphaned=self._orphaned)
         self._feed = Feed()
         self._settings: tree.Settings | None = None
         self._roster = tree.Roster(0, 0, [], [])
@@ -31,6 +31,7 @@ class Station:
 
     async def start(self) -> None:
         cluster, self._loop = self._cluster, asyncio.get_running_loop()
+        self._linked_at = self._loop.time() + cluster.silence_s
         self._fanout = Fanout(self._children)
         self._relay = Relay(self._fanout)
         await self._children.listen(cluster.stations[self._index], self._listen)
@@ -48,7 +49,7 @@ class Station:
         self._fanout.child_changed(child)
         if child.link.closed:
             self._feed.forget(child.link)
-        elif self._settings:
+        elif self._settings and not child.roster.attempt:
             child.link.send(self._settings)
         self._roster_stale = True
         self.reported(child)
@@ -63,6 +64,12 @@ class Station:
             self._relay.take(child, message)
         elif isinstance(message, tree.Want):
             self._feed.want(child.link, message.after)
+
+    def _orphaned(self) -> bool:
+        """A gateway that restarts is back at once, and all agents shouldn't move for that."""
+        if any(uplink.link for uplink in self._uplinks):
+            self._linked_at = self._loop.time()
+        return self._loop.time() - self._linked_at > self._cluster.heartbeat_s
 
     def _opened(self, link: Link) -> None:
         self._feed.add_source(link)

@@ -72,7 +72,13 @@ class Owner(Protocol):
 class Children:
     """`on_caller` is given the requests of rank 0, which isn't a child."""
 
-    def __init__(self, cluster: Cluster, owner: Owner, on_caller: Callable[[Link, Any], None] | None = None) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        owner: Owner,
+        on_caller: Callable[[Link, Any], None] | None = None,
+        orphaned: Callable[[], bool] = lambda: False,
+    ) -> None:
         self.by_name: dict[str, Child] = {}
         self.current: list[Child] = []  # those with ranks of the newest attempt
         self.attempt = self.size = self.registry_bytes = 0
@@ -80,6 +86,7 @@ class Children:
         self._cluster, self._owner, self._on_caller = cluster, owner, on_caller
         self._strangers: dict[Link, float] = {}
         self._joined = 0
+        self._orphaned = orphaned
 
     async def listen(self, address: str, host: str | None) -> None:
         self._loop = asyncio.get_running_loop()
@@ -149,7 +156,7 @@ class Children:
         child = self.by_name[hello.name] = Child(link, hello.name, self._joined)
         link.on_message = lambda _, message: self._receive(child, message)
         link.on_close = lambda _: self._lose(child)
-        link.send(tree.Beat())
+        link.send(tree.Beat(orphaned=self._orphaned()))
         self._owner.roster_changed(child)
 
     def _receive(self, child: Child, message: Any) -> None:
@@ -206,7 +213,7 @@ class Children:
         self._owner.roster_changed(changed)
 
     def _tick(self) -> None:
-        now, cluster = self._loop.time(), self._cluster
+        now, cluster, orphaned = self._loop.time(), self._cluster, self._orphaned()
         for child in list(self.by_name.values()):
             silence_s = self._pulse.silence_s(child.link.heard_at)
             if silence_s > cluster.silence_s * _DROP_AFTER_SILENCES:
@@ -215,7 +222,7 @@ class Children:
                 child.silent = True
                 self._owner.roster_changed(child)
             if now - child.link.sent_at >= cluster.heartbeat_s * 0.9 or silence_s > cluster.heartbeat_s * 1.75:
-                child.link.send(tree.Beat())
+                child.link.send(tree.Beat(child.silent, orphaned))
         for link, since in list(self._strangers.items()):
             if self._pulse.silence_s(since) > _GREETING_S or len(self._strangers) > _STRANGERS_MAX:
                 link.close()

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.frames.control import FATES
-from livesteer.model.entries import Fate, Outcome
+from livesteer.model.entries import Outcome
 from livesteer.model.view import View
 
 PATH = "livesteer.tree.outcomes:Outcomes"
@@ -38,11 +38,13 @@ def read_outcomes(merged: dict[str, Any], after: int, whole: bool) -> list[Outco
     for index, rank, text in merged["troubles"]:
         troubles.setdefault(index, []).append((rank, text))
     columns = zip(merged["step"].tolist(), merged["pieces"].tolist(), merged["fates"].tolist(), strict=True)
-    order: tuple[Fate, ...] = ("skipped", "rejected", "failed", "applied", "deleted")
+    order = ("skipped", "rejected", "failed", "failed elsewhere", "applied", "deleted")
     for index, (step, pieces, fates) in enumerate(columns, after + 1):
-        fate = next(fate for fate in order if fates >> FATES.index(fate) & 1)
+        fate: Any = next(fate for fate in order if fates >> FATES.index(fate) & 1)
         found = troubles.get(index, [])
         error = next((text for _, text in found if text), "")
+        if fate == "failed elsewhere":
+            fate, error = "failed", "the handler raised on a rank that could not be asked"
         if fate == "deleted" and not whole:
             error = "no reachable rank had the target; ranks that could not be asked may have applied it"
         outcomes.append(Outcome(index, step, fate, pieces if whole else None, tuple(rank for rank, _ in found), error))

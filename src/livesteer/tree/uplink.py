@@ -40,7 +40,10 @@ class Uplink:
         self._cluster, self._name, self._addresses = cluster, name, addresses
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._loop = asyncio.get_running_loop()
-        self._lost = asyncio.Event()
+        self._changed = asyncio.Event()
+        self._at = 0
+        self._troubled = self._orphaned = False
+        self._unheard_at: float | None = None
         self._patience = 1
         self._silenced_at = -_CALM_S
         self._watch: asyncio.Handle | None = None
@@ -56,48 +59,44 @@ class Uplink:
             self.link.close()
 
     async def _keep(self) -> None:
-        turn, failures = 0, 0
+        count, turn, failures = len(self._addresses), 0, 0
         while True:
-            if await self._try(self._addresses[turn]):
-                failures = 0
-                while turn and not await self._wait_lost(_HOME_RETRY_S):
-                    if await self._try(self._addresses[0]):
-                        turn = 0
-                await self._lost.wait()
-            else:
-                failures += 1
+            if self.link and not self._troubled:
+                turn, failures = self._at + 1, 0
+                self._changed.clear()
+                try:
+                    await asyncio.wait_for(self._changed.wait(), _HOME_RETRY_S if self._at else None)
+                except TimeoutError:
+                    await self._try(0)
+            elif not await self._try(turn % count):
+                turn, failures = turn + 1, failures + 1
                 # Once a few have failed, nothing may be started yet; don't have every node dial every station.
-                if failures >= min(len(self._addresses), 3):
-                    await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s / 2))
-            turn = (turn + 1) % len(self._addresses)
+                if failures >= min(count, 3):
+                    await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.link else 0.5)))
 
-    async def _wait_lost(self, timeout_s: float) -> bool:
-        try:
-            await asyncio.wait_for(self._lost.wait(), timeout_s)
-        except TimeoutError:
-            return False
-        return True
-
-    async def _try(self, address: str) -> bool:
+    async def _try(self, at: int) -> bool:
         """A frozen parent's kernel still accepts connections, so the link counts only once it has been answered."""
         answered: asyncio.Future[None] = self._loop.create_future()
 
         def first(link: Link, message: Any) -> None:
             if not answered.done():
                 answered.set_result(None)
-                self._adopt(link, address)
-                self._receive(link, message)
+                if not (self.link and isinstance(message, tree.Beat) and message.orphaned):
+                    self._adopt(link, at)
+                    self._receive(link, message)
 
         def closed(link: Link) -> None:
             if not answered.done():
                 answered.set_exception(ConnectionResetError())
                 answered.exception()
 
+        if self.link and self._orphaned and at == self._at:
+            return False
         self.dials += 1
         link = None
         try:
             async with asyncio.timeout(self._cluster.silence_s * max(self._patience, 2)):
-                link = await dial(address, _downward, first, closed)
+                link = await dial(self._addresses[at], _downward, first, closed)
                 link.send(tree.Hello(self._cluster.secret, self._name))
                 await answered
         except OSError:
@@ -108,13 +107,12 @@ class Uplink:
                 link.close()
         return link is not None and link is self.link
 
-    def _adopt(self, link: Link, address: str) -> None:
+    def _adopt(self, link: Link, at: int) -> None:
         if self.link:
             self.link.close()
-        logger.info("%s is linked to %s", self._name, address)
+        logger.info("%s is linked to %s", self._name, self._addresses[at])
         link.on_message, link.on_close = self._receive, self._closed
-        self.link = link
-        self._lost.clear()
+        self.link, self._at, self._troubled, self._unheard_at = link, at, False, None
         self._check(link, self._loop.time())
         self._on_open(link)
 
@@ -122,14 +120,26 @@ class Uplink:
         self.link = None
         if self._watch:
             self._watch.cancel()
-        self._lost.set()
+        self._changed.set()
         self._on_close(link)
 
     def _receive(self, link: Link, message: Any) -> None:
-        if type(message) is not tree.Beat:
+        if type(message) is tree.Beat:
+            self._take_beat(message, link.heard_at)
+        else:
             self._on_message(link, message)
         if link.heard_at - link.sent_at > self._cluster.heartbeat_s / 2 and type(message) is not tree.Asks:
             link.send(tree.Beat())
+
+    def _take_beat(self, beat: tree.Beat, now: float) -> None:
+        """Beats that piled up while this process was busy say "unheard" too, but they all arrive at once."""
+        since, heartbeat_s = self._unheard_at, self._cluster.heartbeat_s
+        if not beat.unheard or since is None or now - since > 2 * heartbeat_s * self._patience:
+            since = self._unheard_at = now if beat.unheard else None
+        self._orphaned = beat.orphaned and len(self._addresses) > 1
+        self._troubled = self._orphaned or (since is not None and now - since > 0.75 * heartbeat_s * self._patience)
+        if self._troubled:
+            self._changed.set()
 
     def _check(self, link: Link, due_at: float) -> None:
         now, cluster = self._loop.time(), self._cluster

@@ -100,10 +100,15 @@ class Ack(Message):
 
 
 class Await(Message):
-    """Answered by Done once the entry's step is saved, or the run has ended without it."""
+    """Answered by Done once the entry's step is saved, or the run has ended without it.
+
+    `client` and `seq` say whose command was acked with this index, so that a log which has lost it can't answer.
+    """
 
     index: int
     timeout_s: float = 10.0
+    client: str = ""
+    seq: int = 0
 
 
 class Done(Message):

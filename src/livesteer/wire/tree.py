@@ -23,7 +23,10 @@ class Hello(Message):
 
 
 class Beat(Message):
-    """Sent on a link that has been idle, so that silence means trouble."""
+    """Sent on a link that has been idle, so that silence means trouble. A parent's may tell its child to move."""
+
+    unheard: bool = False  # nothing from this child has arrived for a while
+    orphaned: bool = False  # this station reaches no gateway
 
 
 class Member(Struct, frozen=True, array_like=True):
@@ -138,7 +141,10 @@ class Entries(Message):
 
 
 class Settings(Message):
-    budget: float
+    """What the log says: the newest attempt, and the budget if a user has set one."""
+
+    attempt: int
+    budget: float | None
 
 
 class Begin(Message):
