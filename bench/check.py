@@ -17,19 +17,23 @@ class Verdict:
     answers: int = 0
     checked: int = 0
     commands: int = 0
+    weakly: int = 0  # of those checked: maxima that, with no replay, could only be checked for sense
     faults: list[str] = field(default_factory=list)
 
     def add(self, other: Verdict) -> None:
         self.answers += other.answers
         self.checked += other.checked
         self.commands += other.commands
+        self.weakly += other.weakly
         self.faults += other.faults
 
     def summary(self) -> dict[str, int]:
-        return {"answers": self.answers, "checked": self.checked, "commands": self.commands, "wrong": len(self.faults)}
+        counts = {name: getattr(self, name) for name in ("answers", "checked", "weakly", "commands")}
+        return counts | {"wrong": len(self.faults)}
 
     def __str__(self) -> str:
-        counts = f"Checked {self.checked} of {self.answers} answers, and {self.commands} commands"
+        weakly = f" ({self.weakly} only for sense)" if self.weakly else ""
+        counts = f"Checked {self.checked} of {self.answers} answers{weakly}, and {self.commands} commands"
         return "\n".join([f"{counts}: {len(self.faults)} faults.", *self.faults[:FAULTS_SHOWN]])
 
 
@@ -45,4 +49,5 @@ def check(
         wrong += oracle.replay(options, record.header.grid, answered, owners, steer)
     faults += [f"{promises.describe(asked)}: {symptom}" for asked, symptom in wrong]
     checked = len(foreseen if options is None else answered)
-    return Verdict(len(record.answered), checked, len(record.ordered), faults)
+    weakly = sum(asked.question.field == "speed" for asked, _ in foreseen) if options is None else 0
+    return Verdict(len(record.answered), checked, len(record.ordered), weakly, faults)

@@ -157,14 +157,17 @@ class Schedule:
             box = box if random.random() < 0.5 else (box[0], box[3], box[2], box[1])
         elif kind == "layout":
             shape = (LAYOUT_LIMIT,)
-        return Question(kind, self._field(kind, costly), box, shape, whole)
+        return Question(kind, self._field(kind, box, costly), box, shape, whole)
 
-    def _field(self, kind: str, costly: bool) -> str:
+    def _field(self, kind: str, box: Box, costly: bool) -> str:
         if kind == "layout":
             return ""
         extreme = kind in ("max", "min")
         if self.load.witness and not extreme:
             return "age" if self.random.random() < 0.7 else "inflow"
+        # A maximum of `age` scans every cell of its region, so only the smallest tenth of regions get one.
+        if self.load.witness and box[2] - box[0] < 0.038 * (self.grid.domain[2] - self.grid.domain[0]):
+            return "age"
         if extreme or costly:
             return "speed"
         return "level" if self.random.random() < 0.9 else "inflow"

@@ -102,7 +102,7 @@ def test_an_honest_run_passes_against_a_replay_on_any_number_of_ranks(honest, ra
 
 def test_an_honest_run_passes_with_no_replay(honest):
     verdict = check(honest)
-    assert (verdict.faults, verdict.checked) == ([], 8 * 6)
+    assert (verdict.faults, verdict.checked, verdict.weakly) == ([], 8 * 6, 8)
 
 
 @pytest.mark.parametrize(
