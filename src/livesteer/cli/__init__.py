@@ -11,7 +11,7 @@ import click
 from livesteer.model.errors import SteeringError, UsageError
 
 _FAMILIES = ("demo", "cluster", "client", "bulk")  # modules beside this one, each with a list COMMANDS
-_LAUNCHING = ("demo", "init", "gateway", "station", "agent", "log", "ps")  # the first two families' commands
+_LAUNCHING = ("demo", "run", "init", "gateway", "station", "agent", "log", "ps")  # those of the first two families
 
 
 class _Commands(click.Group):

@@ -1,12 +1,15 @@
-"""`livesteer demo`: a local cluster with Saltmarsh."""
+"""A local cluster: `livesteer demo` with Saltmarsh, and `livesteer run` with the user's own code."""
 
 from __future__ import annotations
 
 import json
 import math
+import os
+import shutil
 import signal
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -18,7 +21,8 @@ from livesteer.launch import LaunchError, LocalCluster, Pins
 from livesteer.launch.hosts import expand_numbers
 from livesteer.launch.local import load_saved
 from livesteer.launch.placement import Cores
-from livesteer.model.errors import SteeringError
+from livesteer.launch.roster import SIMULATION
+from livesteer.model.errors import SteeringError, UsageError
 
 SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 ENDING_S = 15.0  # for the simulation to finish its step and close the run
@@ -69,13 +73,68 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
         given |= _as_last_time(folder, given["saltmarsh"])
     cluster = LocalCluster(folder, pins=pins, settings=settings, **given)
     click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes. The first start compiles the kernels.")
-    _on_signals(_interrupt)
-    with suppress(_Interrupted), cluster:
-        signals: list[int] = []
-        _on_signals(lambda number, _: signals.append(number))
+    with suppress(_Interrupted), _started(cluster) as signals:
         _announce(cluster)
         _watch(cluster, math.inf if duration is None else duration, signals)
         _finish(cluster)
+
+
+@click.command(context_settings={"allow_interspersed_args": False})
+@click.option("--ranks", "-n", type=options.COUNT, default=1, help="More than one starts the command under mpiexec.")
+@click.option("--nodes", type=options.COUNT, default=1, help="Local nodes, each with an agent.")
+@options.folder
+@click.option("--resume", is_flag=True, help="Carry on with the folder's last run, and apply its commands again.")
+@click.option("--stay", is_flag=True, help="Go on serving the last step after the command has finished.")
+@options.budget
+@options.shm_dir
+@click.argument("command", nargs=-1, required=True)
+def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **given: Any) -> None:
+    """Run your own simulation and all the steering processes on this machine, until it ends or Ctrl-C.
+
+    For example: livesteer run --ranks 4 -- python model.py
+    """
+    if not shutil.which(command[0]):
+        raise UsageError(f"{command[0]!r} is not a program that can be run; start a script as: python SCRIPT")
+    if given["resume"]:
+        given |= _as_last_time(folder, ())
+    # Agents import the simulation's own views and derived fields, so they look where its script does.
+    beside = next((Path(word).resolve().parent for word in command if word.endswith(".py")), Path.cwd())
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(beside)]))
+    given["saltmarsh"] = None
+    cluster = LocalCluster(folder, settings={"shm_dir": str(shm_dir)}, **given)
+    click.echo("Starting the steering processes. The first start compiles the kernels.")
+    with suppress(_Interrupted), _started(cluster) as signals:
+        _follow(cluster, command, signals)
+        click.echo(f"The command log is {cluster.log_path}")
+        while stay and not signals:
+            time.sleep(POLL_S)
+
+
+def _follow(cluster: LocalCluster, command: tuple[str, ...], signals: list[int]) -> None:
+    """Start the command, and echo it until it ends. After a signal it gets SIGTERM, and can then end as it likes."""
+    deadline, running, ranks = math.inf, True, cluster.ranks if cluster.ranks > 1 else None
+    with (cluster.logs / f"{SIMULATION}.log").open("a+b") as output:  # opened at the end of earlier attempts
+        cluster.start_command(command, env={"PYTHONUNBUFFERED": "1"}, ranks=ranks)
+        _announce(cluster)
+        while running and time.monotonic() < deadline:
+            time.sleep(POLL_S)
+            if signals and deadline == math.inf:
+                deadline = time.monotonic() + ENDING_S
+                cluster.signal(SIMULATION, signal.SIGTERM)
+            running = cluster.simulation_running()
+            click.echo(output.read(), nl=False)
+    if not signals:
+        cluster.wait_simulation()
+
+
+@contextmanager
+def _started(cluster: LocalCluster) -> Iterator[list[int]]:
+    """A signal interrupts the start. Later ones are put in the list."""
+    _on_signals(_interrupt)
+    with cluster:
+        signals: list[int] = []
+        _on_signals(lambda number, _: signals.append(number))
+        yield signals
 
 
 def _on_signals(handler: Any) -> None:
@@ -144,4 +203,4 @@ def _finish(cluster: LocalCluster) -> None:
     click.echo(json.dumps(summary))
 
 
-COMMANDS = [demo]
+COMMANDS = [demo, run]
