@@ -1,0 +1,90 @@
+"""ANUGA, unmodified, flooding a closed valley. One operator makes it steerable.
+
+pip install anuga
+livesteer run --ranks 4 -- python examples/anuga/river.py [MODEL SECONDS]
+
+livesteer query triangles max speed
+livesteer query triangles sum volume
+livesteer command inlet set flow=80
+"""
+
+import sys
+
+import anuga
+import numpy as np
+from mpi4py import MPI
+
+import livesteer
+from livesteer import Field, Param
+
+LENGTH_M, WIDTH_M, FLOW_M3_S = 400.0, 200.0, 20.0
+QUANTITIES = ("stage", "elevation", "xmomentum", "ymomentum")
+
+
+class Steered(anuga.Operator):
+    """ANUGA calls its operators in order, once a step, so make this one last. Triangles are points at centroids.
+
+    ANUGA keeps its reduction for dt to itself, so there is no `agree`, and the library runs its own ballot.
+    """
+
+    def __init__(self, domain, inlet):
+        super().__init__(domain)
+        self.inlet, self.step, self.time = inlet, 0, domain.get_time()
+        self.steering = steering = livesteer.attach(MPI.COMM_WORLD)
+        fields = {
+            "stage": Field("m", low=-100, high=100),
+            "xmomentum": "m2/s",
+            "ymomentum": "m2/s",
+            "elevation": Field("m", writable=False),
+            "area": Field("m2", writable=False, static=True),
+            "speed": Field("m/s", derive="river_fields:speed", inputs=QUANTITIES),
+            "volume": Field("m3", derive="river_fields:volume", inputs=("stage", "elevation", "area")),
+        }
+        triangles = steering.points("triangles", domain=(0, 0, LENGTH_M, WIDTH_M), fields=fields)
+        ids = domain.tri_l2g if anuga.numprocs > 1 else np.arange(len(domain))
+        triangles.set_rows(ids, domain.get_centroid_coordinates(absolute=True), ghost=domain.tri_full_flag == 0)
+        triangles["area"] = domain.areas
+        for name in QUANTITIES:
+            triangles[name] = domain.quantities[name].centroid_values
+        self.settings = steering.parameters("inlet", effects=("flow",), flow=Param(FLOW_M3_S, "m3/s", low=0, high=500))
+
+    def __call__(self):
+        self.step += 1
+        self.time += self.get_timestep()
+        if "flow" in self.steering.apply(self.step) and self.inlet is not None:  # None on ranks away from the inlet
+            self.inlet.set_Q(self.settings["flow"])
+        self.steering.publish(self.step, self.time)
+
+    def parallel_safe(self):
+        return True
+
+
+def make_valley(columns=100):
+    """An ordinary ANUGA model, with 2 * columns**2 triangles. Returns the domain and its inlet."""
+    domain = None
+    if anuga.myid == 0:
+        domain = anuga.rectangular_cross_domain(columns, columns // 2, len1=LENGTH_M, len2=WIDTH_M)
+        domain.set_quantity("elevation", lambda x, y: 2 - x / 100 + ((y - WIDTH_M / 2) / 50) ** 2)
+        domain.set_quantity("friction", 0.03)
+        domain.set_quantity(
+            "stage", np.maximum(domain.quantities["elevation"].centroid_values, 0), location="centroids"
+        )
+        domain.set_store(False)
+    domain = anuga.distribute(domain)
+    domain.set_boundary(dict.fromkeys(["left", "right", "top", "bottom"], anuga.Reflective_boundary(domain)))
+    domain.set_evolve_max_timestep(0.5)
+    return domain, anuga.Inlet_operator(domain, [[10, 70], [50, 70], [50, 130], [10, 130]], Q=FLOW_M3_S)
+
+
+def main(duration_s=36_000.0):
+    domain, inlet = make_valley()
+    steered = Steered(domain, inlet)
+    for time in domain.evolve(yieldstep=60, finaltime=duration_s):
+        volume = domain.get_water_volume()
+        if anuga.myid == 0:
+            print(f"{time:6.0f} s  {volume:10.1f} m3", flush=True)
+    steered.steering.close()
+
+
+if __name__ == "__main__":
+    main(*map(float, sys.argv[1:]))

@@ -1,0 +1,52 @@
+"""Heat spreading through a plate from a burner: an ordinary mpi4py stencil, made steerable.
+
+Without the lines marked `steering` it is the original code, and gives the same numbers.
+
+    livesteer run --ranks 2 -- python examples/stencil.py [STEPS]
+"""
+
+import sys
+
+import numpy as np
+from mpi4py import MPI
+
+import livesteer  # steering
+
+comm = MPI.COMM_WORLD
+steps = int(sys.argv[1]) if len(sys.argv) > 1 else 10**9
+nx, ny, dx, dt, diffusivity, power = 800, 400, 0.0025, 0.01, 1e-4, 5.0
+
+# Each rank owns a band of rows, with one ghost cell all round. The plate's edge stays at 20 degrees.
+first, end = ny * comm.rank // comm.size, ny * (comm.rank + 1) // comm.size
+below = comm.rank - 1 if comm.rank > 0 else MPI.PROC_NULL
+above = comm.rank + 1 if comm.rank < comm.size - 1 else MPI.PROC_NULL
+x, y = np.meshgrid((np.arange(nx) + 0.5) * dx, (np.arange(first, end) + 0.5) * dx)
+flame = np.exp(-((x - 0.5) ** 2 + (y - 0.5) ** 2) / 0.1**2)
+u = np.full((end - first + 2, nx + 2), 20.0)
+
+steering = livesteer.attach(comm)  # steering
+fields = {"temperature": livesteer.Field("degC", low=-273.15, high=3000)}  # steering
+plate = steering.mesh("plate", domain=(0, 0, nx * dx, ny * dx), cells=(nx, ny), ghosts=1, fields=fields)  # steering
+plate.set_layout(level=0, lo=(0, first), hi=(nx, end))  # steering
+plate["temperature"] = u  # steering
+burner = steering.parameters("burner", power=livesteer.Param(power, "K/s", low=0, high=100))  # steering
+
+
+@burner.command  # steering
+def move(target, to: livesteer.Point):  # steering
+    flame[...] = np.exp(-((x - to.x) ** 2 + (y - to.y) ** 2) / 0.1**2)  # steering
+
+
+for step in range(1, steps + 1):
+    comm.Sendrecv(u[1], below, recvbuf=u[-1], source=above)
+    comm.Sendrecv(u[-2], above, recvbuf=u[0], source=below)
+    around = u[:-2, 1:-1] + u[2:, 1:-1] + u[1:-1, :-2] + u[1:-1, 2:]
+    u[1:-1, 1:-1] += dt * (diffusivity * (around - 4 * u[1:-1, 1:-1]) / dx**2 + power * flame)
+    steering.apply(step)  # steering
+    steering.publish(step, time=step * dt)  # steering
+    power = burner["power"]  # steering
+
+steering.close()  # steering
+total = comm.reduce(u[1:-1, 1:-1].sum())
+if comm.rank == 0:
+    print(f"mean temperature {total / (nx * ny):.12f}")
