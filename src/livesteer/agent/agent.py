@@ -145,8 +145,8 @@ class Agent:
             first.floats[control.OVERHEAD],
         )
         before = self._vitals
-        # That the newest frame is proved is news only if it stays the newest, and some other node is silent.
-        proof = before and vitals.proved > before.proved and self._stall
+        # While steps finish, proofs and held entries can wait for the next frame.
+        proof = before and self._stall and (vitals.proved > before.proved or vitals.held > before.held)
         if summaries or not before or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
             self._vitals = vitals
             self._uplink.send(tree.Report(frames.attempt, summaries, vitals))

@@ -58,6 +58,7 @@ class Desk:
             raise BadRequest(self._recorder.broken)
         match request:
             case tree.Begin():
+                await self._recorder.vouch_for_log()
                 return tree.Granted(await log.begin_attempt(request.nonce, request.progress, request.skip))
             case tree.Seal():
                 return tree.Granted(await log.seal(request.attempt))

@@ -45,7 +45,7 @@ class Gateway:
     async def start(self) -> None:
         cluster, log, self._loop = self.cluster, self.log, asyncio.get_running_loop()
         self.children = Children(cluster, self, self._called)
-        self.picture = Picture(self.children)
+        self.picture = Picture(self.children, cluster)
         self.fanout = Fanout(self.children)
         self.queries = Queries(cluster, self.picture, self.fanout, self.counters)
         self.recorder = Recorder(log, self.picture, self.fanout, 2 * cluster.silence_s, len(cluster.gateways) == 1)

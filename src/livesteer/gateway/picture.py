@@ -3,14 +3,17 @@
 from __future__ import annotations
 
 import asyncio
+import math
 
 from livesteer.model import bits, cover
+from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
 from livesteer.tree.children import Children
 from livesteer.wire import api, codec, tree
 
 _decode_spec = codec.decoder(ObjectSpec).decode
+_SETTLING_SILENCES = 30
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
     "silent": "it has fallen silent",
@@ -19,7 +22,7 @@ _REASONS = {
 
 
 class Picture:
-    def __init__(self, children: Children) -> None:
+    def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt = 0
         self.everyone = self.heard = 0  # sets of ranks
         self.mark: tree.Mark | None = None
@@ -27,9 +30,10 @@ class Picture:
         self.specs: dict[str, ObjectSpec] = {}  # by name
         self.disputed: set[str] = set()
         self.epoch = 0  # grows when ranks come within reach by a new way
-        self._children = children
+        self._children, self._cluster = children, cluster
         self._clock = asyncio.get_running_loop().time
-        self.shrunk_at = self.advanced_at = self._clock()
+        self.shrunk_at = self.advanced_at = self._started_at = self._clock()
+        self._linked_at = math.inf  # when every station had been heard
         self._objects: dict[bytes, ObjectSpec] = {}
         self._ways: dict[object, int] = {}
         self._members: list[tree.Member] | None = None
@@ -39,6 +43,13 @@ class Picture:
         if self._members is None:
             self._members = self._children.members()
         return self._members
+
+    @property
+    def settled(self) -> bool:
+        """Whether every node that is there has had the time to report to this gateway."""
+        now, silence_s = self._clock(), self._cluster.silence_s
+        whole = self.mark is not None and self.heard == self.everyone
+        return whole or now > min(self._linked_at + 2 * silence_s, self._started_at + _SETTLING_SILENCES * silence_s)
 
     def spec(self, name: str) -> ObjectSpec:
         if name in self.disputed:
@@ -54,6 +65,8 @@ class Picture:
 
     def take_rosters(self) -> None:
         children = self._children
+        if len(children.by_name) == len(self._cluster.stations):
+            self._linked_at = min(self._linked_at, self._clock())
         if children.attempt != self.attempt:
             self.attempt, self.mark, self.everyone = children.attempt, None, (1 << children.size) - 1
             self.shrunk_at = self._clock()

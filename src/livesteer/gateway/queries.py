@@ -49,6 +49,7 @@ class Waiter:
 
 class Flight:
     __slots__ = (
+        "absent",
         "attempt",
         "cost_s",
         "epoch",
@@ -72,6 +73,7 @@ class Flight:
         self.mark = tree.Mark(0, -1, 0.0, 0)
         self.attempt = self.epoch = self.tries = self.rounds = 0
         self.cost_s = 0.0  # what it takes of the window
+        self.absent = 0  # the ranks that an earlier round went ahead without
         self.pin = False
 
 
@@ -201,11 +203,26 @@ class Queries:
                     continue
             else:
                 break
+            if not self._still_fresh(flight):
+                continue
             self._launch(flight, afresh=True)
             launched = True
         # In a large tree a round of messages costs more than the queries in it, so let a few gather.
         if launched and self._nodes * _ROUND_S_PER_NODE > 0.001:
             self.pause(min(self._nodes * _ROUND_S_PER_NODE, _ROUND_S_MAX))
+
+    def _still_fresh(self, flight: Flight) -> bool:
+        """A new attempt may have begun since these queries came, and be behind what their clients have seen."""
+        picture, waiters = self._picture, flight.waiters
+        flight.waiters = [waiter for waiter in waiters if self._fresh_enough(waiter.query)]
+        if len(flight.waiters) < len(waiters):
+            self._parked += [waiter for waiter in waiters if not self._fresh_enough(waiter.query)]
+        if flight.waiters and picture.specs.get(flight.spec.name, flight.spec).key != flight.spec.key:
+            self._fail(flight.waiters, BadRequest(f"{flight.spec.name!r} was deleted while the query waited"))
+            flight.waiters = []
+        if not flight.waiters:
+            self._land(flight)
+        return bool(flight.waiters)
 
     def _resume(self) -> None:
         self._pump_timer = None
@@ -216,6 +233,7 @@ class Queries:
         if afresh:
             assert picture.mark
             flight.plan, flight.rounds, flight.tries = flight.first_plan, 0, flight.tries + 1
+            flight.absent = 0
             flight.attempt, flight.mark, flight.epoch = picture.attempt, picture.mark, picture.epoch
             self._flights[flight] = None
             if not flight.waiters[0].path:
@@ -251,7 +269,11 @@ class Queries:
         if tally.error:
             self._land(flight)
             self._fail(flight.waiters, BadRequest(tally.error))
-        elif tally.proved or (tally.ranks == self._picture.everyone and flight.attempt == self._picture.attempt):
+        elif flight.absent & tally.ranks:  # they missed an earlier round, on which this one was built
+            self._retry(flight)
+        elif (tally.proved and not flight.absent) or (
+            tally.ranks == self._picture.everyone and flight.attempt == self._picture.attempt
+        ):
             self._finish(flight, tally)
         elif tally.lost and flight.mark != self._picture.mark and flight.tries < _TRIES_MAX:
             self._retry(flight)
@@ -286,11 +308,12 @@ class Queries:
                 raise Unavailable(_CUT_OFF)
             if not tally:
                 raise Overloaded("the query could not be tried again before its deadline", 1.0)
-            result, answered = self._result(flight, tally.partials, whole=False), tally.ranks
+            result, answered = self._result(flight, tally.partials, whole=False), tally.ranks & ~flight.absent
             if isinstance(result, Again):  # what has come is only a first round, and answers nothing yet
                 self._fanout.close(tally)
                 if flight.rounds < _ROUNDS_MAX and len(waiters) == len(flight.waiters) and self._has_time(waiters):
                     flight.plan, flight.rounds = result.plan, flight.rounds + 1
+                    flight.absent |= self._picture.everyone & ~answered
                     return self._launch(flight, afresh=False)
                 result = {"value": None}
             self._reply(flight, result, self._picture.gaps(answered, flight.spec), waiters)

@@ -17,7 +17,7 @@ from msgspec import Raw
 from livesteer.frames.control import short_hash
 from livesteer.gateway.picture import Picture
 from livesteer.model.entries import Outcome
-from livesteer.model.errors import Overloaded, SteeringError, Unavailable
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.model.view import load_view
 from livesteer.tree import outcomes
 from livesteer.tree.fanout import Fanout
@@ -91,6 +91,15 @@ class Recorder:
         finally:
             self._awaiting -= 1
 
+    async def vouch_for_log(self) -> None:
+        """Before a new attempt: a lone gateway may be on an old disk, which only the last attempt's agents can show."""
+        picture = self._picture
+        if self._alone and not picture.settled:
+            raise Unavailable("the gateway has just started, and is waiting to hear what the nodes hold")
+        await self._check_against_tree()
+        if self.broken:
+            raise BadRequest(self.broken)
+
     async def outcome(self, index: int) -> Outcome:
         log = self._log
         await self.until(lambda: log.saved >= index or self.ended or self.broken)
@@ -122,11 +131,8 @@ class Recorder:
         """False if there is more to do."""
         log, picture = self._log, self._picture
         attempt, vitals = picture.attempt, picture.vitals
-        if vitals.held > log.head or attempt > log.attempt:
-            await log.refresh()
-        if vitals.held > log.head or attempt > log.attempt or vitals.forked:
-            return self._break(f"the run holds command {vitals.held} of attempt {attempt}")
-        if attempt != log.attempt:
+        await self._check_against_tree()
+        if self.broken or attempt != log.attempt:
             return True
         if vitals.applied > log.saved and not self._alone and not self._awaiting:
             self._wanted.clear()
@@ -139,6 +145,13 @@ class Recorder:
             await log.seal(attempt)
         return True
 
+    async def _check_against_tree(self) -> None:
+        log, attempt, vitals = self._log, self._picture.attempt, self._picture.vitals
+        if vitals.held > log.head or attempt > log.attempt:
+            await log.refresh()
+        if vitals.held > log.head or attempt > log.attempt or vitals.forked:
+            self._break(f"the run holds command {vitals.held} of attempt {attempt}")
+
     async def _save(self, attempt: int, after: int, last: int) -> None:
         args = {"after": after, "last": last}
         merged, ranks = await ask_nodes(self._fanout, attempt, outcomes.PATH, args, self._patience_s)
@@ -150,9 +163,9 @@ class Recorder:
             whole = ranks == self._picture.everyone
             await self._log.save_outcomes(attempt, outcomes.read_outcomes(merged, after, whole))
 
-    def _break(self, evidence: str) -> bool:
+    def _break(self, evidence: str) -> None:
         self.broken = (
             f"the command log has been lost or rolled back ({evidence}, and the log ends at {self._log.head}); "
             "commands are refused until the gateway is started on the newest copy of the log"
         )
-        return True
+        self._wake.set()

@@ -91,7 +91,7 @@ class Budget:
         self.step_s += (step_s - self.step_s) / 8 if self.step_s else step_s
 
     def commands_affordable(self) -> int:
-        credit_s = self.commands.credit_s - self._commands_voted * self._command_s
+        credit_s = self.commands.credit_s - (self._commands_voted + self._commands_run) * self._command_s
         return 0 if credit_s < 0 else 1 + int(credit_s / max(self._command_s, 1e-6))
 
     def count_commands(self, count: int) -> None:

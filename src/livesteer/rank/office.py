@@ -62,12 +62,12 @@ class Office:
     def _call(self, request: tree.Message, timeout_s: float, patient: bool = False) -> Any:
         """Try the gateways in turn. Unless `patient`, give up early if nothing listens at any of them."""
         gateways, started, refusals = self.cluster.gateways, monotonic(), 0
-        reason = "no time"
+        reason, patience_s = "no time", 2.0
         while (left_s := started + timeout_s - monotonic()) > 0:
             address = gateways[self._turn % len(gateways)].tree
             try:
                 messages = [tree.Hello(self.cluster.secret, ""), request]
-                verdict = link.exchange(address, messages, _verdicts, min(left_s, timeout_s / min(len(gateways), 2)))
+                verdict = link.exchange(address, messages, _verdicts, min(left_s, patience_s))
                 if not isinstance(verdict, tree.Denied):
                     return verdict
                 if verdict.final:
@@ -78,5 +78,6 @@ class Office:
                 if not patient and refusals >= len(gateways) and monotonic() - started > 1.0:
                     break
             self._turn += 1
+            patience_s *= 1.5
             sleep(0.05)
         raise Unavailable(f"no gateway of this run answered ({reason}); start one, so that the log can be read")

@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import os
 import socket
+from binascii import crc_hqx
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from time import thread_time
@@ -140,6 +141,7 @@ class Steering:
     def react(self, effect: str, reaction: Callable[[], Any]) -> None:
         """Run `reaction` on all ranks straight after a command with this effect. It ends that step's commands."""
         self._reactions[effect] = reaction
+        self._voter.habits = crc_hqx(" ".join(sorted(self._reactions)).encode(), 0)
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64) -> np.ndarray:
         """Borrow an array that can be published with no copy. Once it is published, its interiors must not change."""
@@ -185,7 +187,7 @@ class Steering:
             compare(self._comm, self._objects.values())
         if not self._ledger.pending:
             return _NOTHING
-        limit = voter.budget.commands_affordable() if self._counted else 0
+        limit = voter.budget.commands_affordable()
         return self._apply_batch(min(voter.ballot.frontier, self._ledger.applied + limit), closing=False)
 
     def publish(self, step: int, time: float) -> None:

@@ -24,6 +24,7 @@ _VALUE, _ELAPSED, _COST, _COMMANDS, _FRAMES, _BEYOND_WAIT, _WAIT, _ACTIVITY, _BU
 )
 _OWN = _DECLARED + 1
 _VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
+_HABITS = 1 << 16
 _DRIFT_STEPS = 4  # how far ranks may drift before a ballot of the library's own makes one wait
 _SLOW_STEP_S = 1.0
 
@@ -34,6 +35,7 @@ class Voter:
         self.ballots_s = self._commands_s = self._frames_s = 0.0
         self._node_commands_s = self._node_frames_s = 0.0
         self.published = 0
+        self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
         self.declared = self.any_declared = False  # something that the ranks have not compared yet
         self._ledger, self._comm, self._writer = ledger, comm, writer
         self._votes = np.zeros(_OWN + Ballot.WIDTH)
@@ -85,8 +87,8 @@ class Voter:
             self._wait_s,
             -activity,
             budget,
-            step,
-            -step,
+            step * _HABITS + self.habits,
+            -(step * _HABITS + self.habits),
             -self.declared,
             *self.ballot.cast(),
         )
@@ -99,7 +101,12 @@ class Voter:
         votes, budget, now = self._votes.tolist(), self.budget, monotonic()
         slack_s, self._wait_s = self._wait_s - votes[_WAIT], now - self._cast_at if waited else 0.0
         if votes[_FIRST] != -votes[_LAST]:
-            raise UsageError(f"ranks gave apply steps from {votes[_FIRST]:.0f} to {-votes[_LAST]:.0f} at one boundary")
+            first, last = int(votes[_FIRST] // _HABITS), int(-votes[_LAST] // _HABITS)
+            raise UsageError(
+                "ranks have called react for different effects; call it alike on all of them"
+                if first == last
+                else f"ranks gave apply steps from {first} to {last} at one boundary"
+            )
         self.any_declared = votes[_DECLARED] < 0
         if votes[_BUDGET] < math.inf:
             budget.budget = votes[_BUDGET]
