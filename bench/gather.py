@@ -3,7 +3,8 @@
     python -m bench.gather --gb 2 --witness
     python -m bench.gather --connection run/connection.json --step-log steps --witness
 
-Quiet spans and gathering spans alternate within one run and one load. Every gather is checked: its patches must tile
+Quiet spans and gathering spans alternate within one run and one load, which has no commands, since those would change
+the solver's work. Every gather is checked: its patches must tile
 the domain, and with --witness every cell must hold the number of the gather's step.
 """
 
@@ -104,6 +105,10 @@ def peak_memory(pids: dict[str, list[int]]) -> Iterator[dict[str, int]]:
         watcher.join()
 
 
+def cpu_seconds(pids: list[int]) -> float:
+    return round(sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids), 1)
+
+
 def step_ms(steps: Steps, span: Span, cycle: int) -> float:
     """Over whole regrid cycles, where the span holds one."""
     first, last = steps.between(*span)
@@ -141,13 +146,16 @@ def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str,
 @click.option("--gateways", type=click.IntRange(1), default=1)
 @click.option("--placement", type=click.Choice(["spare", "shared"]), default="spare", help="Agents' cores.")
 @click.option("--regrid-every", type=click.IntRange(1), default=4)
+@click.option("--work", type=click.FloatRange(1), default=1.0, help="Saltmarsh's. At 1 it is bound by memory.")
 @click.option("--streams", type=click.IntRange(1), help="By default the client chooses.")
 @click.option("--rate", type=click.FloatRange(1), default=400.0, help="The other clients' queries a second.")
 @click.option("--span", "span_s", type=click.FloatRange(0.1), default=4.0, help="Seconds in each span.")
 @click.option("--rounds", type=click.IntRange(1), default=3)
 @click.option("--duration", "duration_s", type=float, help="Of the load. Raise it for gathers that outlast a span.")
 def main(connection: Path | None, step_log: Path | None, gb: float, one_field: bool, **options: Any) -> None:
-    sizes = {name: options[name] for name in ("nodes", "ranks_per_node", "gateways", "placement", "regrid_every")}
+    sizes = {
+        name: options[name] for name in ("nodes", "ranks_per_node", "gateways", "placement", "regrid_every", "work")
+    }
     setting, seed = (
         Setting(patches=max(32, round(gb * 1e9 / (64 * 64 * 8))), patch_size=64, **sizes),
         secrets.randbits(31),
@@ -159,7 +167,7 @@ def main(connection: Path | None, step_log: Path | None, gb: float, one_field: b
         rate=options["rate"],
         witness=options["witness"],
         processes=2,
-        command_rate=4.0 * (not one_field),
+        command_rate=0.0,
     )
     with ExitStack() as stack:
         folder, pids, cores = Path(stack.enter_context(tempfile.TemporaryDirectory())), {}, []
@@ -179,11 +187,16 @@ def main(connection: Path | None, step_log: Path | None, gb: float, one_field: b
 
         with peak_memory(pids) as peaks:
             record = run_load(connection, load, folder / "load", cores, meanwhile)
+        cpu_s = {role: cpu_seconds(pids[role]) for role in ("agent", "gateway") if role in pids}
+        cpu_s["client"] = cpu_seconds([os.getpid()])
         steps = Steps.read(step_log) if step_log else Steps.seen(record)
     if one_field:  # questions about the fields that it lacks were refused at once, and say nothing
-        record.asked = [it for it in record.asked if it.question.field in ("level", "age", "")]
+        record.asked = [it for it in record.asked if it.question.field not in ("speed", "inflow")]
         record.planned = []
-    result = summarise(trial, steps, Waits().add(record, steps), setting.regrid_every) | {"memory_mb": peaks}
+    result = summarise(trial, steps, Waits().add(record, steps), setting.regrid_every) | {
+        "memory_mb": peaks,
+        "cpu_s": cpu_s,
+    }
     click.echo(json.dumps(result))
     if trial.faults:
         raise click.ClickException("a gather was wrong")

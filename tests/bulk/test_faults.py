@@ -6,6 +6,7 @@ import subprocess
 import sys
 from itertools import islice
 
+import numpy as np
 import pytest
 
 import livesteer
@@ -132,3 +133,22 @@ def test_a_frozen_client_loses_its_pin_and_leaves_nothing_that_opens(start, tmp_
         finally:
             client.kill()
     assert not list(tmp_path.glob("age.zarr*"))
+
+
+def test_a_gather_and_a_scatter_go_through_tls(start, tmp_path):
+    cluster = start()
+    argv = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", "1", "-subj", "/CN=gateway"]
+    argv += ["-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem", "-out", "cert.pem"]
+    subprocess.run(argv, cwd=tmp_path, check=True, capture_output=True)
+    cluster.hold("gateway0")
+    argv = [sys.executable, "-m", "livesteer", "gateway", "--dir", cluster.folder]
+    with subprocess.Popen([*argv, "--tls-cert", "cert.pem", "--tls-key", "key.pem"], cwd=tmp_path) as gateway:
+        try:
+            url = cluster.urls[0].replace("http", "https")
+            with livesteer.connect(url, cluster.token, ca=tmp_path / "cert.pem", timeout=TIMEOUT_S) as run:
+                water = run["water"]
+                assert_whole(water.spec, list(water.stream("age")))
+                assert water.scatter("level", np.full((2000, 2000), 7.0)).wait().status == "applied"
+                assert water.mean("level").value == pytest.approx(7.0, abs=0.1)
+        finally:
+            gateway.terminate()

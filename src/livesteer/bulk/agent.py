@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import errno
 import hmac
 import ipaddress
+import logging
 import socket
 from functools import partial
 from typing import TYPE_CHECKING
@@ -14,7 +16,7 @@ from livesteer.bulk import pin, wire
 from livesteer.bulk.depot import Depot
 from livesteer.bulk.holds import Hold, Holds
 from livesteer.bulk.pacing import Pacer
-from livesteer.bulk.port import Caller, Crew, Work
+from livesteer.bulk.port import Caller, Crew, Work, give_way
 from livesteer.model.cluster import split_address
 from livesteer.model.entries import Entry
 from livesteer.model.errors import BadRequest, Unauthorized
@@ -26,6 +28,7 @@ if TYPE_CHECKING:
 STREAMS_MAX = 64
 PORTS = range(8900, 9156)  # off loopback, a firewall needs to know them
 _LOST = "it no longer keeps the step: the gather stalled, the agent restarted, or the ranks needed the memory"
+logger = logging.getLogger(__name__)
 
 
 class AgentBulk:
@@ -39,11 +42,14 @@ class AgentBulk:
 
     async def start(self) -> str:
         """Listen on the interface that leads to the gateways, and return the address."""
-        host, loop = _own_host(self._agent.cluster.gateways[0].tree), asyncio.get_running_loop()
+        agent, loop = self._agent, asyncio.get_running_loop()
+        while not (host := _own_host(agent)):
+            logger.warning("waiting: there is no route to any gateway or to this node's station")
+            await asyncio.sleep(1.0)
         for port in (*(() if ipaddress.ip_address(host).is_loopback else PORTS), 0):
             try:
                 accept = partial(Caller, self._crew, self._admit)
-                self._server = await loop.create_server(accept, self._agent.listen or host, port, backlog=256)
+                self._server = await loop.create_server(accept, agent.listen or host, port, backlog=256)
                 break
             except OSError as error:
                 if not port or error.errno != errno.EADDRINUSE:
@@ -76,6 +82,10 @@ class AgentBulk:
         return partial(self._read, hold, request)
 
     def _read(self, hold: Hold, request: wire.Read, stream: socket.socket) -> None:
+        if self._agent.meter.shared:  # the budget holds it back; what many such streams have in flight adds up
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._pacer.slice_bytes // 2)
+        else:
+            give_way()
         for number in range(request.first, request.end):
             try:
                 head, buffers = hold.cargo.read(number)
@@ -88,10 +98,16 @@ class AgentBulk:
             hold.renew()
 
 
-def _own_host(toward: str) -> str:
-    """Connecting a datagram socket sends nothing, and only chooses a route."""
-    host, port = split_address(toward)
-    family, kind, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0]
-    with socket.socket(family, kind) as probe:
-        probe.connect(address)
-        return probe.getsockname()[0]
+def _own_host(agent: Agent) -> str | None:
+    """Loopback only if every peer is there. Connecting a datagram socket sends nothing, and only chooses a route."""
+    with contextlib.suppress(ValueError):
+        if not ipaddress.ip_address(agent.listen or "").is_unspecified:
+            return agent.listen
+    cluster, hosts = agent.cluster, []
+    for peer in (*(place.tree for place in cluster.gateways), cluster.stations[cluster.home_station(agent.node)]):
+        with contextlib.suppress(OSError):
+            family, kind, _, _, address = socket.getaddrinfo(*split_address(peer), type=socket.SOCK_DGRAM)[0]
+            with socket.socket(family, kind) as probe:
+                probe.connect(address)
+                hosts.append(probe.getsockname()[0])
+    return min(hosts, key=lambda host: ipaddress.ip_address(host).is_loopback, default=None)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import hashlib
 import math
-import os
 import re
 import socket
 import time
@@ -65,14 +64,6 @@ def copy(stream: socket.socket, blob: Blob, write: Callable[[memoryview], object
         left -= len(part)
     if digest.hexdigest() != blob.digest:
         raise Unavailable(f"the bytes of {blob.param} that arrived don't match their SHA-256")
-
-
-def sync(path: Path) -> None:
-    fd = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(fd)
-    finally:
-        os.close(fd)
 
 
 def download_blob(cluster: Cluster, blob: Blob) -> bytes:

@@ -17,7 +17,8 @@ from livesteer.bulk import blobs, wire
 from livesteer.bulk.feed import Feed, in_thread
 from livesteer.bulk.gathered import Gathered, MemorySink
 from livesteer.bulk.remote import Remote
-from livesteer.bulk.transfer import STREAMS_MAX, Chunk, Transfer, incomplete, lease_s, release, streams_for
+from livesteer.bulk.throttle import STREAMS_MAX, Throttle
+from livesteer.bulk.transfer import Chunk, Transfer, incomplete, lease_s, release
 from livesteer.client.session import seconds
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Unavailable
@@ -95,7 +96,7 @@ class _Order:
 
     async def start(self, work: Callable[[], Any]) -> Any:
         try:
-            return await in_thread(work)
+            return await in_thread(work, daemon=False)  # so that it can tidy up after Ctrl-C
         finally:
             self.stop()
 
@@ -112,7 +113,8 @@ class _Order:
             raise incomplete(manifest, manifest.missing)
         with contextlib.suppress(RuntimeError):  # the client has closed
             session.loop.call_soon_threadsafe(session.note, manifest.attempt, manifest.mark.step, manifest.mark.index)
-        self.transfer = Transfer(remote, manifest, self._timeout_s, self._streams or streams_for(manifest, remote.ways))
+        throttle = Throttle(self._streams, self._streams) if self._streams else Throttle.of(manifest, remote.ways)
+        self.transfer = Transfer(remote, manifest, self._timeout_s, throttle)
         if remote.given_up.is_set():
             self.transfer.stop()
         return self.transfer

@@ -28,7 +28,7 @@ if TYPE_CHECKING:
     from livesteer.agent import Agent
 
 _TICK_S = 0.1
-_LINGER_S = 5.0  # after its ranks hold a blob, a node still serves it to those who come late
+_LINGER_S = 2.0  # after its ranks hold a blob, a node still serves it to those who come late
 _RETRY_S_MIN, _RETRY_S_MAX = 0.1, 2.0
 logger = logging.getLogger(__name__)
 

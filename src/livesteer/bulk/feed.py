@@ -69,7 +69,7 @@ class Feed:
         self._run(transfer, deliver)
 
 
-def in_thread(work: Callable[[], Any]) -> asyncio.Future[Any]:
+def in_thread(work: Callable[[], Any], daemon: bool = True) -> asyncio.Future[Any]:
     """Not in the loop's pool, which is small, and which the loop waits for as it closes."""
     result: Future[Any] = Future()
 
@@ -80,5 +80,5 @@ def in_thread(work: Callable[[], Any]) -> asyncio.Future[Any]:
             except BaseException as error:
                 result.set_exception(error)
 
-    threading.Thread(target=run, name="livesteer-bulk", daemon=True).start()
+    threading.Thread(target=run, name="livesteer-bulk", daemon=daemon).start()
     return asyncio.wrap_future(result)

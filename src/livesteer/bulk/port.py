@@ -16,6 +16,7 @@ from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavai
 from livesteer.wire import api, codec, link
 
 OPENING_S = 10.0
+_NICENESS = 10  # not the least priority, at which a busy machine would starve a thread that holds the GIL
 logger = logging.getLogger(__name__)
 
 Work = Callable[[socket.socket], None]  # blocks; a SteeringError that it raises is sent as a Failure
@@ -72,8 +73,14 @@ class Crew:
             done()
 
 
-def refuse(transport: asyncio.Transport, error: SteeringError) -> None:
-    transport.write(link.frame(api.Failure.of(0, error)))
+def give_way() -> None:
+    """Let the event loop have the core before this thread. On Linux, niceness belongs to a thread."""
+    os.nice(_NICENESS)
+
+
+def dismiss(transport: asyncio.Transport, answer: wire.Message | SteeringError) -> None:
+    """An answer that needs no thread."""
+    transport.write(link.frame(api.Failure.of(0, answer) if isinstance(answer, SteeringError) else answer))
     transport.close()
 
 
@@ -112,9 +119,9 @@ class Caller(asyncio.Protocol):
             try:
                 self._open(bytes(first[8 : 8 + size]))
             except SteeringError as error:
-                refuse(self._transport, error)
+                dismiss(self._transport, error)
             except OSError as error:
-                refuse(self._transport, Unavailable(f"the connection could not be served: {error}"))
+                dismiss(self._transport, Unavailable(f"the connection could not be served: {error}"))
 
     def pause_writing(self) -> None:
         if self._plain and not self._plain.is_closing():

@@ -15,7 +15,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from livesteer.bulk import pin, wire
-from livesteer.bulk.port import Caller, Crew, Work, refuse
+from livesteer.bulk.port import Caller, Crew, Work, dismiss, give_way
 from livesteer.bulk.vault import Vault
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import codec
@@ -114,6 +114,7 @@ class Service:
     def _read(self, address: str, request: wire.Read, stream: socket.socket) -> None:
         wire.send(stream, wire.Ready())
         with self.dial_node(address, request) as source:
+            give_way()
             moved = _splice(source, stream)
         self._loop.call_soon_threadsafe(self.gateway.counters.update, {"gather_bytes": moved})
 
@@ -123,21 +124,24 @@ class Service:
 
     def _admit_inner(self, link: Link, data: bytes) -> None:
         try:
-            self._inner.take(link.transport, self._inner_work(wire.decode_inner(data)))
+            work = self._inner_work(wire.decode_inner(data))
+            if isinstance(work, wire.Message):
+                return dismiss(link.transport, work)
+            self._inner.take(link.transport, work)
         except SteeringError as error:
-            refuse(link.transport, error)
+            dismiss(link.transport, error)
         except (*codec.DECODE_ERRORS, OSError):
             link.close()
 
-    def _inner_work(self, request: wire.Fetch | wire.Replicate) -> Work:
+    def _inner_work(self, request: wire.Fetch | wire.Replicate) -> Work | wire.Message:
         vault, blob = self._vault, request.blob
         if isinstance(request, wire.Replicate):
             return lambda stream: self._answer(stream, vault.hold(blob))
         if vault.has(blob):
             elsewhere = self._parent(blob.digest, request.node) if request.node else None
-            return partial(wire.send, message=elsewhere) if elsewhere else partial(vault.send, blob)
+            return elsewhere or partial(vault.send, blob)
         if not request.heal:
-            return partial(wire.send, message=wire.Done())
+            return wire.Done()
         vault.heal(blob)
         raise Unavailable("this gateway lacks the array, and is asking the others for it")
 
@@ -147,6 +151,8 @@ class Service:
         swarm = self._swarms[digest]
         if node in swarm:  # the same array again, and those who had it may have let it go
             swarm.clear()
+        if len(swarm) < _SEEDS:
+            self._inner.check_room()
         self.address_of(node)
         swarm.append(node)
         place = len(swarm) - 1 - _SEEDS

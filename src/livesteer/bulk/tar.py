@@ -16,6 +16,7 @@ from aiohttp import web
 from livesteer.bulk import pin, wire
 from livesteer.bulk.feed import Feed
 from livesteer.bulk.gathered import describe
+from livesteer.bulk.throttle import Throttle
 from livesteer.bulk.transfer import Transfer, incomplete, lease_s
 from livesteer.client.arguments import from_text
 from livesteer.front.http import Options, caller_of
@@ -78,7 +79,7 @@ class TarRoute:
             raise BadRequest(f"a patch takes {largest} bytes, and HTTP carries {PATCH_BYTES_MAX}; use livesteer gather")
         source = _Direct(service, {lot.node: service.address_of(lot.node) for lot in manifest.lots})
         streams = min(max(len(manifest.lots), 2), HELD_BYTES_MAX // max(largest, CHUNK_BYTES))
-        return Transfer(source, manifest, options.timeout, streams)
+        return Transfer(source, manifest, options.timeout, Throttle(min(streams, 4), streams))
 
     async def _send(self, request: web.Request, transfer: Transfer) -> web.StreamResponse:
         manifest, response, count = transfer.manifest, web.StreamResponse(), 0

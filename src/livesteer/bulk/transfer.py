@@ -8,13 +8,14 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import accumulate
+from itertools import accumulate, count
 from time import monotonic
 from typing import Protocol
 
 import numpy as np
 
 from livesteer.bulk import wire
+from livesteer.bulk.throttle import Throttle
 from livesteer.client.reply import Reply, shortfall
 from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unavailable
@@ -22,9 +23,8 @@ from livesteer.wire import api
 
 SILENCE_S = 3.0  # an agent that is short of budget still sends something every second
 STALL_S = 60.0  # a reader that takes no chunk for this long gives up the pin
-STREAMS_MAX = 256
 _STRIPE_CHUNKS_MIN, _STRIPES_PER_STREAM = 8, 4
-_RETRY_S = 0.1
+_RETRY_S, _PROBE_S = 0.1, 0.25
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,12 +64,6 @@ def lease_s(timeout_s: float) -> float:
     return min(max(timeout_s, wire.LEASE_S_MIN), wire.LEASE_S_MAX)
 
 
-def streams_for(manifest: wire.Manifest, ways: int) -> int:
-    """Agents on the ranks' cores may each give only a trickle, and the budget is spent best when all give at once."""
-    nodes = len(manifest.lots)
-    return min(nodes, 128) if manifest.shared else min(max(nodes, 4 * ways), 16 * ways, 128)
-
-
 def incomplete(manifest: wire.Manifest, gaps: list[api.Gap]) -> Incomplete:
     mark = manifest.mark
     answer = api.Reply(0, manifest.attempt, mark.step, mark.time, mark.index, {"value": None}, gaps)
@@ -85,34 +79,34 @@ def release(source: Source, manifest: wire.Manifest) -> None:
 class Transfer:
     """`deliver` is called from many threads at once. While it blocks, its stream's sender is held back."""
 
-    def __init__(self, source: Source, manifest: wire.Manifest, timeout_s: float, streams: int) -> None:
-        self.manifest, self.streams = manifest, streams
+    def __init__(self, source: Source, manifest: wire.Manifest, timeout_s: float, throttle: Throttle) -> None:
+        self.manifest, self._throttle = manifest, throttle
         self.done_bytes = self.resumed = 0
         self.stopped = threading.Event()
         self._source, self._timeout_s = source, timeout_s
         self._dtypes = wire.table_dtype(manifest.spec), manifest.dtype
-        self._stripes = _stripes(manifest.lots, streams)
+        self._stripes = _stripes(manifest.lots, throttle.most)
         self._lock = threading.Lock()
         self._open: set[socket.socket] = set()
+        self._threads: list[threading.Thread] = []
         self._working, self._moved_at = 0, monotonic()
+        self._turns = count()
         self._gaps: dict[str, api.Gap] = {}
         self._error: BaseException | None = None
 
     def run(self, deliver: Callable[[Chunk], None], tick: Callable[[], None] = lambda: None) -> None:
         """Blocks until every chunk is delivered, or raises. Either way the pin is released and the threads are gone."""
-        self._working = count = min(self.streams, len(self._stripes))
-        threads = [threading.Thread(target=self._work, args=(n, deliver), daemon=True) for n in range(count)]
-        keeper = threading.Thread(target=self._keep, daemon=True)
         try:
-            for thread in (*threads, keeper):
-                thread.start()
-            while count and not self.stopped.wait(0.1):
+            while not self._throttle.calibrated and not self.stopped.is_set():
+                self._renew()
+            self._staff(deliver)
+            threading.Thread(target=self._keep, args=(deliver,), daemon=True).start()
+            while self._threads and not self.stopped.wait(0.1):
                 tick()
         finally:
             self._halt()
-            for thread in threads:
-                if thread.ident:
-                    thread.join()
+            for thread in self._threads:
+                thread.join()
             release(self._source, self.manifest)
         tick()
         if self._error:
@@ -132,29 +126,47 @@ class Transfer:
             for stream in self._open:
                 wire.interrupt(stream)
 
-    def _keep(self) -> None:
-        manifest = self.manifest
-        while not self.stopped.wait(min(lease_s(self._timeout_s) / 5, 2.0)):
-            if monotonic() - self._moved_at > (stall_s := max(STALL_S, 2 * self._timeout_s)):
+    def _staff(self, deliver: Callable[[Chunk], None]) -> None:
+        with self._lock:
+            self._threads = [thread for thread in self._threads if thread.is_alive()] or self._threads[:1]
+            for _ in range(min(self._throttle.allowed - self._working, len(self._stripes))):
+                if not self.stopped.is_set():
+                    thread = threading.Thread(target=self._work, args=(next(self._turns), deliver), daemon=True)
+                    thread.start()
+                    self._threads.append(thread)
+                    self._working += 1
+
+    def _renew(self) -> None:
+        manifest, began = self.manifest, monotonic()
+        with contextlib.suppress(OSError, SteeringError):
+            self._source.keep(wire.Keep(manifest.gather, manifest.attempt, manifest.mark.serial))
+        self._throttle.observe(monotonic() - began, self._working)
+
+    def _keep(self, deliver: Callable[[Chunk], None]) -> None:
+        manifest, stall_s = self.manifest, max(STALL_S, 2 * self._timeout_s)
+        while not self.stopped.wait(_PROBE_S if self._throttle.adapts else min(lease_s(self._timeout_s) / 5, 2.0)):
+            if monotonic() - self._moved_at > stall_s:
                 reason = f"no chunk was taken for {stall_s:g} s, so the step was let go"
                 return self.stop(incomplete(manifest, [_gap(lot, reason) for lot in manifest.lots]))
-            with contextlib.suppress(OSError, SteeringError):
-                self._source.keep(wire.Keep(manifest.gather, manifest.attempt, manifest.mark.serial))
+            self._renew()
+            self._staff(deliver)
 
     def _work(self, turn: int, deliver: Callable[[Chunk], None]) -> None:
         try:
-            while not self.stopped.is_set():
-                with self._lock:
-                    if not self._stripes:
-                        break
-                    stripe = self._stripes.popleft()
+            while stripe := self._next_stripe():
                 turn = self._carry(stripe, turn, deliver)
         except BaseException as error:
             self.stop(error)
+
+    def _next_stripe(self) -> _Stripe | None:
+        """None ends the calling thread."""
         with self._lock:
+            if self._stripes and self._working <= self._throttle.allowed and not self.stopped.is_set():
+                return self._stripes.popleft()
             self._working -= 1
             if not self._working:
                 self.stopped.set()
+            return None
 
     def _carry(self, stripe: _Stripe, turn: int, deliver: Callable[[Chunk], None]) -> int:
         """Read a stripe to its end by whichever way works, and return that way's turn."""

@@ -26,6 +26,7 @@ import numpy as np
 
 from livesteer import commands
 from livesteer.bulk import blobs, wire
+from livesteer.log.sqlite import sync_folder
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable, UsageError
 from livesteer.model.spec import ObjectSpec
@@ -174,7 +175,7 @@ class Vault:
         finally:
             Path(draft).unlink(missing_ok=True)
         for folder in (self._folder, self._folder.parent):
-            blobs.sync(folder)
+            sync_folder(folder)
 
     async def _secure(self, blob: Blob) -> np.ndarray:
         await self.hold(blob)
