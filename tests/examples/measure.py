@@ -1,8 +1,9 @@
 """What steering adds to the step time of ANUGA, and of a code whose ranks drift.
 
-    python -m tests.examples.measure anuga|drifting RANKS ROUNDS [OPTIONS OF THE SIMULATION]
+    python -m tests.examples.measure anuga|drifting|drifting-own RANKS ROUNDS [OPTIONS OF THE SIMULATION]
 
-Bare and steered runs alternate. One client sends 50 queries and 5 commands a second to each steered run.
+Bare and steered runs alternate. One client sends 50 queries and 5 commands a second to each steered run. The
+commands are stock ones, or with drifting-own the simulation's own.
 """
 
 import itertools
@@ -26,6 +27,8 @@ def request(run, name, turn):
         if turn % 10 == 0:
             return run["inlet"].set(flow=20.0)
         return run["triangles"].max("speed") if turn % 2 else run["triangles"].values("stage", (0, 90, 100, 110))
+    if turn % 10 == 0 and name == "drifting-own":
+        return run["grid"].note("")
     if turn % 10 == 0:
         return run["grid"].add("count", 1, region=(0.9, 0.4, 1.1, 0.6))
     return run["grid"].max("age") if turn % 2 else run["grid"].window("count")
@@ -50,8 +53,9 @@ def steered(name, command, ranks):
 
 
 def main(name, ranks, rounds, *options):
-    os.environ.update(ONE_THREAD, PYTHONPATH=str(EXAMPLES / "anuga"))
-    command = simulation("river_timed" if name == "anuga" else name, *options)
+    paths = filter(None, [os.environ.get("PYTHONPATH"), str(EXAMPLES / "anuga")])
+    os.environ.update(ONE_THREAD, PYTHONPATH=os.pathsep.join(paths))
+    command = simulation("river_timed" if name == "anuga" else "drifting", *options)
     results = []
     for _ in range(int(rounds)):
         output = subprocess.check_output(under_mpi([*command, "--bare"], int(ranks), ["bare"]))

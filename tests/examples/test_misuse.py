@@ -1,0 +1,203 @@
+"""A modeller's mistakes get an error that names the cause, and the reference's examples run."""
+
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer import Field, Param, UsageError
+from livesteer.launch import LocalCluster
+from tests.examples.support import blocks
+from tests.support import wait_until
+
+MESH = {"domain": (0, 0, 2, 1), "cells": (8, 4), "fields": {"u": "m"}}
+
+
+class Threads:
+    """One rank of a communicator of threads."""
+
+    def __init__(self, rank, slots, barrier):
+        self.rank, self.size, self._slots, self._barrier = rank, len(slots), slots, barrier
+
+    def _share(self, value):
+        self._slots[self.rank] = value
+        self._barrier.wait()
+        everyones = list(self._slots)
+        self._barrier.wait()
+        return everyones
+
+    def minimum(self, values):
+        values[:] = np.min(self._share(values.copy()), axis=0)
+
+    def broadcast(self, data, root):
+        return self._share(data)[root]
+
+
+def on_three_ranks(at_step, agree=True, steps=30):
+    """Runs `at_step(steering, rank, step)` before each boundary. Returns each rank's error, or its last step."""
+    slots, barrier = [None] * 3, threading.Barrier(3, timeout=60)
+
+    def rank_main(rank):
+        try:
+            with livesteer.attach(Threads(rank, slots, barrier)) as steering:
+                for step in range(1, steps + 1):
+                    time.sleep(0.01)
+                    step = at_step(steering, rank, step) or step
+                    if agree:
+                        steering.agree(1.0)
+                    steering.apply(step)
+                    steering.publish(step, 0.0)
+        except UsageError as error:
+            return str(error)
+        return step
+
+    with ThreadPoolExecutor(3) as threads:
+        return list(threads.map(rank_main, range(3)))
+
+
+def flush(target, amount: float = 1.0):
+    pass
+
+
+@pytest.mark.parametrize("agree", [True, False], ids=["agree", "own ballot"])
+@pytest.mark.parametrize(
+    ("options", "later", "cause"),
+    [
+        ({"cells": (4, 8)}, None, "cells is [8, 4] on rank 1, and [4, 8] on rank 2"),
+        ({"fields": {"u": "ft"}}, None, "fields.u.unit is 'm' on rank 1, and 'ft' on rank 2"),
+        ({"regions": {"bay": (0, 0, 1, 1)}}, None, "rank 2 has regions.bay, and rank 1 does not"),
+        ({}, lambda mesh: mesh.command(flush), "rank 2 has commands.flush, and rank 1 does not"),
+        ({}, lambda mesh: mesh.view("volume", "saltmarsh.views:Volume"), "rank 2 has views.volume"),
+    ],
+    ids=["cells", "unit", "region", "command", "view"],
+)
+def test_declarations_that_differ_stop_every_rank(options, later, cause, agree):
+    meshes = {}
+
+    def declare(steering, rank, step):
+        if step == 1 and rank:
+            meshes[rank] = steering.mesh("grid", **MESH | (options if rank == 2 else {}))
+        if step == 5 and rank == 2 and later:
+            later(meshes[rank])
+
+    errors = on_three_ranks(declare, agree)
+    assert all("ranks declare 'grid' differently" in error and cause in error for error in errors), errors
+
+
+def test_objects_may_live_on_some_ranks_and_arrive_late():
+    def declare(steering, rank, step):
+        if step == 1:
+            steering.parameters(f"own{rank}", value=Param(float(rank)))
+        if step == 2 + 3 * rank:
+            steering.mesh("grid", **MESH).command(flush)
+
+    assert on_three_ranks(declare, steps=12) == [12] * 3
+
+
+def test_ranks_at_different_steps_all_hear_of_it():
+    errors = on_three_ranks(lambda steering, rank, step: step + (rank == 1 and step > 3))
+    assert errors == ["ranks gave apply steps from 4 to 5 at one boundary"] * 3
+
+
+def test_a_boundary_inside_a_rollback_is_refused():
+    steering = livesteer.attach()
+    steering.apply(1)
+    with pytest.raises(UsageError, match="outside any rollback"):
+        steering.apply(1)
+    with pytest.raises(UsageError, match=r"must follow apply\(2\)"):
+        steering.publish(2, 0.0)
+    steering.close()
+    with pytest.raises(UsageError, match="after close"):
+        steering.apply(2)
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ({"domain": (0, 2, 0, 1)}, "a low corner then a high one"),
+        ({"levels": 0}, "levels of grid must be a whole number, 1 or more"),
+        ({"ghosts": 0.5}, "ghosts of grid must be a whole number"),
+        ({"fields": {"u": np.zeros(3)}}, "a unit or a livesteer.Field"),
+        ({"fields": {"u": Field(dtype="complex128")}}, "real numbers"),
+        ({"fields": {"u": "m", "w": Field(derive="__main__:twice", inputs=("u",))}}, "agents can import"),
+        ({"fields": {"u": "m", "w": Field(derive="numpy:twice", inputs=("u",))}}, "cannot load 'numpy:twice'"),
+    ],
+)
+def test_a_wrong_declaration_is_refused_at_once(options, cause):
+    with pytest.raises(UsageError, match=cause):
+        livesteer.attach().mesh("grid", **MESH | options)
+
+
+@pytest.mark.parametrize(
+    ("mistake", "cause"),
+    [
+        (lambda mesh: mesh.set_layout(0, (0, 0), (4, 8)), "outside the domain's .* x first"),
+        (lambda mesh: mesh.set_layout(0, (0, 0), (1.5, 1.0)), "whole cells"),
+        (lambda mesh: mesh.set_layout(1, (0, 0), (8, 4)), "declared levels"),
+        (lambda mesh: mesh.__setitem__("u", np.zeros((4, 8), np.float32)), r"Field\(dtype='float32'\)"),
+        (lambda mesh: mesh.__setitem__("u", [[0.0] * 8] * 4), "must be a NumPy array"),
+        (lambda mesh: mesh.__setitem__("v", np.zeros((4, 8))), "no field 'v'"),
+    ],
+)
+def test_a_wrong_layout_or_array_is_refused_at_once(mistake, cause):
+    with pytest.raises(UsageError, match=cause):
+        mistake(livesteer.attach().mesh("grid", **MESH))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("misuse"), nodes=1, saltmarsh=None) as cluster:
+        yield cluster
+
+
+def keep_stepping(steering, change, steps=10**9):
+    def advance():
+        time.sleep(0.03)
+        change()
+        steering.agree(1.0)
+        steering.apply(steering.step + 1)
+        steering.publish(steering.step, 0.0)
+        return steering.step >= steps
+
+    wait_until(advance)
+
+
+@pytest.mark.parametrize(
+    ("lent", "static", "cause"),
+    [(True, False, "written to after it was published"), (False, True, r"is static, .* call grid.edit\('u'\)")],
+    ids=["lent", "static"],
+)
+def test_a_write_to_a_published_array_needs_edit(cluster, lent, static, cause):
+    steering = livesteer.attach(folder=cluster.folder, node="node0")
+    mesh = steering.mesh("grid", **MESH | {"ghosts": 1, "fields": {"u": Field(static=static)}})
+    mesh.set_layout(0, (0, 0), (8, 4))
+    mesh["u"] = steering.empty((6, 10)) if lent else np.empty((6, 10))
+    mesh["u"].fill(0)
+    keep_stepping(steering, lambda: mesh.edit("u").fill(steering.step), steps=5)
+    keep_stepping(steering, lambda: mesh["u"][:, 0].fill(steering.step), steps=10)  # ghosts are the solver's
+    with pytest.raises(UsageError, match=cause):
+        keep_stepping(steering, lambda: mesh["u"].fill(steering.step))
+
+
+@pytest.mark.parametrize(
+    ("array", "cause"), [(np.zeros((8, 4)), r"needs \(4, 8\), .* x last"), (None, "must be bound")]
+)
+def test_an_array_that_does_not_fit_is_refused_when_it_is_published(cluster, array, cause):
+    steering = livesteer.attach(folder=cluster.folder, node="node0")
+    mesh = steering.mesh("grid", **MESH)
+    mesh.set_layout(0, (0, 0), (8, 4))
+    if array is not None:
+        mesh["u"] = array
+    with pytest.raises(UsageError, match=cause):
+        keep_stepping(steering, lambda: None)
+
+
+def test_the_references_examples_run_steered(tmp_path):
+    use = 'assert dredge(water, Region.parse((0, 0, 100, 400))) == 1 and water["bed"].sum() == -16'
+    (tmp_path / "model.py").write_text(f"{blocks('instrumenting.md', 'python')}\n{use}")
+    done = subprocess.run(["livesteer", "run", "python", "model.py"], cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
