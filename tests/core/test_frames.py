@@ -1,6 +1,7 @@
 """One rank's frames, read as an agent reads them."""
 
 import os
+import tempfile
 import time
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 
 import livesteer
 from livesteer.agent.frames import NodeFrames
-from livesteer.frames import control, pool
+from livesteer.frames import arena, control, pool
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.model import budget
 from livesteer.model.cluster import Cluster
@@ -173,3 +174,16 @@ def test_leftovers_are_swept_and_live_folders_are_not(tmp_path):
     assert live.path.exists() and not dead.exists()
     live.leave()
     assert not live.path.exists()
+
+
+@pytest.mark.parametrize("advice", [arena._MADV_COLLAPSE, 9999])
+def test_large_buffers_are_aligned_and_shared_whether_or_not_huge_pages_are_granted(advice, monkeypatch):
+    monkeypatch.setattr(arena, "_MADV_COLLAPSE", advice)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        scene = Scene(folder)
+        for rows in (20_000, 36_000, 80_000, 6):
+            scene.shape = (rows, 4, 4)
+            level = field(scene.advance(), "level")
+            assert level.shape == scene.shape and (level == scene.step).all() and not level.flags.writeable
+            assert rows == 6 or level.ctypes.data % arena.HUGE_BYTES == 0
+            assert rows == 6 or scene.water["level"].ctypes.data % arena.HUGE_BYTES == 0

@@ -8,14 +8,13 @@ are handed out, so full shared memory is an OSError here and never a SIGBUS in t
 from __future__ import annotations
 
 import errno
-import mmap
-import os
 from collections import defaultdict
 from time import monotonic
 
 import numpy as np
 
-from livesteer.frames.control import ARENA_BYTES, CONTROL_BYTES, SLOTS, Control, Ref
+from livesteer.frames.arena import HUGE_BYTES, Arena
+from livesteer.frames.control import CONTROL_BYTES, SLOTS, Control, Ref
 from livesteer.frames.fence import fence
 
 PINNED_MAX = 6  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
@@ -35,10 +34,9 @@ class Buffer:
 
 class Pool:
     def __init__(self, fd: int, control: Control) -> None:
-        self._fd = fd
         self._control = control
-        self._memory = mmap.mmap(fd, ARENA_BYTES)
-        self._memory.madvise(mmap.MADV_DONTDUMP)
+        self._arena = Arena(fd, writable=True)
+        self._memory = self._arena.memory
         self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
         self._lent: dict[int, Buffer] = {}
         self._slots = self._frames = 0
@@ -50,9 +48,7 @@ class Pool:
         free = self._free[span]
         buffer = self._choose(free, size) or self._carve(span)
         if buffer.committed < size:
-            wanted = min(span, -(-(size + size // 32) // mmap.PAGESIZE) * mmap.PAGESIZE)
-            os.posix_fallocate(self._fd, buffer.offset + buffer.committed, wanted - buffer.committed)
-            buffer.committed = wanted
+            buffer.committed = self._arena.commit(buffer.offset, buffer.committed, min(span, size + size // 32))
         free.remove(buffer)
         self._renew(buffer)
         buffer.holds = 1
@@ -134,7 +130,7 @@ class Pool:
                 idle = buffer.freed[0] < now - _IDLE_S and buffer.freed[1] < self._frames - _IDLE_FRAMES
                 if idle and buffer.committed and self._control.pins[buffer.slot] < now:
                     self._renew(buffer)
-                    self._memory.madvise(mmap.MADV_REMOVE, buffer.offset, buffer.committed)
+                    self._arena.give_up(buffer.offset, buffer.committed)
                     buffer.committed = 0
 
     def _choose(self, free: list[Buffer], size: int) -> Buffer | None:
@@ -152,7 +148,8 @@ class Pool:
         return best
 
     def _carve(self, span: int) -> Buffer:
-        if self._slots == SLOTS or self._end + span > ARENA_BYTES:
+        self._end += -self._end % min(span, HUGE_BYTES)
+        if self._slots == SLOTS or self._end + span > len(self._memory):
             raise OSError(errno.ENOSPC, "too many lent arrays are held; release those that are done with")
         buffer = Buffer(self._slots, self._end, span)
         self._slots += 1

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import mmap
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -11,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.frames import control
+from livesteer.frames.arena import Arena
 from livesteer.frames.control import Control, Head, Ref, Share
 from livesteer.frames.fence import fence
 from livesteer.model.parts import Layout, Packed, Rows, Storage
@@ -30,7 +30,7 @@ class RankReader:
         fd = os.open(path, os.O_RDWR)
         try:
             self.control = Control(fd)
-            self._memory = mmap.mmap(fd, control.ARENA_BYTES, prot=mmap.PROT_READ)
+            self._memory = Arena(fd, writable=False).memory
         finally:
             os.close(fd)
         self.ints, self.floats = self.control.ints, self.control.floats
@@ -60,7 +60,7 @@ class RankReader:
         return all(generations[ref.slot] == ref.generation for ref in refs)
 
     def _bytes(self, ref: Ref) -> bytes:
-        data = self._memory[ref.offset : ref.offset + ref.shape[0]]
+        data = bytes(self._memory[ref.offset : ref.offset + ref.shape[0]])
         self._confirm([ref])
         return data
 
