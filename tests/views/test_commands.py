@@ -1,18 +1,23 @@
 """The stock commands against plain NumPy."""
 
 import copy
+from itertools import zip_longest
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from livesteer import commands
+from livesteer.commands.boxes import Centres
 from livesteer.model import params
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
+from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import interior
+from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
+from livesteer.model.stacks import stacks
 from tests.views.meshes import Cloud, Mesh, carried
 
 
@@ -164,3 +169,29 @@ def test_setting_one_parameter_keeps_the_others():
     ]:
         with pytest.raises(BadRequest, match=cause):
             apply(spec, [None], "set", **args)
+
+
+@pytest.mark.parametrize("shape", [{}, {"dim": 3}, {"ratio": 3}])
+def test_slices_and_masks_select_the_same_cells_when_edges_fall_on_centres(shape):
+    mesh = Mesh([7, len(shape)], **shape)
+    parts, dim = mesh.deal(3), mesh.spec.dim
+    centres = np.concatenate([mesh.centres(patch).reshape(-1, dim) for patch in mesh.patches])
+    checked = 0
+    for _ in range(150):
+        corners = np.sort(centres[mesh.rng.integers(len(centres), size=2)], axis=0)[:, : mesh.rng.integers(2, dim + 1)]
+        corners = np.nextafter(corners, corners + mesh.rng.integers(-1, 2, corners.shape))
+        region = Region(tuple(corners.ravel().tolist()))
+        for part in parts if (corners[0] < corners[1]).all() else ():
+            masks = {
+                row: mask
+                for stack in stacks(mesh.spec, part, region)
+                for row, mask in zip(stack.rows.tolist(), stack.mask, strict=True)
+                if mask.any()
+            }
+            index = Centres(grid_of(mesh.spec), part.layout)
+            rows, cuts = index.select(region.bounds)
+            assert sorted(rows) == sorted(masks) and not (rows and index.misses(region.bounds))
+            for row, cut in zip_longest(rows, cuts, fillvalue=()):
+                assert masks[row][cut].all() and masks[row][cut].size == masks[row].sum()
+            checked += len(cuts)
+    assert checked > 50

@@ -9,14 +9,18 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable
+from functools import cache
 from typing import Any, Protocol
 
 import numpy as np
 
+from livesteer.commands.boxes import Cut, centres_of
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.stacks import Stack, stacks
+
+CHUNK_BYTES = 1 << 17  # stays in a core's cache, and is small enough that malloc keeps its pages
 
 Change = Callable[[Field, np.ndarray, Any], np.ndarray]  # from old values and the command's, to new ones
 
@@ -29,12 +33,16 @@ class Target(Protocol):
     def __setitem__(self, name: str, value: Any) -> None: ...
 
 
+@cache
+def _range_of(dtype: np.dtype) -> tuple[Any, Any]:
+    if dtype.kind == "f":
+        return float(np.finfo(dtype).min), float(np.finfo(dtype).max)
+    return (0, 1) if dtype.kind == "b" else (np.iinfo(dtype).min, np.iinfo(dtype).max)
+
+
 def limits(field: Field, dtype: np.dtype) -> tuple[Any, Any]:
     """What a command may write: the field's range, within its type's."""
-    if dtype.kind == "f":
-        low, high = float(np.finfo(dtype).min), float(np.finfo(dtype).max)
-    else:
-        low, high = (0, 1) if dtype.kind == "b" else (np.iinfo(dtype).min, np.iinfo(dtype).max)
+    low, high = _range_of(dtype)
     if field.low is not None and field.low > low:
         low = field.low if dtype.kind == "f" else math.ceil(field.low)
     if field.high is not None and field.high < high:
@@ -84,14 +92,59 @@ def _write_cells(target: Target, field: str, region: Region, change: Change, val
     return len(rows)
 
 
+def _write_value(target: Target, field: str, value: float, region: Region, change: Change) -> int:
+    """A box of a stacked float64 field, which is most commands, is written by slices and needs no masks."""
+    spec, part = target.spec, target.part()
+    centres = centres_of(grid_of(spec), part.layout)
+    if centres.misses(region.bounds):
+        return 0
+    storage = part.fields[field]
+    if not (region.is_box and isinstance(storage, np.ndarray) and storage.dtype == np.float64):
+        return _write_cells(target, field, region, change, lambda stack: value)
+    rows, cuts = centres.select(region.bounds)
+    if not rows:
+        return 0
+    index = np.array(rows)
+    storage = target.edit(field, index)
+    if spec.ghosts:
+        storage = storage[(slice(None), *[slice(spec.ghosts, -spec.ghosts)] * spec.dim)]
+    declared = spec.fields[field]
+    if change is _added:
+        most = max(CHUNK_BYTES * len(storage) // storage.nbytes, 1)
+        for first in range(0, len(rows), most):
+            _add_to_rows(declared, storage, index[first : first + most], cuts[first : first + most], value)
+    else:
+        low, high = limits(declared, storage.dtype)
+        value = value if low < value < high else _replaced(declared, np.zeros(()), value).item()
+        for row, cut in zip(rows, cuts, strict=False):
+            storage[(row, *cut)] = value
+        storage[index[len(cuts) :]] = value
+    return len(rows)
+
+
+def _add_to_rows(field: Field, storage: np.ndarray, rows: np.ndarray, cuts: list[Cut], value: float) -> None:
+    cells, (low, high) = storage[rows], limits(field, storage.dtype)
+    views = [cells[(place, *cut)] for place, cut in enumerate(cuts)]
+    views.append(cells[len(cuts) :])
+    farthest = float((np.maximum if value > 0 else np.minimum).reduce(cells, None)) + value
+    if value and (farthest < high if value > 0 else farthest > low):
+        for view in views:
+            view += value
+    else:
+        with np.errstate(all="ignore"):
+            for view in views:
+                view[...] = _added(field, view, value)
+    storage[rows] = cells
+
+
 def set_cells(target: Target, field: str, value: float, region: Region) -> int:
     """Set a field in a region."""
-    return _write_cells(target, field, region, _replaced, lambda stack: value)
+    return _write_value(target, field, value, region, _replaced)
 
 
 def add_to_cells(target: Target, field: str, value: float, region: Region) -> int:
     """Add to a field in a region, stopping at the field's limits."""
-    return _write_cells(target, field, region, _added, lambda stack: value)
+    return _write_value(target, field, value, region, _added)
 
 
 def scatter_cells(target: Target, field: str, values: np.ndarray, region: Region) -> int:

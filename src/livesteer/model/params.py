@@ -270,4 +270,10 @@ _CHECKS: dict[Any, Callable[[ObjectSpec, str, Param, Any], Any]] = {
     "shape": _shape,
     "array": check_array,
 }
-_BINDS: dict[Any, Callable[[Any], Any]] = {"region": Region.parse, "point": Point, "array": np.asarray, "shape": tuple}
+
+
+def _bind_region(wire: Any) -> Region:
+    return Region(tuple(wire)) if type(wire) is list else Region.parse(wire)
+
+
+_BINDS: dict[Any, Callable[[Any], Any]] = {"region": _bind_region, "point": Point, "array": np.asarray, "shape": tuple}

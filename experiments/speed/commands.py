@@ -1,0 +1,70 @@
+"""What a stock command costs one rank, from its mailbox to its outcome: `python -m experiments.speed.commands`.
+
+"Cold" times one command a step after 100 MB of other work, and "storm" 50 in one step.
+"""
+
+from __future__ import annotations
+
+import tempfile
+import time
+
+import numpy as np
+
+import livesteer
+from livesteer.agent.staging import Stager
+from livesteer.frames.mailbox import Mailbox
+from livesteer.model.budget import Budget
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Command, Entry, Script, chain, genesis
+from livesteer.rank.comm import Alone
+from livesteer.rank.opening import Opening, Source
+from livesteer.wire import codec
+
+SIDE, CELLS = 22, 32
+BOXES = {"elsewhere": (30, 30, 34, 34), "1 patch": (0.2, 0.2, 0.7, 0.7), "25": (0.5, 0.5, 4.5, 4.5)}
+BOXES["all 484"] = (0, 0, 30, 30)
+
+
+def main(folder: str) -> None:
+    Budget.frame_due = lambda self, news: True
+    Budget.commands_affordable = lambda self: 1000
+    cluster = Cluster("run", "", [], [], [], shm_dir=folder)
+    steering = livesteer.Steering(Alone(), Opening(Script("run"), None, 1, cluster), Source(None, None), "n")
+    fields = {"inflow": livesteer.Field("mm/h", static=True, low=-1e6, high=1e6)}
+    water = steering.mesh("water", domain=(0, 0, 88, 88), cells=(88 * CELLS, 88 * CELLS), fields=fields)
+    lo = np.indices((SIDE, SIDE)).reshape(2, -1).T * CELLS
+    water.set_layout(np.zeros(len(lo)), lo, lo + CELLS)
+    water["inflow"] = steering.empty((len(lo), CELLS, CELLS))
+    stager, other, random = Stager(Mailbox(cluster.node_dir("n"))), np.zeros(12_000_000), np.random.default_rng(1)
+    digest, step = genesis("run"), 0
+
+    def cost_us(name: str, box: tuple[float, ...], count: int) -> float:
+        nonlocal digest, step, other
+        entries = []
+        for index in range(stager.last + 1, stager.last + 1 + count):
+            shift = np.tile(random.integers(8, size=2), 2) * (box[2] < 30)
+            args = {"field": "inflow", "value": 1.0, "region": (np.array(box, float) + shift).tolist()}
+            body = codec.encode(Command(water.key, name, args, "user", "client", index, time.time(), stock=True))
+            entries.append(Entry(index, body, digest := chain(digest, body)))
+        stager.stage(entries)
+        step += 1
+        other += 1
+        started = time.thread_time()
+        steering.agree(1.0)
+        steering.apply(step)
+        spent_s = time.thread_time() - started
+        assert steering.index == stager.last
+        steering.publish(step, 0.0)
+        stager.follow(steering.index)
+        return spent_s * 1e6
+
+    idle = np.median([cost_us("add", (), 0) for _ in range(30)])
+    for name in ("add", "set"):
+        for label, box in BOXES.items():
+            cold, storm = (np.median([cost_us(name, box, count) for _ in range(15)]) - idle for count in (1, 50))
+            print(f"{name} {label:10} cold {cold:6.0f} us, storm {storm / 50:7.1f} us each")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
+        main(scratch)
