@@ -44,9 +44,10 @@ class Network:
 
     def reset(self, host: str) -> None:
         """Break every connection of a host, and lose what is on the way."""
-        for end in [end for end in self.ends if host in (end.host, end.peer.host)]:
-            end.outbound.clear()
-            end.hang_up(ConnectionResetError())
+        for end in [end for end in self.ends if host in (end.host, end.peer.host) and end.opened]:
+            for side in (end, end.peer):
+                side.outbound.clear()
+                side.hang_up(ConnectionResetError())
 
     def delay(self, source: str, target: str) -> float:
         extra_s = self.slow.get(source, 0.0) + self.slow.get(target, 0.0)
@@ -102,6 +103,10 @@ class End(asyncio.Transport):
         self._protocol: Any = None
         self._early: list[Callable[[], None]] = []  # what came before the process had taken the connection
         self._sending = self._lost = False
+
+    @property
+    def opened(self) -> bool:
+        return bool(self._protocol and self.peer._protocol)
 
     def attach(self, protocol: Any) -> Any:
         self._protocol = protocol

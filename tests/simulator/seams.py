@@ -146,10 +146,10 @@ def _descriptors(world: World) -> list[Any]:
 
 
 def _marks(world: World) -> list[Any]:
-    mark = world.mark
+    mark, parents = world.mark, {}
 
     def linked(uplink: Uplink, link: Any, address: str) -> None:
-        mark("station change", address != uplink._addresses[0])
+        mark("station change", parents.setdefault(uplink, address) != address and address != uplink._addresses[0])
 
     def submitted(draft: Draft, submission: Any) -> None:
         known = draft.state.clients.get(submission.client)

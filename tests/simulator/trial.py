@@ -11,6 +11,7 @@ from random import Random
 from tests.simulator import checks
 from tests.simulator.checks import require
 from tests.simulator.loop import Violation
+from tests.simulator.scripts import split_history
 from tests.simulator.toy import PATCHES, Checkpoint
 from tests.simulator.users import User
 from tests.simulator.world import Shape, World
@@ -111,7 +112,7 @@ class Trial:
         kinds += [self._lose_log_calls] if self.world.shape.gateways > 1 else []
         kinds = self.random.sample(kinds, self.random.randint(2, len(kinds)))
         if self.world.shape.gateways == 1 and self.random.random() < 0.2:
-            kinds = [kind for kind in kinds if kind != self._crash_ranks] + [self._roll_back] * 2
+            kinds = [kind for kind in kinds if kind != self._crash_ranks] + [self._roll_back, self._split_history]
         return kinds
 
     def _inject(self, kind: Callable[[], Undo]) -> None:
@@ -190,6 +191,18 @@ class Trial:
         world.roll_back(max(len(world.disk.records) - self.random.choice((1, 2, 4, 1000)), 0))
         return lambda: world.start("gateway0")
 
+    def _split_history(self) -> Undo:
+        world = self.world
+        if not world.users[0].run or not self._loaded:
+            return None
+        self._loaded = False
+        world.run(0.5)
+        split_history(world, f"user{len(world.users)}")
+        self._loaded = True
+        for user in world.users:
+            self._work(user, 0.3)
+        return None
+
     def _prove_life(self) -> None:
         """Every doubt is settled, and each client gets a whole answer and has a new command applied."""
         world = self.world
@@ -198,11 +211,17 @@ class Trial:
         self._loaded = False
         self._until(world.is_whole, "some gateway can't reach all ranks", deadline)
         self._until(lambda: all(user.run for user in world.users), "a client can't connect", deadline)
-        self._until(self._all_settled, "a command is in doubt or not applied", deadline)
+        while not self._all_settled():  # a regrid ends a step's batch, so a backlog may take many steps
+            applied = self._applied()
+            self._until(lambda: self._all_settled() or self._applied() > applied, "a command is left", deadline)  # noqa: B023
+            deadline = max(deadline, world.now + HEALED_S)
         calls = [(user.ask(timeout_s=HEALED_S), user.send(timeout_s=HEALED_S)) for user in world.users]
         self._until(lambda: all(a.finished and s.outcome for a, s in calls), "a new call has not ended", deadline)
         for asked, _ in calls:
             require(asked.reply and asked.reply.complete, "not whole", f"after healing: {asked}")
+
+    def _applied(self) -> int:
+        return self.world.job.ranks[0].steering.index
 
     def _all_settled(self) -> bool:
         return all(sent.outcome or sent.refused for user in self.world.users for sent in user.sent)

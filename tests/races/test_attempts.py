@@ -1,0 +1,180 @@
+"""Races between one attempt and the next, and with a log that has gone back."""
+
+from __future__ import annotations
+
+from livesteer.log import CommandLog
+from tests.races.support import acked, answered, outcome, restart_ranks
+from tests.simulator.checks import history
+from tests.simulator.scripts import split_history
+from tests.simulator.seams import watch
+
+
+def test_an_old_attempts_outcome_arrives_after_the_new_one_has_loaded_the_log(boot):
+    # The new attempt was told that the command has no step yet, so the old step must not be saved.
+    world = boot(gateways=2)
+    world.kill("gateway0")
+    user, thaws = world.user("ann", gateways=(1,)).ready(), []
+    world.run(2)
+    with watch(CommandLog, "save_outcomes", before=lambda *_: thaws.append(world.freeze("gateway1"))):
+        sent = user.send()
+        world.until(lambda: thaws, "no step is being saved")
+    old_step = history(world.job)[0].step
+    world.job.kill()
+    for name in ("agent0", "agent1", "agent2", "station0", "station1"):
+        world.kill(name)
+    world.start("gateway0")
+    world.run(0.1)
+    job = world.launch()
+    world.until(lambda: job.attempt, "the ranks have not started")
+    thaws[0]()
+    world.run(0.2)
+    assert world.roles["gateway1"].log.saved == 0
+    for name in world.names:
+        world.start(name)
+    assert outcome(world, sent).step == history(job)[0].step != old_step
+
+
+def apply_and_checkpoint_unreported(world):
+    user = world.user("ann").ready()
+    world.run(2)
+    thaw = world.freeze("rank0")
+    sent = acked(world, user.send())
+    world.run(0.1)
+    world.kill("gateway0")
+    thaw()
+    job = world.job
+    world.until(lambda: job.checkpoints[-1].applied, "no checkpoint has the command")
+    job.kill()
+    for name in world.names:
+        world.kill(name)
+    for name in ("gateway0", "station0", "station1"):
+        world.start(name)
+    return sent, job.checkpoints[-1]
+
+
+def test_a_command_is_applied_and_checkpointed_and_the_run_dies_before_reporting_it(boot):
+    # Only the checkpoint knows the step. Without it the command would apply twice, or never be confirmed.
+    world = boot()
+    sent, checkpoint = apply_and_checkpoint_unreported(world)
+    restart_ranks(world, checkpoint)
+    assert outcome(world, sent).step == checkpoint.applied[0].step
+    assert answered(world, world.users[0].ask()).reply.attempt == 2
+    assert history(world.job) == checkpoint.applied
+
+
+def test_a_checkpoint_that_contradicts_the_log_is_refused(boot):
+    # An attempt from the start has since applied the command at another step, and a client has been told so.
+    world = boot()
+    sent, checkpoint = apply_and_checkpoint_unreported(world)
+    restart_ranks(world)
+    assert outcome(world, sent).step != checkpoint.applied[0].step
+    restart_ranks(world, checkpoint)
+    assert "contradicts the command log" in world.job.refusal
+
+
+def test_a_rolled_back_log_gets_a_different_entry_while_a_cut_off_agent_holds_the_first(boot):
+    # Both halves hold one entry, so comparing indices alone would apply a different command on each.
+    world = boot()
+    world.user("ann").ready()
+    world.run(1)
+    first, second = split_history(world)
+    world.run(5)
+    assert "fork" in world.marks
+    assert first.index == second.index == 1
+
+    assert not history(world.job)
+    assert not first.outcome and not second.outcome
+    assert "rolled back" in str(world.users[1].call(lambda run: run.status()).problems)
+    assert answered(world, world.users[1].ask()).reply.complete
+
+
+def test_a_gateway_behind_the_tree_takes_no_commands_until_it_has_the_newest_log(boot):
+    world = boot()
+    outcome(world, world.user("ann").ready().send())
+    world.kill("gateway0")
+    newest = list(world.disk.records)
+    world.roll_back(0)
+    world.start("gateway0")
+    stranger = world.user("bob").ready()
+    sent = stranger.send(timeout_s=2)
+    world.run(3)
+    assert not sent.index and "rolled back" in str(sent.error)
+    world.kill("gateway0")
+    world.disk.records[:] = newest
+    world.start("gateway0")
+    assert outcome(world, stranger.send()).status == "applied"
+
+
+def test_a_lost_commands_ticket_does_not_get_the_outcome_of_the_one_that_took_its_index(boot):
+    # The log goes back before the tree has heard of the entry, so nothing but the client knows of it.
+    world = boot()
+    ann, bob = world.user("ann").ready(), world.user("bob").ready()
+    mends = [world.cut("gateway0", f"station{number}", one_way=True) for number in range(2)]
+    lost = acked(world, ann.send())
+    world.kill("gateway0", quietly=True)
+    world.roll_back(0)
+    mend_ann = world.cut("ann")
+    for mend in mends:
+        mend()
+    world.start("gateway0")
+    assert outcome(world, bob.send()).index == lost.index
+    mend_ann()
+    world.run(10)
+    assert not lost.outcome and "rolled back" in str(lost.error)
+
+
+def test_a_query_that_is_retried_in_a_new_attempt_still_shows_the_clients_commands(boot):
+    # The new attempt's first steps come before the command, which the client knows to be applied.
+    world = boot()
+    user = world.user("ann").ready()
+    world.run(1)
+    outcome(world, user.send())
+    world.run(0.2)
+    world.job.kill()
+    for number in range(3):
+        world.freeze(f"agent{number}")
+    asked = user.ask(timeout_s=15)
+    world.run(0.1)
+    restart_ranks(world)
+    reply = answered(world, asked).reply
+    assert (reply.attempt, reply.index) == (2, 1)
+
+
+def test_a_dead_launchs_request_to_begin_does_not_fence_off_the_live_attempt(boot):
+    # The request waits in a frozen gateway. Its sender is killed, and the run resumes through another gateway.
+    world = boot(gateways=3)
+    world.job.kill()
+    thaw = world.freeze("gateway0")
+    world.launch()
+    world.run(0.5)
+    world.job.kill()
+    job = world.launch()
+    world.until(lambda: job.attempt, "the ranks have not started", 60)
+    world.run(1)
+    thaw()
+    world.run(1)
+    assert outcome(world, world.user("ann").ready().send()).status == "applied"
+
+
+def test_one_frozen_gateway_does_not_hold_up_a_resume_for_long(boot):
+    world = boot(gateways=3)
+    world.job.kill()
+    world.freeze("gateway0")
+    job = world.launch()
+    assert world.scheduler.run(8, lambda: job.attempt)
+
+
+def test_the_ranks_of_an_old_attempt_that_wake_up_are_not_heard(boot):
+    # They were taken for dead. They must neither answer queries nor seal the new attempt's log.
+    world = boot()
+    user, old = world.user("ann").ready(), world.job
+    thaws = [world.freeze(rank.process.name) for rank in old.ranks]
+    world.launch()
+    world.until(lambda: world.job.attempt and world.is_whole(), "the new attempt is not visible")
+    old.end()
+    for thaw in thaws:
+        thaw()
+    world.until(lambda: old.ended, "the old attempt has not closed")
+    assert outcome(world, user.send()).step == history(world.job)[0].step
+    reply = answered(world, user.ask()).reply
+    assert reply.complete and reply.attempt == 2

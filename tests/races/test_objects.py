@@ -1,0 +1,173 @@
+"""Objects that come and go, live on some ranks only, or misbehave."""
+
+from __future__ import annotations
+
+import numpy as np
+import pytest
+
+from livesteer.model.errors import BadRequest, UsageError
+from tests.races.support import objects, outcome, steer
+from tests.simulator.checks import history
+from tests.simulator.loop import Violation
+from tests.simulator.toy import REJECTED_EVERY, Toy
+
+
+class Gauged(Toy):
+    """Ranks 1 and 2 have a gauge each. `at_next_step` has all ranks do something at one boundary."""
+
+    owners = (1, 2)
+
+    def declare(self):
+        super().declare()
+        self.pokes, self.plans = [], {}
+        self.create()
+
+    def between_steps(self):
+        for action in self.plans.pop(self.step, ()):
+            action(self)
+
+    def unit(self):
+        return "m"
+
+    def delete(self):
+        self.steering.delete("gauges")
+
+    def create(self):
+        if self.rank not in self.owners:
+            return
+        gauges = self.steering.points("gauges", domain=(0, 0, 9, 9), fields={"level": self.unit()})
+        gauges.set_rows([self.rank], [(self.rank, 1)])
+        gauges["level"] = np.array([10.0 * self.rank])
+
+        @gauges.command
+        def poke(target, fails_on: int = -1) -> int:
+            if self.rank == fails_on:
+                raise RuntimeError("the gauge is stuck")
+            self.pokes.append(self.steering.step)
+            return 1
+
+
+def at_next_step(world, *actions):
+    step = world.job.step + 1
+    for rank in world.job.ranks:
+        rank.plans[step] = actions
+
+
+def total(user):
+    return user.call(lambda run: run["gauges"].sum("level")).value
+
+
+def test_an_object_on_some_ranks_is_whole_and_takes_commands(boot):
+    world = boot(toy=Gauged)
+    user = world.user("ann").ready()
+    assert total(user) == 30
+    done = steer(user, "gauges", "add", field="level", value=1)
+    assert (done.status, done.pieces) == ("applied", 2)
+    assert total(user) == 32
+
+
+def test_an_object_on_some_ranks_is_not_called_deleted_when_they_are_out_of_reach(boot):
+    world = boot(toy=Gauged)
+    user, thaw = world.user("ann").ready(), world.freeze("rank0")
+    ticket = user.call(lambda run: run["gauges"].poke())
+    world.kill("agent1")
+    world.kill("agent2")
+    thaw()
+    done = user.call(lambda run: ticket.wait())
+    assert done.status == "applied"
+    assert [rank.pokes for rank in world.job.ranks] == [[], [done.step], [done.step], []]
+
+
+def test_an_object_can_be_deleted_and_created_in_mid_run(boot):
+    world = boot(toy=Gauged)
+    user = world.user("ann").ready()
+    gauges = user.run["gauges"]
+    at_next_step(world, Gauged.delete)
+    world.run(0.5)
+    with pytest.raises(BadRequest, match="no object 'gauges'"):
+        user.call(lambda run: gauges.sum("level"))
+    assert objects(user) == {"row"}
+    at_next_step(world, Gauged.create)
+    world.run(0.5)
+    assert objects(user) == {"row", "gauges"}
+    assert total(user) == 30
+    assert steer(user, "gauges", "poke").pieces == 2
+
+
+def test_a_command_for_a_deleted_object_does_not_reach_the_one_that_took_its_name(boot):
+    # The command is acked for the first incarnation, and its turn comes when there is a second.
+    world = boot(toy=Gauged)
+    user = world.user("ann").ready()
+    old, thaw = user.run["gauges"], world.freeze("rank0")
+    world.run(0.2)
+    for rank in world.job.ranks:
+        rank.plans[world.job.step] = (Gauged.delete, Gauged.create)
+    ticket = user.call(lambda run: old.poke())
+    thaw()
+    assert user.call(lambda run: ticket.wait()).status == "deleted"
+    world.run(0.5)
+    with pytest.raises(BadRequest, match="deleted and made again"):
+        user.call(lambda run: old.poke())
+    assert not any(rank.pokes for rank in world.job.ranks)
+    objects(user)
+    assert steer(user, "gauges", "poke").pieces == 2
+
+
+class Disputed(Gauged):
+    owners = ()
+
+    def unit(self):
+        return "m" if self.rank == 1 else "ft"
+
+    def create_late(self):
+        self.owners = (1, 2)
+        self.create()
+
+
+def usage_error(world):
+    with pytest.raises(Violation) as caught:
+        world.run(3)
+    assert isinstance(caught.value.__cause__, UsageError), caught.value
+    return str(caught.value.__cause__)
+
+
+def test_declarations_that_differ_are_refused(boot):
+    # Summing metres and feet would be a wrong answer.
+    world = boot(toy=Disputed)
+    at_next_step(world, Disputed.create_late)
+    assert "declare 'gauges' differently" in usage_error(world)
+
+
+def test_a_check_that_fails_on_one_rank_keeps_the_command_from_all(boot):
+    world = boot()
+    user = world.user("ann").ready()
+    sent = [user.send("stir_checked") for _ in range(REJECTED_EVERY + 1)]
+    outcomes = [outcome(world, it) for it in sent]
+    rejected = outcomes.pop(REJECTED_EVERY - 1)
+    assert (rejected.status, rejected.ranks) == ("rejected", (world.job.owners(rejected.step)[0],))
+    assert "patch 0 refuses" in rejected.error
+    assert [it.index for it in history(world.job)] == [it.index for it in outcomes]
+
+
+@pytest.mark.parametrize("reachable", [True, False])
+def test_a_handler_that_raises_is_reported_and_later_commands_apply(boot, reachable):
+    world = boot(toy=Gauged)
+    user = world.user("ann").ready()
+    if not reachable:
+        world.kill("agent2")
+    done = steer(user, "gauges", "poke", fails_on=2)
+    assert done.status == "failed"
+    if reachable:
+        assert (done.ranks, done.error) == ((2,), "RuntimeError: the gauge is stuck")
+    assert outcome(world, user.send()).status == "applied"
+
+
+class ReactsAlone(Toy):
+    def between_steps(self):
+        if self.step == 20 and self.rank == 1:
+            self.steering.react("rebuild", lambda: None)
+
+
+def test_a_reaction_on_some_ranks_only_is_refused(boot):
+    # A reaction ends the step's batch. If it did so only where it is known, the next command would apply at two steps.
+    assert "react" in usage_error(boot(toy=ReactsAlone))

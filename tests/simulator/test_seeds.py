@@ -1,0 +1,100 @@
+"""A quick batch of seeds, and evidence that the simulator repeats itself and notices bugs."""
+
+from __future__ import annotations
+
+import gc
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from livesteer.client.pipeline import Pipeline
+from livesteer.frames.mailbox import STAGED
+from livesteer.frames.reader import RankReader
+from livesteer.gateway.queries import Queries
+from livesteer.log.rules import Draft
+from livesteer.rank import office, voter
+from livesteer.rank.ballot import Ballot
+from livesteer.station.feed import Feed
+from tests.simulator.trial import Result, run_trial
+
+BATCH = 150
+RARE = {"relay", "frame lost", "frame overwritten", "station change", "resend of a logged command", "fork"}
+RARE |= {"doubt settled as logged", "withdrawal", "partial reply", "query retried", "resume", "log distrusted"}
+
+
+def trial(seed: int) -> Result:
+    result = run_trial(seed)
+    gc.collect(1)
+    return result
+
+
+def test_a_batch_keeps_every_promise_and_reaches_the_rare_branches():
+    marks = set()
+    for seed in range(BATCH):
+        result = trial(seed)
+        assert not result.kind, f"seed {seed}; see `python -m tests.simulator --tell {seed}`\n{result.detail}"
+        marks |= result.marks
+    assert marks >= RARE
+
+
+def test_a_seed_gives_the_same_history_in_any_process():
+    code = "from tests.simulator.trial import *; print([run_trial(seed).digest for seed in (2, 1, 0)][::-1])"
+    environment = os.environ | {"PYTHONHASHSEED": "7"}
+    elsewhere = subprocess.check_output([sys.executable, "-c", code], cwd=Path(__file__).parents[2], env=environment)
+    results = [trial(seed) for seed in range(3)]
+    assert elsewhere.decode().strip() == str([it.digest for it in results])
+    assert len({it.digest for it in results}) == 3
+    assert trial(1).story == results[1].story
+
+
+def _then(owner, name, change):
+    """A version of a method that calls `change(self, *args)` afterwards."""
+    method = getattr(owner, name)
+    return owner, name, lambda self, *args: (method(self, *args), change(self, *args))[0]
+
+
+def _first(owner, name, change):
+    method = getattr(owner, name)
+    return owner, name, lambda self, *args: (change(self, *args), method(self, *args))[1]
+
+
+def _forget_client(draft, submission):
+    return submission.seq - 1
+
+
+def _wait_for_agent(voter, *args):
+    if voter._writer and voter._writer.mailbox.ints[STAGED] < voter.ballot.highest:
+        office.sleep(0.001)
+
+
+PLANTED = {
+    "overwritten frames are not noticed": ((RankReader, "intact", lambda *_: True), {"wrong answer", "exception"}),
+    "a gap is not named": ((Queries, "_finish_in_part", lambda it, f, _: it._finish(f, f.tally)), {"wrong answer"}),
+    "ranks apply what they hold": (
+        _then(Ballot, "count", lambda it, _: setattr(it, "frontier", it._ledger.have)),
+        {"ranks differ", "collectives", "checkpoint", "exception"},
+    ),
+    "the ballot has no hash": (
+        (Ballot, "cast", lambda it, cast=Ballot.cast: (*cast(it)[:2], 0, 0, 0, 0)),
+        {"ranks differ", "collectives", "checkpoint"},
+    ),
+    "the log takes any number": ((Draft, "_last_seq", _forget_client), {"repeated", "order"}),
+    "a rank waits for its agent": (_first(voter.Voter, "cast", _wait_for_agent), {"waiting"}),
+    "a station forgets to ask a new gateway": (
+        (Feed, "add_source", lambda it, gateway: it._asked.update({gateway: set()})),
+        {"stuck", "lost"},
+    ),
+    "a client does not resend": ((Pipeline, "rewind", lambda it: None), {"stuck"}),
+}
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_bug_is_caught(bug, monkeypatch):
+    change, kinds = PLANTED[bug]
+    monkeypatch.setattr(*change)
+    found = next(result for result in map(trial, range(BATCH)) if result.kind)
+    print(f"seed {found.seed}: {found.kind}")
+    assert found.kind in kinds, found.detail
