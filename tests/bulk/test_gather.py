@@ -3,14 +3,17 @@
 import asyncio
 import io
 import json
+import re
 import socket
 import subprocess
 import sys
 import tarfile
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 import zarr
 
@@ -119,8 +122,6 @@ def test_bulk_connections_need_a_token(cluster):
 
 
 def test_an_agent_listens_on_loopback_and_needs_the_secret(cluster):
-    import psutil
-
     sockets = psutil.Process(cluster.pid("agent0")).net_connections("tcp")
     (address,) = [it.laddr for it in sockets if it.status == psutil.CONN_LISTEN]
     assert address.ip == "127.0.0.1"
@@ -175,3 +176,13 @@ def test_gathers_agree_with_the_views_once_the_run_has_ended(start_cluster):
             for number in (0, -1):
                 at = low[number] + (high[number] - low[number]) * [2.5 / 16, 9.5 / 16]
                 assert water.probe("level", at=at).value == got.patch(number)[9, 2]
+
+
+@pytest.mark.parametrize("language", ["python", "sh"])
+def test_the_manual_runs_as_written(cluster, tmp_path, language):
+    (tmp_path / "run").symlink_to(cluster.folder)
+    page = (Path(__file__).parents[2] / "docs/bulk.md").read_text()
+    blocks = re.findall(rf"^```{language}\n(.*?)^```", page, re.MULTILINE | re.DOTALL)
+    program = [sys.executable, "-c"] if language == "python" else ["bash", "-eo", "pipefail", "-c"]
+    done = subprocess.run([*program, "\n".join(blocks)], cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0 and done.stdout, done.stdout + done.stderr
