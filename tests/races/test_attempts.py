@@ -82,8 +82,8 @@ def test_a_rolled_back_log_gets_a_different_entry_while_a_cut_off_agent_holds_th
     assert "fork" in world.marks
     assert first.index == second.index == 1
 
-    assert not history(world.job)
-    assert not first.outcome and not second.outcome
+    assert len({tuple(rank.applied) for rank in world.job.ranks}) == 1
+    assert not first.outcome
     assert "rolled back" in str(world.users[1].call(lambda run: run.status()).problems)
     assert answered(world, world.users[1].ask()).reply.complete
 

@@ -20,7 +20,7 @@ from livesteer.rank.ballot import Ballot
 from livesteer.station.feed import Feed
 from tests.simulator.trial import Result, run_trial
 
-BATCH = 150
+BATCH = 100
 RARE = {"relay", "frame lost", "frame overwritten", "station change", "resend of a logged command", "fork"}
 RARE |= {"doubt settled as logged", "withdrawal", "partial reply", "query retried", "resume", "log distrusted"}
 

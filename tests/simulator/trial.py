@@ -82,6 +82,10 @@ class Trial:
         else:
             world.run(1.5)
         self._close(kinds)
+        if not world.rolled_back and random.random() < 0.2:
+            world.mark("resume after closing")
+            self._resume()
+            self._prove_life()
         checks.check(world)
 
     def _work(self, user: User, gap_s: float) -> None:
@@ -108,7 +112,7 @@ class Trial:
     def _kinds(self) -> list[Callable[[], Undo]]:
         """A trial uses only some kinds of fault, so that each is sometimes met in quantity."""
         kinds = [self._crash, self._crash, self._freeze, self._cut, self._cut, self._reset, self._slow]
-        kinds += [self._pause_node, self._crash_ranks]
+        kinds += [self._pause_node, self._crash_ranks, self._storm]
         kinds += [self._lose_log_calls] if self.world.shape.gateways > 1 else []
         kinds = self.random.sample(kinds, self.random.randint(2, len(kinds)))
         if self.world.shape.gateways == 1 and self.random.random() < 0.2:
@@ -154,6 +158,13 @@ class Trial:
         slow[host] = self.random.choice((0.03, 0.15, 0.5))
         self.world.say(f"slow {host} by {slow[host]} s")
         return lambda: slow.pop(host, None)
+
+    def _storm(self) -> Undo:
+        """More commands at once than a gateway lets one client queue."""
+        user = self.random.choice(self.world.users)
+        for _ in range(90 if user.run else 0):
+            user.send(timeout_s=self.random.choice((0.25, 3.0)))
+        return None
 
     def _lose_log_calls(self) -> Undo:
         self.world.say("lose calls to the log")
@@ -219,6 +230,14 @@ class Trial:
         self._until(lambda: all(a.finished and s.outcome for a, s in calls), "a new call has not ended", deadline)
         for asked, _ in calls:
             require(asked.reply and asked.reply.complete, "not whole", f"after healing: {asked}")
+        self._until(lambda: not self._leftovers(), "a finished query has left something behind", world.now + HEALED_S)
+
+    def _leftovers(self) -> bool:
+        roles = self.world.roles.items()
+        queries = [role.queries for name, role in roles if name.startswith("gateway")]
+        stations = [role for name, role in roles if name.startswith("station")]
+        at_gateways = any(it._flights or it._parked or it._retries or it._flying_s > 1e-9 for it in queries)
+        return at_gateways or any(it._fanout.open or it._relay._errands for it in stations)
 
     def _applied(self) -> int:
         return self.world.job.ranks[0].steering.index

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from random import Random
@@ -10,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from livesteer import aio
 from livesteer.model.entries import Outcome
-from livesteer.model.errors import SteeringError
+from livesteer.model.errors import Overloaded, SteeringError
 from tests.simulator.toy import PATCHES
 
 if TYPE_CHECKING:
@@ -59,7 +60,8 @@ class User:
         self.sent: list[Sent] = []
         self._numbers = (len(world.users) + 1) * 100_000
         self._urls = [f"http://{world.cluster.gateways[number].public}" for number in gateways]
-        self.process.create_task(self._connect(Random(world.random.random())))
+        self._random = Random(world.random.random())
+        self.process.create_task(self._open())
 
     def ready(self) -> User:
         self.world.until(lambda: self.run, f"{self.name} can't connect")
@@ -90,18 +92,19 @@ class User:
         """`_send` is still waiting on the ticket, and records the answer."""
         self.process.create_task(sent.ticket.withdraw(60))
 
-    async def _connect(self, random: Random) -> None:
-        while not self.run:
-            try:
-                run = await aio.connect(self._urls, self.world.token, timeout=2, describe=False, random=random)
-            except SteeringError:
-                continue
-            while not self.run:
-                try:
-                    await run.objects()
-                    self.run = run
-                except SteeringError:
-                    pass
+    async def connect(self) -> aio.Run:
+        """Try until there is a connection that knows the objects."""
+        while True:
+            with contextlib.suppress(SteeringError):
+                run = await aio.connect(self._urls, self.world.token, timeout=2, describe=False, random=self._random)
+                break
+        while not run.known:
+            with contextlib.suppress(SteeringError):
+                await run.objects()
+        return run
+
+    async def _open(self) -> None:
+        self.run = await self.connect()
 
     async def _ask(self, asked: Asked) -> None:
         args = {
@@ -124,6 +127,7 @@ class User:
         except SteeringError as error:
             sent.error, sent.ticket = error, error.ticket
             world.mark("in doubt", sent.ticket)
+            world.mark("overloaded", isinstance(error, Overloaded))
         sent.finished = world.now
         world.say(f"command {sent.number}: {sent.error or sent.ticket!r}")
         while sent.ticket and not sent.outcome and not sent.refused:
