@@ -7,7 +7,6 @@ import time
 import numpy as np
 import psutil
 
-from livesteer.frames import control
 from livesteer.frames.reader import RankReader
 
 TIMEOUT_S = 60
@@ -33,12 +32,15 @@ def assert_whole(spec, chunks) -> int:
     return step
 
 
+def readers(cluster) -> list[RankReader]:
+    files = [path for node in cluster.cluster.nodes for path in cluster.cluster.node_dir(node).glob("rank-*")]
+    assert files
+    return [RankReader(path, 0) for path in files]
+
+
 def pinned(cluster) -> int:
     """Buffers, on all ranks, that are pinned now."""
-    files = [path for node in cluster.cluster.nodes for path in cluster.cluster.node_dir(node).glob("rank-*")]
-    readers = [RankReader(path, 0) for path in files]
-    assert readers
-    return sum(reader.control.pins[slot] > time.monotonic() for reader in readers for slot in range(control.SLOTS))
+    return sum(until > time.monotonic() for reader in readers(cluster) for until in reader.control.pins)
 
 
 def descriptors(cluster) -> dict[str, int]:

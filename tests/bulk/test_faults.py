@@ -11,7 +11,8 @@ import pytest
 
 import livesteer
 from livesteer.bulk import open_gather
-from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, descriptors, pinned
+from livesteer.frames import control
+from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, descriptors, pinned, readers
 from tests.support import wait_until
 
 LARGE = ["--patches", "2600", "--patch-size", "64", "--one-field", *CHURN]
@@ -106,6 +107,26 @@ def test_a_reader_that_stalls_loses_its_step_and_is_told(start, monkeypatch):
             list(stream)
 
 
+def test_no_chunk_comes_from_a_buffer_that_the_ranks_have_taken_back(start, monkeypatch):
+    monkeypatch.setattr("livesteer.bulk.transfer.SILENCE_S", TIMEOUT_S)  # the streams have to outlast the freeze
+    cluster = start()
+    with connect(cluster) as run:
+        stream = run["water"].stream("age", timeout=2, **SLOWLY)
+        chunks = [next(stream)]
+        for name in cluster.names("agent"):
+            cluster.stop(name)
+        wait_until(lambda: not pinned(cluster))
+        (reader, *_) = readers(cluster)
+        serial = reader.ints[control.NEWEST]
+        wait_until(lambda: reader.ints[control.NEWEST] > serial + 4)
+        for name in cluster.names("agent"):
+            cluster.cont(name)
+        with pytest.raises(livesteer.Incomplete, match="no longer keeps the step"):
+            for chunk in stream:
+                chunks.append(chunk)
+        assert all((chunk.value == chunks[0].step).all() for chunk in chunks)
+
+
 FROZEN = """
 import os, signal, sys, livesteer
 from livesteer.bulk.zarr_store import ZarrSink
@@ -123,9 +144,9 @@ def test_a_frozen_client_loses_its_pin_and_leaves_nothing_that_opens(start, tmp_
     cluster, out = start(), tmp_path / "age.zarr"
     with subprocess.Popen([sys.executable, "-c", FROZEN, cluster.connection, out], stderr=subprocess.PIPE) as client:
         try:
-            (scratch,) = wait_until(lambda: list(tmp_path.glob("age.zarr.unfinished-*/values/c.0*")))
+            (scratch,) = wait_until(lambda: list(tmp_path.glob("age.zarr.unfinished-*/store/value/c.0*")))
             wait_until(lambda: not pinned(cluster))
-            for path in (out, *list(scratch.parents)[:2]):
+            for path in (out, *list(scratch.parents)[:3]):
                 with pytest.raises(livesteer.BadRequest, match="not a whole gather"):
                     open_gather(path)
             client.send_signal(signal.SIGCONT)

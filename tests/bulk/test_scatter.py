@@ -140,6 +140,20 @@ def test_a_resumed_run_applies_the_array_again(start_cluster):
         assert_holds(run["water"], rain(1))
 
 
+def test_an_upload_that_is_lost_before_the_ack_is_refused_and_can_be_sent_again(start_cluster, monkeypatch):
+    def upload_and_lose(*args):
+        blob = upload(*args)
+        shutil.rmtree(cluster.data("gateway0") / blobs.FOLDER)
+        return blob
+
+    cluster, upload = start_cluster(nodes=1, ranks=1, saltmarsh=SMALL, settings=OWN_CORES), Remote.upload
+    with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
+        with monkeypatch.context() as patch, pytest.raises(livesteer.Overloaded, match="send the command again"):
+            patch.setattr(Remote, "upload", upload_and_lose)
+            run["water"].scatter("inflow", rain(1))
+        assert run["water"].scatter("inflow", rain(1)).wait().index == 1
+
+
 def test_a_replay_says_which_array_is_missing(tmp_path):
     blob = Blob("values", digest(rain(1)), "<f8", (400, 600))
     with pytest.raises(livesteer.UsageError, match="is missing; copy a gateway's blobs folder"):

@@ -66,9 +66,12 @@ class Vault:
         self._threads.shutdown(wait=False, cancel_futures=True)
 
     def vouch(self, spec: ObjectSpec, name: str, args: dict[str, Any], blob: Blob) -> None:
-        """Raises unless the array is safely stored and fits the command."""
+        """Raises unless the array is safely stored and fits the command. Only Unavailable leaves the fate open."""
         size = blobs.size_of(blob)
         verdict = self.verdict(blob)
+        if verdict.done() and isinstance(verdict.exception(), Overloaded) and self.has(blob):  # it has come since
+            del self._verdicts[blob.digest, blob.dtype]
+            verdict = self.verdict(blob)
         if not verdict.done():
             raise Unavailable(f"{blob.param} is still being stored on the gateways")
         extremes = verdict.result()
@@ -193,7 +196,7 @@ class Vault:
 
     def _expire(self, key: tuple[str, str], verdict: asyncio.Task[np.ndarray]) -> None:
         error = None if verdict.cancelled() else verdict.exception()
-        after_s = VERDICT_S if error is None else REFUSAL_S if isinstance(error, BadRequest) else 0.5
+        after_s = VERDICT_S if error is None else 0.5 if isinstance(error, Unavailable) else REFUSAL_S
         self._loop.call_later(after_s, lambda: self._verdicts.get(key) is verdict and self._verdicts.pop(key))
 
     def _replicate(self, peer: str, blob: Blob) -> str:
@@ -219,7 +222,9 @@ class Vault:
                 troubles.append(f"{peer}: {error}")
         if troubles:
             raise Unavailable(f"{blob.param} could not be copied from another gateway: {'; '.join(troubles)}")
-        raise BadRequest(f"no gateway has the array {blob.digest}; upload it first")
+        raise Overloaded(
+            f"no gateway has the upload of {blob.param}, perhaps after a lost disk; send the command again"
+        )
 
     def _read_through(self, blob: Blob) -> np.ndarray:
         """Values that pass a command's checks only if all do: the least, the greatest, and one that isn't whole."""

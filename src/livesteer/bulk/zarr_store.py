@@ -84,8 +84,8 @@ class ZarrSink(Sink):
         self._rows = max(1, min(FILE_BYTES // row_bytes, self._shape[0]))
         self._file_bytes = self._rows * row_bytes
         self._scratch = Path(tempfile.mkdtemp(prefix=f"{path.name}.unfinished-", dir=path.parent))
-        self._values = self._scratch / "values"
-        self._values.mkdir()
+        self._values = self._scratch / "store" / "value"
+        self._values.mkdir(parents=True)
 
     def write(self, start: int, cells: np.ndarray) -> None:
         data, at = wire.raw(cells), start * self._itemsize
@@ -103,14 +103,11 @@ class ZarrSink(Sink):
         files = [self._file(number) for number in range(-(-self._shape[0] // self._rows))]
         if files:
             os.truncate(files[-1], self._file_bytes)  # Zarr's last chunk is as large as the others
-        for file in files:
+        for file in (*files, self._values):
             sync(file)
         self._describe(store)
         for path in store.rglob("*"):
             sync(path)
-        for file in files:
-            file.rename(store / "value" / file.name)
-        sync(store / "value")
         self._label(store)
         check_target(self._path, self._overwrite)
         if self._path.exists():
