@@ -1,0 +1,122 @@
+"""How a real run behaves when it is asked for more than its budget allows. Nothing here depends on speed."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+import math
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from typing import Any
+
+import pytest
+
+import livesteer
+import livesteer.aio
+from livesteer.launch import LocalCluster
+from tests.support import wait_until
+
+BUDGET, PATIENCE_S = 0.05, 60.0
+IN_FLIGHT = 400  # more than a gateway queues for one client
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    options = ["--patches", "256", "--patch-size", "16", "--witness"]
+    settings = {"shared_cores": True, "silence_s": 5.0}
+    folder = tmp_path_factory.mktemp("overload")
+    with LocalCluster(folder, ranks=2, saltmarsh=options, budget=BUDGET, settings=settings) as started:
+        yield started
+
+
+@dataclass
+class Runaway:
+    refusals: list[livesteer.Overloaded] = field(default_factory=list)
+    answered: int = 0
+
+    async def refused(self, more: int) -> None:
+        count = len(self.refusals) + more
+        async with asyncio.timeout(PATIENCE_S):
+            while len(self.refusals) < count:
+                await asyncio.sleep(0.01)
+
+
+@asynccontextmanager
+async def runaway(cluster: LocalCluster) -> AsyncIterator[Runaway]:
+    """One client that keeps many distinct windows in flight, and soon asks again when it is refused."""
+    seen, edges = Runaway(), itertools.count()
+
+    async def ask(water: Any) -> None:
+        while True:
+            try:
+                reply = await water.window("age", region=(next(edges) / 1e3, 0, 12000, 8000), timeout=PATIENCE_S)
+                assert (reply.value == reply.step).all()
+                seen.answered += 1
+            except livesteer.Overloaded as refusal:
+                seen.refusals.append(refusal)
+                await asyncio.sleep(0.2)
+
+    async with livesteer.aio.connect(cluster.connection, timeout=PATIENCE_S) as run, asyncio.TaskGroup() as group:
+        tasks = [group.create_task(ask(run["water"])) for _ in range(IN_FLIGHT)]
+        await seen.refused(1)
+        yield seen
+        for task in tasks:
+            task.cancel()
+
+
+def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: LocalCluster) -> None:
+    async def scenario() -> list[livesteer.Overloaded]:
+        async with runaway(cluster) as seen:
+            await seen.refused(200)
+        return seen.refusals
+
+    for refusal in asyncio.run(scenario()):
+        assert 0 < refusal.retry_after < math.inf
+        assert "share" in str(refusal)
+    with cluster.connect(timeout=PATIENCE_S) as run:
+        assert run.status().counters["queries_overloaded"] >= 200
+        reply = run["water"].probe("age", at=(100, 100))
+        assert reply.value == reply.step
+
+
+def test_a_runaway_client_starves_nobody(cluster: LocalCluster) -> None:
+    async def normal(number: int) -> None:
+        async with livesteer.aio.connect(cluster.connection, timeout=PATIENCE_S) as run:
+            for turn in range(2):
+                reply = await run["water"].probe("age", at=(100 + 50 * number, 100 + turn))
+                assert reply.value == reply.step
+
+    async def scenario() -> None:
+        async with runaway(cluster) as seen:
+            await asyncio.gather(*map(normal, range(39)))
+            await seen.refused(1)
+
+    asyncio.run(scenario())
+
+
+def test_commands_apply_in_order_while_queries_are_refused(cluster: LocalCluster) -> None:
+    async def scenario() -> None:
+        async with runaway(cluster) as seen, livesteer.aio.connect(cluster.connection, timeout=PATIENCE_S) as run:
+            tickets = await asyncio.gather(*[run["breach"].set(inflow=value) for value in range(101, 111)])
+            outcomes = [await ticket.wait() for ticket in tickets]
+            await seen.refused(1)
+            assert [outcome.status for outcome in outcomes] == ["applied"] * 10
+            assert [ticket.index for ticket in tickets] == sorted(ticket.index for ticket in tickets)
+            assert (await run["breach"].values()).value["inflow"] == 110
+
+    asyncio.run(scenario())
+
+
+def test_the_budget_can_be_set_and_seen_and_outlasts_the_gateway(cluster: LocalCluster) -> None:
+    with cluster.connect(timeout=PATIENCE_S) as run:
+        assert run.status().budget == BUDGET
+        wait_until(lambda: run.status().overhead > 0)
+        for wrong in (0, -0.1, 5):
+            with pytest.raises(livesteer.BadRequest, match="share of step time"):
+                run.set_budget(wrong)
+        run.set_budget(0.2)
+        cluster.kill("gateway0")
+        cluster.wait_ready()
+        assert run.status().budget == 0.2
+        run.set_budget(BUDGET)
