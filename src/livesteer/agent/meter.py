@@ -9,7 +9,7 @@ from time import monotonic, process_time
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
-from livesteer.model.budget import AGENT_BURST_S, CHARGED_LEAST, FRAME_INTERVAL_S
+from livesteer.model.budget import CHARGED_LEAST, FRAME_INTERVAL_S, burst_s
 
 _PAUSE_S_MAX, _STUCK_S = 30.0, 2.0
 _REST_S_MAX = 0.05
@@ -68,6 +68,6 @@ class Meter:
         """Waking is dearer than answering, so as credit runs low the agent asks for fewer and larger batches."""
         if not self.shared or not readers or not (floats := readers[0].floats)[control.SHARE]:
             return 0.0
-        spent = 1 - floats[control.CREDIT_S] / (floats[control.SHARE] * AGENT_BURST_S)
+        spent = 1 - floats[control.CREDIT_S] / (floats[control.SHARE] * burst_s(floats[control.STEP_S]))
         longest_s = min(max(floats[control.STEP_S], FRAME_INTERVAL_S) / 2, _REST_S_MAX)
         return longest_s * min(max(2 * spent - 0.2, 0.0), 1.0)

@@ -12,7 +12,6 @@ from __future__ import annotations
 FRAME_INTERVAL_S = 0.04
 # A rank with time to spare can still hold up a neighbour in mid-step, so this much of its cost always counts.
 CHARGED_LEAST = 0.25
-AGENT_BURST_S = 1.0  # agents may save up this long a stretch of their share
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 # Fractions of the budget. The rest is slack for costs that no clock in a rank sees, such as cache misses.
 _TOTAL, _COMMANDS, _FRAMES = 0.76, 0.35, 0.35
@@ -24,25 +23,33 @@ _SMOOTHING_S = 3.0
 IDLE, WATCHED, WORKING = range(3)
 
 
+def burst_s(step_s: float) -> float:
+    """How long a stretch of its share an account may save up."""
+    return max(1.0, 4 * step_s)
+
+
 class Account:
-    def __init__(self, fraction: float, burst_s: float) -> None:
-        self.fraction, self._burst_s = fraction, burst_s
+    def __init__(self, fraction: float, bursts: float) -> None:
+        self.fraction, self._bursts = fraction, bursts
         self.credit_s = 0.0
 
     @property
     def debt_s(self) -> float:
         return max(-self.credit_s, 0.0)
 
-    def settle(self, budget: float, elapsed_s: float, spent_s: float) -> None:
-        share = self.fraction * budget
-        self.credit_s = min(self.credit_s + share * elapsed_s - spent_s, share * self._burst_s)
+    def after(self, budget: Budget, elapsed_s: float, spent_s: float) -> float:
+        share = self.fraction * budget.budget
+        return min(self.credit_s + share * elapsed_s - spent_s, share * self._bursts * burst_s(budget.step_s))
+
+    def settle(self, budget: Budget, elapsed_s: float, spent_s: float) -> None:
+        self.credit_s = self.after(budget, elapsed_s, spent_s)
 
 
 class Budget:
     def __init__(self, budget: float) -> None:
         self.budget = budget
         self.total, self.commands, self.frames = (
-            Account(_TOTAL, AGENT_BURST_S),
+            Account(_TOTAL, 1.0),
             Account(_COMMANDS, 2.0),
             Account(_FRAMES, 1.0),
         )
@@ -60,13 +67,16 @@ class Budget:
 
     def settle(self, elapsed_s: float, total_s: float, commands_s: float, frames_s: float, activity: float) -> None:
         owed_s = self.commands.debt_s + self.frames.debt_s
-        self.commands.settle(self.budget, elapsed_s, commands_s)
-        self.frames.settle(self.budget, elapsed_s, frames_s)
+        self.commands.settle(self, elapsed_s, commands_s)
+        self.frames.settle(self, elapsed_s, frames_s)
         # What commands and frames borrow comes out of the total as they repay it, so it doesn't stop queries.
         due_s = total_s + owed_s - self.commands.debt_s - self.frames.debt_s
         if activity < WORKING:
             due_s = min(due_s, (1 - _AGENTS_LEAST) * self.total.fraction * self.budget * elapsed_s)
-        self.total.settle(self.budget, elapsed_s, due_s)
+        before_s = self.total.credit_s
+        self.total.settle(self, elapsed_s, due_s)
+        unused_s = before_s + self.total.fraction * self.budget * elapsed_s - due_s - self.total.credit_s
+        self.commands.settle(self, 0.0, -unused_s)  # what agents have no use for
         if self._commands_voted and commands_s:
             self._command_s += (commands_s / self._commands_voted - self._command_s) / 4
         self._commands_voted, self._commands_run = self._commands_run, 0
@@ -80,11 +90,6 @@ class Budget:
     def pass_time(self, elapsed_s: float) -> None:
         self._since_frame_s += elapsed_s
         self._since_step_s += elapsed_s
-
-    def credit_after(self, elapsed_s: float, spent_s: float) -> float:
-        """The agents' credit, as it would be after a stretch that isn't settled yet."""
-        share = self.total.fraction * self.budget
-        return min(self.total.credit_s + share * elapsed_s - spent_s, share * AGENT_BURST_S)
 
     def count_steps(self, steps: int) -> None:
         step_s, self._since_step_s = self._since_step_s / steps, 0.0

@@ -1,14 +1,18 @@
 """The ballot: a few float64s, combined by minimum, through which the ranks decide what applies at a step.
 
 The frontier is the highest index that every rank is known to hold with the same hash. It moves when all ranks
-hold the same last entry, or else to the lowest index of the ballot before, whose hash this ballot compares; so
-it advances under a steady stream too. If a rank still lacks entries that another held a ballot ago, its agent is
+hold the same last entry. Ranks vote at different moments, though, so under a steady stream they rarely do. The
+ballot therefore also compares hashes at the lowest index of the ballot before, and at a few rungs above that.
+If a rank still lacks entries that another held a ballot ago, its agent is
 probably silent, and the holder relays them over the simulation's communicator.
 
 Only combined values steer any branch that leads to a collective, so all ranks take the same one.
 """
 
 from __future__ import annotations
+
+import math
+from bisect import bisect_right
 
 from livesteer.model.entries import Entry
 from livesteer.rank.comm import Communicator
@@ -18,11 +22,13 @@ from livesteer.wire import codec
 RELAY_BYTES_MAX = 128 * 1024
 _RANKS_MAX = 1 << 20
 _PATIENCE_MAX = 256
+_RUNGS = (0, 1, 2, 3, 4, 6, 9, 32, 256)
+_ABSTAIN = [math.inf] * (4 + 2 * len(_RUNGS))
 _decode_entries = codec.decoder(list[Entry]).decode
 
 
 class Ballot:
-    WIDTH = 6
+    WIDTH = len(_ABSTAIN)
 
     def __init__(self, ledger: Ledger, comm: Communicator) -> None:
         self._ledger, self._comm = ledger, comm
@@ -31,21 +37,32 @@ class Ballot:
         self._holder = 0
         self._behind = self._relays = 0
 
-    def cast(self) -> tuple[float, ...]:
-        ledger = self._ledger
-        newest, earlier = ledger.have_short, ledger.short_hash_at(self._lowest)
-        return ledger.have, -(ledger.have * _RANKS_MAX + self._comm.rank), newest, -newest, earlier, -earlier
+    def cast(self) -> list[float]:
+        ledger, base = self._ledger, self._lowest
+        have, newest = ledger.have, ledger.have_short
+        votes: list[float] = [have, -(have * _RANKS_MAX + self._comm.rank), newest, -newest]
+        for rung in _RUNGS:
+            if base + rung > have or have == self.frontier:
+                break
+            there = ledger.short_hash_at(base + rung)
+            votes += (there, -there)
+        return votes + _ABSTAIN[len(votes) :]
 
     def count(self, votes: list[float]) -> bool:
         """Move the frontier. True if all ranks must now call `relay`."""
         lowest = int(votes[0])
         highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
-        if votes[4] != -votes[5] or (lowest == highest and votes[2] != -votes[3]):
-            self.forked = True
-            self._ledger.forget_after(self.frontier)
-            self.highest = self._lowest = self.frontier
-            return False
-        self.frontier = lowest if lowest == highest else self._lowest
+        if lowest > self.frontier:
+            agreed, at = lowest, 2
+            if lowest < highest:
+                place = bisect_right(_RUNGS, lowest - self._lowest) - 1
+                agreed, at = self._lowest + _RUNGS[place], 4 + 2 * place
+            if votes[at] != -votes[at + 1]:
+                self.forked = True
+                self._ledger.forget_after(self.frontier)
+                self.highest = self._lowest = self.frontier
+                return False
+            self.frontier = agreed
         if lowest > self._lowest:
             self._relays = 0
         self._behind = self._behind + 1 if lowest < self.highest else 0

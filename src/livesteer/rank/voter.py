@@ -126,7 +126,9 @@ class Voter:
             ints[control.BALLOTS] += 1
             floats[control.SLACK_S] += (slack_s - floats[control.SLACK_S]) / 4
             # The step just ended is settled at the next ballot; until then assume that as much of it was felt.
-            floats[control.CREDIT_S] = budget.credit_after(-votes[_ELAPSED], -(votes[_COST] - votes[_COMMANDS]) * felt)
+            floats[control.CREDIT_S] = budget.total.after(
+                budget, -votes[_ELAPSED], -(votes[_COST] - votes[_COMMANDS]) * felt
+            )
             floats[control.COUNTED_AT], floats[control.AGENT_CPU_SEEN_S] = self._cast_at, self._agent_cpu_s
             floats[control.STEP_S], floats[control.OVERHEAD], floats[control.SHARE] = (
                 budget.step_s,
