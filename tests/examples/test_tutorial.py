@@ -62,7 +62,8 @@ def test_the_tutorial_runs_as_written(tmp_path):
         assert "burner" in output_of("bash", "-ec", blocks("tutorial.md", "sh"), cwd=tmp_path)
         assert "degC at step" in output_of(sys.executable, "-c", blocks("tutorial.md", "python"), cwd=tmp_path)
         with livesteer.connect(tmp_path / "run", timeout=60) as run:
-            assert [record.outcome.status for record in run.history()] == ["applied"] * 3
+            assert [it.outcome.status for it in run.history()] == ["applied"] * 3
+            wait_until(lambda: run.outcome(2).pieces == 2)
             wait_until(lambda: run["plate"].max("temperature", region=(1, 0, 2, 1)).value > 25)
             hottest = run["plate"].max("temperature", region=(1, 0, 2, 1))
             assert np.allclose(hottest.position, (1.5, 0.5), atol=0.003)
@@ -82,3 +83,16 @@ def test_run_fails_when_the_command_does(tmp_path):
     for command, message in ((["python", "-c", "1 / 0"], "ZeroDivisionError"), (["model.py"], "python SCRIPT")):
         done = subprocess.run(["livesteer", "run", *command], cwd=tmp_path, capture_output=True, text=True)
         assert done.returncode and message in done.stderr
+
+
+def test_a_resumed_or_replayed_run_applies_its_commands_again(tmp_path):
+    command = ["livesteer", "run", "-n", "2", "python", STENCIL]
+    with in_a_terminal(command, tmp_path) as screen, livesteer.connect(tmp_path / "run", timeout=60) as run:
+        run["burner"].set(power=50)
+        steps = str(run["plate"].add("temperature", 8, region=(0.5, 0.25, 1.5, 0.75)).wait().step + 5)
+    log = re.search(r"The command log is (.*)", screen.read_text())[1]
+    replaying = STENCIL.read_text().replace("attach(comm)", f"attach(comm, replay={log!r})")
+    replayed = output_of(sys.executable, "-c", replaying, steps, cwd=tmp_path)
+    resumed = output_of("livesteer", "run", "--resume", "python", STENCIL, steps, cwd=tmp_path)
+    means = [float(re.search(r"mean temperature (.*)", text)[1]) for text in (replayed, resumed)]
+    assert means[0] > 22 and abs(means[0] - means[1]) < 1e-10

@@ -122,7 +122,8 @@ def _follow(cluster: LocalCluster, command: tuple[str, ...], signals: list[int])
                 deadline = time.monotonic() + ENDING_S
                 cluster.signal(SIMULATION, signal.SIGTERM)
             running = cluster.simulation_running()
-            click.echo(output.read(), nl=False)
+            if not (signals and ranks):  # mpiexec would report the end that was asked for as a crash
+                click.echo(output.read(), nl=False)
     if not signals:
         cluster.wait_simulation()
 

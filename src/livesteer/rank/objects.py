@@ -56,7 +56,7 @@ class Steerable:
         def declare(handler: Callable[..., int | None]) -> Callable[..., int | None]:
             doc = inspect.getdoc(handler) or ""
             command = CommandSpec(params.declare(handler), tuple(effects), checked=check is not None, doc=doc)
-            self.handlers[name or handler.__name__] = Handler(handler, check)
+            self.handlers[name or handler.__name__] = Handler(self._counted(handler), check)
             self._redeclare(commands={**self.spec.commands, name or handler.__name__: command})
             return handler
 
@@ -69,6 +69,9 @@ class Steerable:
 
     def touched(self) -> None:
         """A command has changed something here."""
+
+    def _counted(self, handler: Callable[..., int | None]) -> Callable[..., int | None]:
+        return handler
 
     def _redeclare(self, **changes: Any) -> None:
         self.spec, self.compared = replace(self.spec, **changes), False
@@ -287,3 +290,12 @@ class Parameters(Steerable):
 
     def part(self) -> ParametersPart:
         return ParametersPart(self._rank, self.values)
+
+    def _counted(self, handler: Callable[..., int | None]) -> Callable[..., int | None]:
+        """Each rank's values are one piece, so a handler needn't say so."""
+
+        def counted(target: Parameters, /, **arguments: Any) -> int:
+            pieces = handler(target, **arguments)
+            return 1 if pieces is None else pieces
+
+        return counted
