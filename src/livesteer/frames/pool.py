@@ -9,6 +9,8 @@ from __future__ import annotations
 
 import errno
 from collections import defaultdict
+from functools import lru_cache
+from operator import attrgetter
 from time import monotonic
 
 import numpy as np
@@ -19,6 +21,7 @@ from livesteer.frames.fence import fence
 
 PINNED_MAX = 6  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
 _IDLE_S, _IDLE_FRAMES = 10.0, 32
+_code = lru_cache(64)(attrgetter("str"))  # NumPy formats a dtype's code anew each time
 
 
 class Buffer:
@@ -62,13 +65,13 @@ class Pool:
 
     def store(self, arrays: list[np.ndarray]) -> tuple[Buffer, tuple[Ref, ...]]:
         """Copy arrays into one new buffer."""
-        buffer = self.take(sum(array.nbytes + 64 for array in arrays))
+        buffer = self.take(sum([array.nbytes + 64 for array in arrays]))
         offset, refs = buffer.offset, []
         for array in arrays:
             # Keeping the order of Fortran arrays makes their copy a plain memcpy too.
             strides = array.strides if array.flags.f_contiguous and array.size else None
             np.ndarray(array.shape, array.dtype, self._memory, offset, strides)[...] = array
-            refs.append(Ref(buffer.slot, buffer.generation, offset, array.dtype.str, array.shape, strides))
+            refs.append(Ref(buffer.slot, buffer.generation, offset, _code(array.dtype), array.shape, strides))
             offset += -(-array.nbytes // 64) * 64
         return buffer, tuple(refs)
 
@@ -111,7 +114,7 @@ class Pool:
         offset = buffer.offset
         if array is not buffer.lent and array.size:
             offset += array.ctypes.data - buffer.lent.ctypes.data
-        return Ref(buffer.slot, buffer.generation, offset, array.dtype.str, array.shape, array.strides)
+        return Ref(buffer.slot, buffer.generation, offset, _code(array.dtype), array.shape, array.strides)
 
     def same_view(self, old: Buffer, view: np.ndarray, fresh: np.ndarray) -> np.ndarray:
         """The view of the lent array `fresh` that `view` is of `old`."""

@@ -8,6 +8,7 @@ those. That is safe only where there are no ghost cells, since a solver may writ
 from __future__ import annotations
 
 from collections.abc import Callable
+from time import thread_time
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,6 +16,8 @@ import numpy as np
 from livesteer.frames.pool import Buffer, Pool
 from livesteer.frames.writer import FRAMES_KEPT
 from livesteer.rank.objects import Fielded
+
+_SMALL_ROW_BYTES = 2048  # below this, a call for each row costs more than copying all of them twice
 
 
 class Spare(NamedTuple):
@@ -25,6 +28,7 @@ class Spare(NamedTuple):
 class Editor:
     def __init__(self, pool: Pool, empty: Callable[[tuple[int, ...], np.dtype], np.ndarray]) -> None:
         self._pool, self._empty = pool, empty
+        self.spent_s = 0.0  # on copies, apart from those that start a lineage's spares
         self._lineages: dict[tuple[str, str], tuple[np.ndarray, list[Spare]]] = {}  # the current array, and its spares
 
     def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
@@ -37,7 +41,7 @@ class Editor:
         if current is not array or not by_rows:
             self._drop(spares, 0)
         if buffer and buffer.lent is not None and buffer.exposed:
-            fresh = self._copy(buffer.lent, spares)
+            fresh = self._copy(buffer.lent, spares, counted=not by_rows)
             for name, view in owner.arrays.items():
                 if isinstance(view, np.ndarray) and pool.find(view) is buffer:
                     owner.arrays[name] = pool.same_view(buffer, view, fresh)
@@ -55,17 +59,28 @@ class Editor:
         for name in [name for name in self._lineages if name[0] == key]:
             self._drop(self._lineages.pop(name)[1], 0)
 
-    def _copy(self, array: np.ndarray, spares: list[Spare]) -> np.ndarray:
+    def _copy(self, array: np.ndarray, spares: list[Spare], counted: bool) -> np.ndarray:
+        started = thread_time()
         for place in reversed(range(len(spares))):
             fresh = self._pool.lend_again(spares[place].buffer, array)
             if fresh is not None:
-                behind = np.flatnonzero(spares.pop(place).behind)
-                fresh[behind] = array[behind]
+                _copy_rows(fresh, array, spares.pop(place).behind.nonzero()[0])
+                self.spent_s += thread_time() - started
                 return fresh
         fresh = self._empty(array.shape, array.dtype)
+        started = thread_time()
         fresh[...] = array
+        self.spent_s += (thread_time() - started) * counted
         return fresh
 
     def _drop(self, spares: list[Spare], kept: int) -> None:
         while len(spares) > kept:
             self._pool.drop(spares.pop(0).buffer)
+
+
+def _copy_rows(to: np.ndarray, source: np.ndarray, rows: np.ndarray) -> None:
+    if source.strides[0] < _SMALL_ROW_BYTES:
+        to[rows] = source[rows]
+        return
+    for row in rows.tolist():
+        to[row] = source[row]

@@ -17,6 +17,7 @@ from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Mesh, Parameters, Steerable
 from livesteer.wire import codec
 
+_SMALL_BYTES = 1 << 16
 logger = logging.getLogger(__name__)
 
 
@@ -53,6 +54,13 @@ class Publisher:
     def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
         if self._editor:
             self._editor.withdraw(owner, field, rows)
+
+    def take_editing_s(self) -> float:
+        """The CPU time that copy on write has taken since this was last called."""
+        if not self._editor:
+            return 0.0
+        spent_s, self._editor.spent_s = self._editor.spent_s, 0.0
+        return spent_s
 
     def redeclare(self) -> None:
         self._forget(("", ""))
@@ -99,7 +107,7 @@ class Publisher:
 
     def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer]) -> dict[str, tuple[Ref, ...]]:
         assert self._writer
-        pool, fields = self._writer.pool, {}
+        pool, fields, small = self._writer.pool, {}, {}
         if not len(owner.columns()[0]):
             return {}
         for turn, (field, declared) in enumerate(owner.stored.items(), serial):
@@ -113,10 +121,17 @@ class Publisher:
             owner.check(field)
             stacked = isinstance(array, np.ndarray)
             if stacked and (buffer := pool.find(array)):
-                self._forget(name)
-                fields[field] = self._use(Copy(None, buffer, (pool.refer(buffer, array),)), buffers)
+                if name in self._copies:
+                    self._forget(name)
+                buffer.holds += 1
+                buffer.exposed = True
+                buffers.append(buffer)
+                fields[field] = (pool.refer(buffer, array),)
                 if isinstance(owner, Mesh) and not turn % len(owner.stored):
                     self._post_sentinel(owner, field, buffer)
+                continue
+            if stacked and not declared.static and array.nbytes < _SMALL_BYTES:
+                small[field] = array
                 continue
             self._copy(name, None, [array] if stacked else _packed(owner, field))
             fields[field] = self._use(self._copies[name], buffers)
@@ -124,6 +139,10 @@ class Publisher:
                 owner.unchanged.add(field)
             else:
                 self._forget(name)
+        if small:  # these share a buffer, since taking one costs more than filling it
+            buffer, refs = pool.store(list(small.values()))
+            buffers.append(buffer)
+            fields.update(zip(small, zip(refs, strict=True), strict=True))
         return fields
 
     def _post_sentinel(self, mesh: Mesh, field: str, buffer: Buffer) -> None:
