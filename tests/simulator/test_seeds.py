@@ -78,7 +78,7 @@ PLANTED = {
         {"ranks differ", "collectives", "checkpoint", "exception"},
     ),
     "the ballot has no hash": (
-        (Ballot, "cast", lambda it, cast=Ballot.cast: (*cast(it)[:2], 0, 0, 0, 0)),
+        (Ballot, "cast", lambda it, cast=Ballot.cast: [*cast(it)[:2], *[0] * (it.WIDTH - 2)]),
         {"ranks differ", "collectives", "checkpoint"},
     ),
     "the log takes any number": ((Draft, "_last_seq", _forget_client), {"repeated", "order"}),
