@@ -1,0 +1,83 @@
+"""Changes the real roles into the variant that $LIVESTEER_VARIANT names. Python imports this from PYTHONPATH."""
+
+import math
+import os
+
+
+def ask_all() -> None:
+    """No child is skipped on its summary."""
+    from livesteer.tree.fanout import Fanout
+
+    ask = Fanout.ask
+
+    def everywhere(self, question, on_news):
+        question.cover = None
+        return ask(self, question, on_news)
+
+    Fanout.ask = everywhere
+
+
+def tick(milliseconds: str) -> None:
+    """The gateway launches queries only on a tick. With 0, it launches at once even in a large tree."""
+    from livesteer.gateway import queries
+
+    tick_s, pump = float(milliseconds) / 1e3, queries.Queries._pump
+
+    def on_the_tick(self):
+        self.pause(math.ceil(self._loop.time() / tick_s) * tick_s - self._loop.time())
+        pump(self)
+
+    def resume(self):
+        self._pump_timer, self._resume_at = None, min(self._resume_at, self._loop.time())
+        pump(self)
+
+    queries._ROUND_S_PER_NODE = 0.0
+    if tick_s:
+        queries.Queries._pump, queries.Queries._resume = on_the_tick, resume
+
+
+def merge(most: str) -> None:
+    """Stations merge whatever has more than this many partials, and join a window's blocks whenever they merge."""
+    from livesteer.station import relay
+    from livesteer.views import window
+
+    relay.UNMERGED_MAX, window._BLOCKS_MAX = int(most), 0
+
+
+def slack() -> None:
+    """Agents on the ranks' cores run only when a rank blocks, and are charged nothing."""
+    from livesteer.agent.meter import Meter
+
+    def place(self, readers):
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+
+    Meter.place = place
+
+
+def aligned() -> None:
+    """The gateway holds queries until a new frame is announced, so all agents work at the start of one step."""
+    from livesteer.gateway import queries
+
+    pump, changed = queries.Queries._pump, queries.Queries.picture_changed
+
+    def after_a_frame(self):
+        if self._loop.time() < getattr(self, "open_until", 0.0) or self._retries:
+            pump(self)
+        self._keep_sweeping()
+
+    def open_briefly(self):
+        new = self._newest != (self._picture.attempt, self._picture.mark)
+        changed(self)
+        if new:
+            self.open_until = self._loop.time() + 0.002
+            pump(self)
+
+    queries.Queries._pump, queries.Queries.picture_changed = after_a_frame, open_briefly
+
+
+if variant := os.environ.get("LIVESTEER_VARIANT"):
+    from livesteer.launch.system import ONE_THREAD
+
+    os.environ.update(ONE_THREAD)
+    name, *arguments = variant.split(":")
+    globals()[name](*arguments)
