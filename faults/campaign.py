@@ -35,6 +35,7 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "resume-on-old-log": (1, scenarios.resume_on_old_log, 1),
     "end-gateways-frozen": (3, partial(scenarios.ending, kind="freeze", role="gateway"), 1),
     "end-gateway-down": (1, partial(scenarios.ending, kind="down", role="gateway"), 1),
+    "end-and-resume": (3, partial(scenarios.ending, kind="down", role="gateway", resume=True), 1),
     "end-agents-down": (1, partial(scenarios.ending, kind="down", role="agent"), 1),
     "end-log-frozen": (3, partial(scenarios.ending, kind="freeze", role="log"), 1),
     "targets": (3, partial(scenarios.singly, only=("down", "freeze"), rounds=3), 0),

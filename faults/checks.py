@@ -63,7 +63,10 @@ def logged_once(trial: Trial) -> Iterator[str]:
 
 
 def applied_once(trial: Trial) -> Iterator[str]:
-    """Each acked command has one step, which its client was told, or is reported as not applied."""
+    """Each acked command has one step, which its client was told, or is reported as not applied.
+
+    That may happen only if the run ended during a fault, and a resume must then apply the command.
+    """
     for sent in trial.sent:
         if sent.index is None or sent.index > len(trial.history):
             continue
@@ -75,8 +78,9 @@ def applied_once(trial: Trial) -> Iterator[str]:
             if entry.status != "skipped":
                 yield f"{_name(sent)} was to be skipped, and the log says {entry.status}"
         elif sent.status == "not_applied":
-            if entry.step is not None or trial.clean_end:
-                yield f"{_name(sent)} was reported as not applied (clean end: {trial.clean_end}); log: {entry.step}"
+            ends = [it for it in trial.attempts if it.left and it.left <= sent.index]
+            if not ends or (entry.status == "applied") == (ends[-1] is trial.attempts[-1]):
+                yield f"{_name(sent)} was reported as not applied; the log says {entry.status} at {entry.step}"
         elif (sent.status, sent.step) != (entry.status, entry.step) or entry.status != "applied":
             yield f"{_name(sent)} was {sent.status} at {sent.step}; the log says {entry.status} at {entry.step}"
 
@@ -145,7 +149,7 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
     for read in (read for read in trial.reads if read.status == "ok" and read.attempt == number):
         expected = bisect_right(script.steps, read.step)
         # Closing applies more commands at the last step, which has then been shown both without and with them.
-        closing = last and read.step == trial.steps and bisect_right(script.steps, read.step - 1) <= read.index
+        closing = read.step == attempt.steps and bisect_right(script.steps, read.step - 1) <= read.index
         if read.index == expected:
             usable.append(read)
         elif (closing and read.index < expected) or (not last and read.index > len(script.steps)):
@@ -164,13 +168,14 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
     verdict.violations += [f"{_describe(read)}: {symptom}" for read, symptom in wrong if symptom]
     verdict.replayed += len(usable)
     verdict.unvouched += len(unsaved)
+    if attempt.checksum:
+        options = dataclasses.replace(setting.replay(attempt.log), ranks=2, steps=attempt.steps)
+        if (checksum := saltmarsh.launch(options)["checksum"]) != attempt.checksum:
+            verdict.violations.append(f"attempt {number} ended with {attempt.checksum}, and its replay with {checksum}")
 
 
 def check(trial: Trial, setting: Setting) -> Verdict:
     verdict = Verdict([*trial.violations, *(line for each in RECORD_CHECKS for line in each(trial))])
     for number, attempt in enumerate(trial.attempts, 1):
         _check_attempt(trial, setting, number, attempt, verdict)
-    options = dataclasses.replace(setting.replay(trial.attempts[-1].log), ranks=2, steps=trial.steps)
-    if (checksum := saltmarsh.launch(options)["checksum"]) != trial.checksum:
-        verdict.violations.append(f"the run ended with checksum {trial.checksum}, and its replay with {checksum}")
     return verdict

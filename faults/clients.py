@@ -99,7 +99,7 @@ class Client:
                 read.flaw = flaw_in_part(question, reply)
 
     async def _order(self, order: Order, due: float) -> None:
-        sent = Sent(self._number, len(self.sent) + 1, order, due, attempt_seen=self._run.session.seen.attempt)
+        sent = Sent(self._number, len(self.sent) + 1, order, due)
         self.sent.append(sent)
         deadline_s = self._random.choice(WRITER_DEADLINES_S) if self._writes else PATIENT_S
         try:

@@ -21,7 +21,6 @@ class Sent(Ordered, tag="sent"):
 
     code: str = ""  # of the error that ended the wait
     doubted: bool = False  # its deadline passed with its fate open, and its ticket was asked later
-    attempt_seen: int = 0  # the newest that its client knew of when it was sent
 
 
 class Fault(Struct):
@@ -37,6 +36,9 @@ class Fault(Struct):
 class Attempt(Struct):
     ranks: int
     log: str = ""  # an export, made after its ranks had gone and before the next began
+    steps: int = -1  # these two are known if it was ended, not killed
+    checksum: str = ""
+    left: int | None = None  # the first entry that it may have left unapplied, if it ended during a fault
 
 
 class Trial(Struct):
@@ -48,8 +50,5 @@ class Trial(Struct):
     sent: list[Sent] = []
     history: list[Logged] = []  # as a gateway gave it at the very end
     skipped: list[int] = []
-    steps: int = -1
-    checksum: str = ""
-    clean_end: bool = True  # no fault was active while the run ended
     violations: list[str] = []  # seen by the scenario itself
     timings: dict[str, list[float]] = {}  # seconds, measured by the scenario itself

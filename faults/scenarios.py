@@ -19,6 +19,7 @@ from faults.injuries import LOSSES, inflicted, keep_old_disks, kinds
 from faults.stage import CHECKPOINT_STEPS, RECOVERY_S, Stage, Stuck
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.placement import ranks_of_node
+from livesteer.log import read_script
 
 HOLD_S = {"leader": 2.5, "station": 2.0}  # longer than the target, so that healing can't pass for a failover
 HOLD_S_USUAL, CALM_S = 1.5, 0.6
@@ -245,13 +246,27 @@ def resume_on_old_log(stage: Stage) -> None:
     stage.resume(stage.setting.nodes, [])
 
 
-def ending(stage: Stage, kind: str, role: str) -> None:
+def ending(stage: Stage, kind: str, role: str, resume: bool = False) -> None:
     """The run ends while every process of one role has a fault."""
-    stage.trial.clean_end = False
     with ExitStack() as stack:
         stack.enter_context(stage.network.cut(("gateway", "station")))  # so that some commands are acked, and no more
         time.sleep(0.4)
         for name in stage.cluster.names(role):
             stack.enter_context(inflicted(stage, kind, role, name))
         stage.end_run()
-    time.sleep(2.0)
+    stage.wait(lambda: _not_ended(stage))
+    time.sleep(1.0)
+    stage.end_attempt()
+    stage.trial.attempts[-1].left = len(read_script(stage.trial.attempts[-1].log).steps) + 1
+    if resume:
+        stage.resume(stage.setting.nodes + 1, [])
+
+
+def _not_ended(stage: Stage) -> str | None:
+    """Agents that start after the run has ended find no frames, and so have no state to report."""
+    try:
+        status = stage.status()
+        stage.history()
+    except livesteer.SteeringError as error:
+        return str(error)
+    return f"the ended run is {status.state}" if status.ranks_reachable and status.state != "ended" else None

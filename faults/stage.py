@@ -127,6 +127,8 @@ class Stage:
     def end_attempt(self) -> None:
         """Keep the log as this attempt left it, since a later fork changes what a replay gives."""
         path = self.folder / f"attempt{len(self.trial.attempts)}.sqlite"
+        if path.exists():
+            return
         data = self.cluster.data("gateway0") if self.setting.gateways == 1 else None
         asyncio.run(export_run(self.cluster.folder, path, data))
         self.trial.attempts[-1].log = str(path)
@@ -139,11 +141,11 @@ class Stage:
 
     def end_run(self) -> None:
         """While the load goes on."""
-        if not self.trial.checksum:
+        if not (attempt := self.trial.attempts[-1]).checksum:
             began = time.monotonic()
             summary = self.cluster.end_simulation()
             self.note("end of the run", time.monotonic() - began)
-            self.trial.steps, self.trial.checksum = summary["steps"], summary["checksum"]
+            attempt.steps, attempt.checksum = summary["steps"], summary["checksum"]
 
     def history(self) -> list[Logged]:
         with self.connect(timeout=RECOVERY_S) as run:
@@ -202,7 +204,7 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -
             stage.wait(stage.ailment)
             time.sleep(1.0)
             scenario(stage)
-            if not stage.trial.checksum:
+            if not stage.trial.attempts[-1].checksum:
                 stage.wait(stage.ailment)
                 time.sleep(1.0)
             stage.end_run()

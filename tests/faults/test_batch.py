@@ -44,6 +44,11 @@ def test_a_run_resumes_on_other_ranks_with_every_command_once_but_the_skipped(tm
     assert [entry.index for entry in trial.history if entry.status == "skipped"] == trial.skipped != []
 
 
+def test_a_run_does_not_resume_on_a_log_that_has_gone_back(tmp_path):
+    setting = Setting(light(8, 1).crowd, 1, work=10.0)  # slow enough that commands apply between two checkpoints
+    assert len(play(tmp_path, setting, scenarios.resume_on_old_log).attempts) == 2
+
+
 def test_a_run_that_ends_with_no_gateway_reports_what_was_not_applied(tmp_path):
     play(tmp_path, light(6, 1), partial(scenarios.ending, kind="down", role="gateway"))
 
@@ -77,4 +82,4 @@ def test_the_checks_catch_planted_violations(tmp_path):
     assert "was confirmed" in caught(checks.never_backwards, lambda trial, w, r: setattr(r[-1], "index", 0))
     assert "went backwards" in caught(checks.never_backwards, lambda trial, w, r: setattr(r[-1], "attempt", 0))
     assert "samples differ" in caught(everything, lambda trial, w, r: setattr(r[-1], "answer", r[0].answer))
-    assert "its replay" in caught(everything, lambda trial, w, r: setattr(trial, "steps", trial.steps - 1))
+    assert "its replay" in caught(everything, lambda trial, w, r: setattr(trial.attempts[0], "steps", r[0].step))
