@@ -14,8 +14,10 @@ from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.model import budget
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
+from livesteer.model.view import load_view
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import Opening, Source
+from livesteer.views import reductions
 
 KEY = "water#0"
 
@@ -187,3 +189,21 @@ def test_large_buffers_are_aligned_and_shared_whether_or_not_huge_pages_are_gran
             assert level.shape == scene.shape and (level == scene.step).all() and not level.flags.writeable
             assert rows == 6 or level.ctypes.data % arena.HUGE_BYTES == 0
             assert rows == 6 or scene.water["level"].ctypes.data % arena.HUGE_BYTES == 0
+
+
+@pytest.mark.parametrize("lent", [True, False])
+def test_a_static_field_is_scanned_again_only_after_it_changes(tmp_path, monkeypatch, lent):
+    scene, scans, measure = Scene(tmp_path), [], reductions._Scan._measure
+    monkeypatch.setattr(reductions._Scan, "_measure", lambda *args: scans.append(scene.step) or measure(*args))
+    if not lent:
+        scene.water["bed"] = scene.water["bed"].copy()
+    view, spec = load_view("livesteer.views.reductions:Sum"), scene.water.spec
+    args = view.plan(spec, {"field": "bed"}, 1).args
+    for step in range(1, 13):
+        if step % 3 == 0:
+            scene.water.edit("bed", [step % 6])[step % 6] = step
+        frame = scene.advance()
+        partial, _ = view.answer(frame.pieces(KEY), args)
+        assert view.finish(spec, [partial], args, True)["plain"] == scene.water["bed"].sum()
+        assert frame.frames[0].touched
+    assert scans == [1, 3, 6, 9, 12]

@@ -132,6 +132,10 @@ class LazyFields(_Lazy):
     def _source(self) -> dict[str, Any]:
         return self._frame.share(self._key).fields
 
+    def version(self, name: str) -> tuple[Ref, ...] | None:
+        """Equal in two frames only if the field's values are. Asking counts as using the field."""
+        return None if self.get(name) is None else self._source()[name]
+
     def __getitem__(self, name: str) -> Storage:
         if name not in self._mapped:
             refs, reader = self._source()[name], self._frame.reader

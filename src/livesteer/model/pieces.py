@@ -74,6 +74,17 @@ class MeshPieces:
             known = self._addresses[field] = self.table.addresses(field, storages), storages  # keeps them alive
         return known[0]
 
+    def versions(self, field: str) -> list[Any] | None:
+        """What stays equal from step to step while a static field does. None if that can't be told."""
+        declared = self.spec.fields[field]
+        if declared.derive:
+            found = [self.versions(source) for source in declared.inputs]
+        elif declared.static and all(hasattr(part.fields, "version") for part in self.parts):
+            found = [part.fields.version(field) for part in self.parts]  # type: ignore[attr-defined]
+        else:
+            return None
+        return None if None in found else found
+
     def bounds(self, field: str, sign: int) -> np.ndarray:
         """For each patch, a number that no `sign * value` exceeds. It is not finite where the solver gave none."""
         table, bounds = self.table, np.empty(self.count)

@@ -62,6 +62,7 @@ class Table:
         )
         if fault:
             raise UsageError(f"a patch of {spec.name} {_FAULTS[fault]}")
+        self.summaries: dict[tuple[str, int], tuple[Any, np.ndarray]] = {}  # each with the versions that it is of
         self.cover = int.from_bytes(tiles.tobytes(), "little")
         parts, ghosts = facts.tolist(), 2 * spec.ghosts
         self.cells_max = max([part[4] for part in parts], default=0)

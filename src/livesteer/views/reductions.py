@@ -1,8 +1,9 @@
 """Maxima, minima, sums and means of a mesh's field.
 
 Selected cells are copied out in chunks, derived by the simulation's own NumPy function if need be, and summarised
-patch by patch. Summaries of whole patches are kept for the step's other queries. A maximum reads only the patches
-that could still win, going by those summaries and the solver's bounds.
+patch by patch. Summaries of whole patches are kept for the step's other queries, and for later steps while a static
+field and the layout stay the same. A maximum reads only the patches that could still win, going by those summaries
+and the solver's bounds.
 
 Where levels are nested, the patch that covers a coarse cell may be on another node. So a first round collects the
 boxes of the finer levels, and a second leaves out the cells whose centres they cover.
@@ -50,8 +51,7 @@ class _Scan:
             jobs = compiled.uncover(self._patches, jobs, self._boxes)
         memo = pieces.memo.get((self._field, sign))
         if memo is None:
-            bounds = pieces.bounds(self._field, sign) if sign else np.full(pieces.count, np.inf)
-            memo = pieces.memo[self._field, sign] = compiled.blank_memo(bounds)
+            memo = pieces.memo[self._field, sign] = _first_memo(pieces, self._field, sign)
         self._jobs, self._memo = jobs, memo
         self._found = compiled.recall(jobs, memo, sign)
 
@@ -74,6 +74,17 @@ class _Scan:
         )
         masks = (pieces.grid.axes, self._edges, self._boxes)
         compiled.measure(patches, jobs, self._found, self._memo, chosen, values, self._sign, *masks)
+
+
+def _first_memo(pieces: MeshPieces, field: str, sign: int) -> np.ndarray:
+    """The summaries of an earlier step if neither the field nor the layout has changed, or else blank ones."""
+    kept, versions = pieces.table.summaries, pieces.versions(field)
+    if (field, sign) in kept and kept[field, sign][0] == versions:
+        return kept[field, sign][1]
+    memo = load_kernels().blank_memo(pieces.bounds(field, sign) if sign else np.full(pieces.count, np.inf))
+    if versions:
+        kept[field, sign] = (versions, memo)
+    return memo
 
 
 class _OverCells(Tally):
