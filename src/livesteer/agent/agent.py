@@ -91,6 +91,7 @@ class Agent:
     def _tick(self) -> None:
         self.frames.scan()
         self._watch_for_stall()
+        self.meter.stalled = bool(self._stall)
         self._look()
 
     def _look(self) -> None:
@@ -133,7 +134,7 @@ class Agent:
         roster = tree.Roster(frames.attempt, first.ints[control.SIZE], [member], self._objects)
         if roster != self._roster:
             self._roster = roster
-            self._uplink.send(roster)
+            self._uplink.send_roster(roster)
         vitals = tree.Vitals(
             frames.most(control.PROVED),
             applied,

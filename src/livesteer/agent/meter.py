@@ -11,7 +11,7 @@ from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
 from livesteer.model.budget import CHARGED_LEAST, FRAME_INTERVAL_S, burst_s
 
-_PAUSE_S_MAX, _STUCK_S = 30.0, 2.0
+_PAUSE_S_MAX = 30.0
 _REST_S_MAX = 0.05
 
 
@@ -25,6 +25,7 @@ class Meter:
     def __init__(self, box: Mailbox, shared: bool | None) -> None:
         self._box, self._setting = box, shared
         self.shared = False
+        self.stalled = False  # the step is stuck, so there is nothing to slow down
         self._lock = threading.Lock()  # bulk streams charge from threads
         self._cpu_s = process_time()
 
@@ -49,7 +50,7 @@ class Meter:
 
     def pause_s(self, readers: list[RankReader], reserve_s: float = 0.0) -> float:
         """How long until the credit is back up to `reserve_s`, which lets one kind of work yield to another."""
-        if not self.shared or not readers:
+        if not self.shared or not readers or self.stalled:
             return 0.0
         self.charge()
         self._box.ints[mailbox.WORKED] += 1
@@ -60,8 +61,6 @@ class Meter:
         slack_s = min([reader.floats[control.SLACK_S] for reader in readers])
         debt_s = max(unseen_s - slack_s, unseen_s * CHARGED_LEAST) + reserve_s - floats[control.CREDIT_S]
         since_s = monotonic() - floats[control.COUNTED_AT]
-        if since_s > max(4 * floats[control.STEP_S], _STUCK_S):
-            return 0.0  # the step is stuck, so there is nothing to slow down
         return min(max(debt_s / floats[control.SHARE] - since_s, 0.0), _PAUSE_S_MAX)
 
     def rest_s(self, readers: list[RankReader]) -> float:

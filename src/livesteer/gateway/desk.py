@@ -59,18 +59,22 @@ class Desk:
         match request:
             case tree.Begin():
                 await self._recorder.vouch_for_log()
-                return tree.Granted(await log.begin_attempt(request.nonce, request.progress, request.skip))
+                return tree.Granted(
+                    await log.begin_attempt(request.nonce, request.progress, request.skip, request.after)
+                )
             case tree.Seal():
                 return tree.Granted(await log.seal(request.attempt))
             case tree.Fetch():
                 await log.refresh()
                 saved = log.saved
-                entries = await log.entries(request.after, _PAGE_MAX, _PAGE_BYTES)
+                entries = await log.entries(request.after, _PAGE_MAX, _PAGE_BYTES) if request.after < log.head else []
                 count = min(len(entries), saved - request.after)
                 known = await log.outcomes(request.after, count) if count > 0 else []
                 if len(known) < count:
                     entries = entries[: len(known)]
-                return tree.Page(Script(self._run_id, entries, [it.step or 0 for it in known], log.skipped), saved)
+                return tree.Page(
+                    Script(self._run_id, entries, [it.step or 0 for it in known], log.skipped), saved, log.attempt
+                )
             case tree.Finish():
                 # The agents know more than rank 0 does, such as how many pieces were touched, so they go first.
                 last = request.outcomes[-1].index if request.outcomes else 0

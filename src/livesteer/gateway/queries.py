@@ -32,7 +32,7 @@ PARKED_MAX, FLIGHTS_MAX, WAITERS_MAX = 8192, 4096, 1024
 # Estimated CPU time in flight, on the busiest node. It must be well under the life of a frame.
 WINDOW_S, WINDOW_S_MAX = 0.02, 0.05
 _TRIES_MAX, _ROUNDS_MAX = 6, 4
-_SWEEP_S, _PAUSE_WAITED_S = 0.02, 1.0
+_SWEEP_S, _PAUSE_WAITED_S, _BUSY_S = 0.02, 1.0, 0.1
 _ROUND_S_PER_NODE, _ROUND_S_MAX = 2e-5, 0.01
 _REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 20
 _CUT_OFF = "this gateway can reach none of the run's nodes"
@@ -55,6 +55,7 @@ class Flight:
         "epoch",
         "first_plan",
         "key",
+        "launched_at",
         "mark",
         "path",
         "pin",
@@ -74,6 +75,7 @@ class Flight:
         self.attempt = self.epoch = self.tries = self.rounds = 0
         self.cost_s = 0.0  # what it takes of the window
         self.absent = 0  # the ranks that an earlier round went ahead without
+        self.launched_at = 0.0
         self.pin = False
 
 
@@ -92,6 +94,7 @@ class Queries:
         self._newest: tuple[int, tree.Mark | None] = (0, None)
         self._scale: dict[str, float] = {}  # measured cost over estimated, by view
         self._flying_s = self._resume_at = 0.0
+        self._timed: Counter[str] = Counter()
         self._sweeps = 0
         self._pump_timer: asyncio.Handle | None = None
         self._sweep_timer: asyncio.Handle | None = None
@@ -241,6 +244,7 @@ class Queries:
         plan, cost_s = flight.plan, self._estimate_s(flight)
         flight.cost_s = min(max(cost_s, 5e-5), WINDOW_S / 2)
         self._flying_s += flight.cost_s
+        flight.launched_at = self._loop.time()
         timeout_s = max(waiter.deadline for waiter in flight.waiters) - self._loop.time()
         ask = tree.Ask(
             0,
@@ -264,8 +268,9 @@ class Queries:
             return
         self._free_window(flight)
         if tally.cost_s and not flight.rounds:
-            scale = self._scale.get(flight.path, 1.0)
-            self._scale[flight.path] = scale + (tally.cost_s / max(flight.plan.cost_s, 1e-6) - scale) / 16
+            scale, found = self._scale.get(flight.path, 1.0), tally.cost_s / max(flight.plan.cost_s, 1e-6)
+            self._timed[flight.path] += 1
+            self._scale[flight.path] = scale + (found - scale) / min(self._timed[flight.path], 16)
         if tally.error:
             self._land(flight)
             self._fail(flight.waiters, BadRequest(tally.error))
@@ -391,7 +396,9 @@ class Queries:
         if overdue := [waiter for waiter in flight.waiters if waiter.deadline < now]:
             self._finish_in_part(flight, overdue)
         elif not tally or tally.more == More.EXPECTED:
-            return
+            # By now it is waiting for a node that is frozen or cut off, not for CPU, and shouldn't hold others up.
+            if tally and now > flight.launched_at + _BUSY_S + 3 * tally.ask.cost_s:
+                self._free_window(flight)
         elif flight.epoch != picture.epoch or (tally.lost and flight.tries < _TRIES_MAX) or tally.expires_at < now:
             self._retry(flight)
         elif now > picture.shrunk_at + self._grace_s or self._cut_off:

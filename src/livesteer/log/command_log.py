@@ -162,11 +162,18 @@ class CommandLog:
     def _save(self, attempt: int, outcomes: list[Outcome], size: int) -> asyncio.Future[int]:
         return self._enqueue(lambda draft: draft.save(attempt, outcomes), size)
 
-    async def begin_attempt(self, nonce: str, progress: Progress | None, skip: Sequence[int]) -> int:
-        """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce."""
-        return await self._enqueue(
-            lambda draft: resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip)), alone=True
-        )
+    async def begin_attempt(self, nonce: str, progress: Progress | None, skip: Sequence[int], after: int = 0) -> int:
+        """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce.
+
+        With `after`, it returns 0 and changes nothing unless that is still the newest attempt.
+        """
+
+        async def decide(draft: Draft) -> int:
+            if after and draft.control.attempt != after and clip(nonce) not in draft.control.nonces:
+                return 0
+            return await resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip))
+
+        return await self._enqueue(decide, alone=True)
 
     async def seal(self, attempt: int) -> int:
         """Refuses later commands, until another attempt begins. Returns the last index."""

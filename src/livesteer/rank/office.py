@@ -14,6 +14,7 @@ from livesteer.model.errors import Unavailable, UsageError
 from livesteer.wire import codec, link, tree
 
 RESUME_S, CLOSE_S = 60.0, 4.0
+_BEYOND_ANY_LOG = 1 << 52
 _verdicts = codec.decoder(tree.Verdict)
 
 
@@ -26,7 +27,10 @@ class Office:
         """This attempt's number, and the entries that it must apply at their saved steps."""
         if progress is None and not skip and self._claim_first_attempt():
             return 1, Script(self.cluster.run_id)
-        attempt = self._call(tree.Begin(secrets.token_hex(8), progress, skip), RESUME_S, patient=True).number
+        attempt, nonce = 0, secrets.token_hex(8)
+        while not attempt:
+            newest = self._call(tree.Fetch(_BEYOND_ANY_LOG), RESUME_S, patient=True).attempt
+            attempt = self._call(tree.Begin(nonce, progress, skip, newest), RESUME_S, patient=True).number
         return attempt, self._fetch(progress.index if progress else 0, None, RESUME_S)
 
     def seal(self, attempt: int, applied: int) -> Script:

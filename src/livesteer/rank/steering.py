@@ -8,7 +8,7 @@ import socket
 from binascii import crc_hqx
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from time import thread_time
+from time import monotonic, thread_time
 from typing import Any, TypeVar
 
 import msgspec
@@ -262,7 +262,9 @@ class Steering:
                 if effect in self._reactions:
                     self._reactions[effect]()
                     last = last if closing else 0
+        started = monotonic()
         applier.compare_fates()
+        voter.blocked_s += monotonic() - started
         voter.budget.count_commands(ledger.applied - first)
         voter.spend(spent_s, 0.0)
         return frozenset(effects)

@@ -22,11 +22,11 @@ from livesteer.rank.ledger import Ledger
 _VALUE, _ELAPSED, _COST, _COMMANDS, _FRAMES, _BEYOND_WAIT, _WAIT, _ACTIVITY, _BUDGET, _FIRST, _LAST, _DECLARED = range(
     12
 )
-_OWN = _DECLARED + 1
+_BLOCKED, _OWN = _DECLARED + 1, _DECLARED + 2
 _VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
 _HABITS = 1 << 16
-_DRIFT_STEPS = 4  # how far ranks may drift before a ballot of the library's own makes one wait
-_SLOW_STEP_S = 1.0
+# A ballot of the library's own is given more steps while any rank is blocked for over this share of the budget.
+_BLOCKED_SHARE, _DRIFT_STEPS_MAX = 0.5, 64.0
 
 
 class Voter:
@@ -47,6 +47,7 @@ class Voter:
         self._worked = 0
         self._request: Any = None
         self._calls_left = 0
+        self._drift_steps = self.blocked_s = 0.0  # the second: waits for other ranks since the last ballot was cast
 
     def spend(self, commands_s: float, frames_s: float) -> None:
         """Count CPU time towards the next ballot."""
@@ -90,10 +91,11 @@ class Voter:
             step * _HABITS + self.habits,
             -(step * _HABITS + self.habits),
             -self.declared,
+            -self.blocked_s,
             *self.ballot.cast(),
         )
         self._cast_at, self._cast_published, self._cost_s = now, self.published, cost_s
-        self.ballots_s = self._commands_s = self._frames_s = self._relay_s = 0.0
+        self.ballots_s = self._commands_s = self._frames_s = self._relay_s = self.blocked_s = 0.0
         return self._votes
 
     def count(self, waited: bool = True) -> float:
@@ -145,22 +147,25 @@ class Voter:
         """For a solver with no reduction of its own: run a ballot over a few steps. True when one is counted.
 
         Where the communicator can, the reduction starts at one boundary and is finished some steps later, so it
-        makes a rank wait only if another is further behind than that.
+        makes a rank wait only if another is further behind than that. Ballots lengthen until such waits are small.
         """
         start = getattr(self._comm, "start_minimum", None)
         if not self._calls_left:
             step_s = self.budget.step_s
-            quick = not step_s or step_s > _SLOW_STEP_S
-            self._calls_left = 1 if quick else 1 + min(max(_DRIFT_STEPS, int(FRAME_INTERVAL_S / step_s)), 10_000)
+            steps = max(int(self._drift_steps), int(FRAME_INTERVAL_S / step_s)) if step_s else 0
+            self._calls_left = 1 + min(steps, 10_000)
             if start:
                 self._request = start(self.cast(0.0, step))
         self._calls_left -= 1
         if self._calls_left:
             if self._request:
                 self._request.Test()
+            if self._writer:
+                self._writer.ints[control.BALLOTS] += 1  # so that a long ballot doesn't look like a stall
             return False
         if not start:
             self._comm.minimum(self.cast(0.0, step))
+            self._fit_drift(self._cast_at)
             self.count()
         self.finish()
         return True
@@ -169,6 +174,16 @@ class Voter:
         """Complete a ballot that `vote_alone` has started."""
         self._calls_left = 0
         if self._request is not None:
+            started = monotonic()
             self._request.Wait()
             self._request = None
+            self._fit_drift(started)
             self.count(waited=False)
+
+    def _fit_drift(self, blocked_at: float) -> None:
+        """Lengthen the next ballot quickly if the one before made ranks wait, and otherwise shorten it slowly."""
+        self.blocked_s += monotonic() - blocked_at
+        if -self._votes[_BLOCKED] > _BLOCKED_SHARE * self.budget.budget * -self._votes[_ELAPSED]:
+            self._drift_steps = min(1.25 * self._drift_steps + 1, _DRIFT_STEPS_MAX)
+        else:
+            self._drift_steps *= 0.95

@@ -6,6 +6,8 @@ import asyncio
 from collections import Counter
 from typing import Any
 
+from msgspec.structs import replace
+
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.station.feed import Feed
@@ -26,6 +28,7 @@ class Station:
         self._roster = tree.Roster(0, 0, [], [])
         self._vitals = tree.Vitals()
         self._reported = 0
+        self._roster_due_at = 0.0
         self._roster_stale = self._scheduled = False
         self._uplinks: list[Uplink] = []
 
@@ -91,11 +94,7 @@ class Station:
         self._scheduled = False
         children = self._children
         if self._roster_stale:
-            self._roster_stale = False
-            roster = tree.Roster(children.attempt, children.size, children.members(), children.objects())
-            if roster != self._roster:
-                self._roster, self._reported = roster, 0
-                self._tell(roster)
+            self._send_roster()
         vitals, before = children.vitals(), self._vitals
         heard = [child.newest for child in children.current if not child.silent]
         newest = max(min(heard, default=0), min(vitals.proved, max(heard, default=0)))
@@ -105,6 +104,26 @@ class Station:
         if summaries or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
             self._vitals = vitals
             self._tell(tree.Report(children.attempt, summaries, vitals))
+
+    def _send_roster(self) -> None:
+        """In a long step every agent reports a stall. That is only for status, so such changes go up together."""
+        children, before, now = self._children, self._roster, self._loop.time()
+        roster = tree.Roster(children.attempt, children.size, children.members(), children.objects())
+        urgent = _without_stalls(roster) != _without_stalls(before)
+        self._roster_stale = False
+        if not urgent and now < self._roster_due_at - 0.002:
+            return
+        if urgent:
+            self._reported = 0
+        if roster != before:
+            self._roster, self._roster_due_at = roster, now + self._cluster.heartbeat_s
+            self._loop.call_at(self._roster_due_at, self._send_roster_now)
+            for uplink in self._uplinks:
+                uplink.send_roster(roster)
+
+    def _send_roster_now(self) -> None:
+        self._roster_stale = True
+        self._speak()
 
     def _summaries(self, after: int, last: int) -> list[tree.Summary]:
         summaries = []
@@ -126,3 +145,7 @@ class Station:
     def _tell(self, message: tree.Message) -> None:
         for uplink in self._uplinks:
             uplink.send(message)
+
+
+def _without_stalls(roster: tree.Roster) -> tree.Roster:
+    return replace(roster, members=[replace(it, stall="") if it.stall else it for it in roster.members])

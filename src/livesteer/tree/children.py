@@ -112,7 +112,7 @@ class Children:
     def objects(self) -> list[bytes]:
         """The declarations of the children that can be heard; a silent one's may be out of date."""
         heard = [child for child in self.current if child.heard] or self.current
-        return list(dict.fromkeys(spec for child in heard for spec in child.roster.objects))
+        return list(dict.fromkeys(spec for child in heard for spec in child.roster.objects or ()))
 
     def vitals(self) -> tree.Vitals:
         all_ = [child.vitals for child in self.current]
@@ -176,6 +176,8 @@ class Children:
     def _take_roster(self, child: Child, roster: tree.Roster) -> None:
         if roster.attempt != child.roster.attempt:
             child.holdings, child.newest, child.vitals = {}, 0, tree.Vitals()
+        if roster.objects is None:
+            roster.objects = child.roster.objects
         child.roster, child.ranks, child.ranks_ok = roster, 0, 0
         for member in roster.members:
             if member.state != "lost":

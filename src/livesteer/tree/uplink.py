@@ -7,6 +7,8 @@ import logging
 from collections.abc import Callable
 from typing import Any
 
+from msgspec.structs import replace
+
 from livesteer.model.cluster import Cluster
 from livesteer.wire import codec, tree
 from livesteer.wire.link import Link, dial
@@ -42,6 +44,7 @@ class Uplink:
         self._loop = asyncio.get_running_loop()
         self._changed = asyncio.Event()
         self._at = 0
+        self._objects: list[bytes] | None = None
         self._troubled = self._orphaned = False
         self._unheard_at: float | None = None
         self._patience = 1
@@ -52,6 +55,11 @@ class Uplink:
     def send(self, message: tree.Message) -> None:
         if self.link:
             self.link.send(message)
+
+    def send_roster(self, roster: tree.Roster) -> None:
+        """Declarations are most of a roster's size, and rarely change."""
+        self.send(replace(roster, objects=None) if roster.objects == self._objects else roster)
+        self._objects = roster.objects
 
     def close(self) -> None:
         self._task.cancel()
@@ -113,6 +121,7 @@ class Uplink:
         logger.info("%s is linked to %s", self._name, self._addresses[at])
         link.on_message, link.on_close = self._receive, self._closed
         self.link, self._at, self._troubled, self._unheard_at = link, at, False, None
+        self._objects = None
         self._check(link, self._loop.time())
         self._on_open(link)
 

@@ -44,7 +44,7 @@ class Roster(Message):
     attempt: int
     size: int
     members: list[Member]
-    objects: list[bytes]  # encoded ObjectSpecs
+    objects: list[bytes] | None  # encoded ObjectSpecs; None on the wire if they are as before
 
 
 class Mark(Struct, frozen=True, array_like=True):
@@ -148,11 +148,15 @@ class Settings(Message):
 
 
 class Begin(Message):
-    """From rank 0. Answered by Granted with the attempt's number."""
+    """From rank 0. Answered by Granted with the attempt's number, or 0 if `after` is no longer the newest.
+
+    That stops the request of a dead launch, held up in a frozen gateway, from fencing off a live one.
+    """
 
     nonce: str
     progress: Progress | None
     skip: list[int]
+    after: int
 
 
 class Seal(Message):
@@ -189,6 +193,7 @@ class Page(Message):
 
     script: Script
     saved: int
+    attempt: int
 
 
 class Denied(Message):
