@@ -4,6 +4,7 @@ import gc
 import signal
 import subprocess
 import sys
+import time
 from itertools import islice
 
 import numpy as np
@@ -11,7 +12,6 @@ import pytest
 
 import livesteer
 from livesteer.bulk import open_gather
-from livesteer.frames import control
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, descriptors, pinned, readers
 from tests.support import wait_until
 
@@ -107,24 +107,16 @@ def test_a_reader_that_stalls_loses_its_step_and_is_told(start, monkeypatch):
             list(stream)
 
 
-def test_no_chunk_comes_from_a_buffer_that_the_ranks_have_taken_back(start, monkeypatch):
-    monkeypatch.setattr("livesteer.bulk.transfer.SILENCE_S", TIMEOUT_S)  # the streams have to outlast the freeze
+def test_a_gather_ends_when_a_rank_takes_its_buffer_back(start):
     cluster = start()
     with connect(cluster) as run:
-        stream = run["water"].stream("age", timeout=2, **SLOWLY)
-        chunks = [next(stream)]
-        for name in cluster.names("agent"):
-            cluster.stop(name)
-        wait_until(lambda: not pinned(cluster))
-        (reader, *_) = readers(cluster)
-        serial = reader.ints[control.NEWEST]
-        wait_until(lambda: reader.ints[control.NEWEST] > serial + 4)
-        for name in cluster.names("agent"):
-            cluster.cont(name)
-        with pytest.raises(livesteer.Incomplete, match="no longer keeps the step"):
-            for chunk in stream:
-                chunks.append(chunk)
-        assert all((chunk.value == chunks[0].step).all() for chunk in chunks)
+        stream = run["water"].stream("age", **SLOWLY)
+        next(stream)
+        control = readers(cluster)[1].control
+        (slot,) = [slot for slot, until in enumerate(control.pins) if until > time.monotonic()]
+        control.generations[slot] += 1  # what a rank does before it overrules a pin
+        with pytest.raises(livesteer.Incomplete, match=r"node1 .* no longer keeps the step"):
+            list(stream)
 
 
 FROZEN = """

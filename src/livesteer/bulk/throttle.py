@@ -12,23 +12,24 @@ from statistics import median
 from livesteer.bulk import wire
 
 STREAMS_MAX = 128
-_PER_GATEWAY = 4
+_PER_GATEWAY, _LEAST = 4, 2
 _SLOWER, _SLACK_S = 1.6, 0.003
 _BASE_PROBES = 3
 
 
 class Throttle:
-    def __init__(self, least: int, most: int) -> None:
+    def __init__(self, least: int, most: int, first: int = 0) -> None:
         self.least, self.most = least, most
-        self.allowed = least
+        self.allowed = max(first, least)
         self._before_s: list[float] = []
 
     @classmethod
     def of(cls, manifest: wire.Manifest, ways: int) -> Throttle:
         """A second stream from one node helps only if that node has a core to spare."""
-        nodes, least = len(manifest.lots), _PER_GATEWAY * ways
-        most = min(nodes if manifest.shared else max(nodes, least), STREAMS_MAX)
-        return cls(min(2 * least if manifest.shared else least, most), most)
+        nodes, usual = len(manifest.lots), _PER_GATEWAY * ways
+        if not manifest.shared:
+            return cls(usual, min(max(nodes, usual), STREAMS_MAX))
+        return cls(nodes if nodes <= usual else _LEAST, min(nodes, STREAMS_MAX), min(2 * usual, nodes, STREAMS_MAX))
 
     @property
     def adapts(self) -> bool:
