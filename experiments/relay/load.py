@@ -5,11 +5,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from random import Random
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from livesteer import Param, aio
+from livesteer import aio
 from livesteer.model.errors import SteeringError
 
 STEP_S = 0.025
@@ -34,10 +34,6 @@ class Figures(NamedTuple):
 
     def percentile(self, percent: float) -> float:
         return float(np.percentile(self.latencies_ms or [np.nan], percent, method="higher"))
-
-
-def declare(steering: Any) -> None:
-    steering.parameters("knobs", gain=Param(1.0))
 
 
 async def drive(runs: list[aio.Run], case: Case, random: Random) -> tuple[int, list[float]]:

@@ -17,7 +17,7 @@ import numpy as np
 import uvloop
 
 import livesteer
-from experiments.relay.load import CLIENTS, NETWORKS, STEP_S, Case, Figures, declare, drive
+from experiments.relay.load import CLIENTS, NETWORKS, STEP_S, Case, Figures, drive
 from livesteer import aio
 from livesteer.agent import Agent
 from livesteer.front import Front, tokens
@@ -55,7 +55,7 @@ class Pipes:
 
 def _rank(comm: Pipes, folder: Path, progress: Any) -> None:
     steering = livesteer.attach(comm, folder=folder, node=f"node{comm.rank}")
-    declare(steering)
+    steering.parameters("knobs", gain=livesteer.Param(1.0))
     for step in range(1 << 30):
         time.sleep(STEP_S)
         steering.agree(1.0)

@@ -4,15 +4,9 @@ from __future__ import annotations
 
 from random import Random
 
-from experiments.relay.load import CLIENTS, NETWORKS, STEP_S, Case, Figures, declare, drive
-from tests.simulator.toy import Toy
+from experiments.relay.load import CLIENTS, NETWORKS, STEP_S, Case, Figures, drive
+from tests.simulator.toy import Knobbed
 from tests.simulator.world import Shape, World
-
-
-class Knobbed(Toy):
-    def declare(self) -> None:
-        super().declare()
-        declare(self.steering)
 
 
 def measure(case: Case) -> Figures:

@@ -6,6 +6,7 @@ import pytest
 
 from tests.races.support import answered, outcome
 from tests.simulator.checks import history
+from tests.simulator.toy import Knobbed
 from tests.simulator.world import Shape, World
 
 
@@ -54,3 +55,16 @@ def test_steps_take_as_long_with_every_steering_process_frozen_or_dead():
             return world.job.step
 
     assert steps("freeze") == steps("kill") == steps(None) > 100
+
+
+def test_relaying_for_a_dead_agent_stays_within_the_budget(boot):
+    # Short steps, a slow network and a steady stream: a broadcast at every other ballot would add an eighth.
+    world = boot(step_s=0.005, unevenness=0, collective_s=0.0024, toy=Knobbed)
+    user, bare_s = world.user("ann").ready(), 0.0074
+    world.kill("agent2")
+    step, began = world.job.step, world.now
+    for number in range(200):
+        ticket = user.call(lambda run, number=number: run["knobs"].set(gain=number))
+        world.run(0.01)
+    assert (world.now - began) / (world.job.step - step) < bare_s * (1 + world.cluster.budget)
+    assert user.call(lambda run: ticket.wait(1)).status == "applied"

@@ -211,3 +211,11 @@ class Toy:
         draft.ranks += 1
         if draft.ranks == len(job.ranks):
             job.checkpoints.append(job.drafts.pop(self.step))
+
+
+class Knobbed(Toy):
+    """With parameters too, whose stock command needs no collective of its own."""
+
+    def declare(self) -> None:
+        super().declare()
+        self.steering.parameters("knobs", gain=livesteer.Param(1.0))
