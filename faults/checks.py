@@ -65,7 +65,8 @@ def logged_once(trial: Trial) -> Iterator[str]:
 def applied_once(trial: Trial) -> Iterator[str]:
     """Each acked command has one step, which its client was told, or is reported as not applied.
 
-    That may happen only if the run ended during a fault, and a resume must then apply the command.
+    That may happen only if the run ended during a fault, or before it had caught up with an earlier attempt. A resume
+    must then apply the command.
     """
     for sent in trial.sent:
         if sent.index is None or sent.index > len(trial.history):

@@ -38,7 +38,7 @@ class Attempt(Struct):
     log: str = ""  # an export, made after its ranks had gone and before the next began
     steps: int = -1  # these two are known if it was ended, not killed
     checksum: str = ""
-    left: int | None = None  # the first entry that it may have left unapplied, if it ended during a fault
+    left: int | None = None  # the first entry that it may have left unapplied; None if it had no excuse
 
 
 class Trial(Struct):

@@ -19,7 +19,6 @@ from faults.injuries import LOSSES, inflicted, keep_old_disks, kinds
 from faults.stage import CHECKPOINT_STEPS, RECOVERY_S, Stage, Stuck
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.placement import ranks_of_node
-from livesteer.log import read_script
 
 HOLD_S = {"leader": 2.5, "station": 2.0}  # longer than the target, so that healing can't pass for a failover
 HOLD_S_USUAL, CALM_S = 1.5, 0.6
@@ -256,8 +255,7 @@ def ending(stage: Stage, kind: str, role: str, resume: bool = False) -> None:
         stage.end_run()
     stage.wait(lambda: _not_ended(stage))
     time.sleep(1.0)
-    stage.end_attempt()
-    stage.trial.attempts[-1].left = len(read_script(stage.trial.attempts[-1].log).steps) + 1
+    stage.end_attempt(during_fault=True)
     if resume:
         stage.resume(stage.setting.nodes + 1, [])
 

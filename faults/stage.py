@@ -22,7 +22,7 @@ from faults.clients import PATIENT_S, Crowd
 from faults.network import Network
 from faults.record import Attempt, Read, Sent, Trial
 from livesteer.launch import LocalCluster, Pins
-from livesteer.log import export_run
+from livesteer.log import export_run, read_script
 from livesteer.log.etcd_client import connect as connect_etcd
 from livesteer.wire.api import Status
 from saltmarsh import Options
@@ -124,14 +124,17 @@ class Stage:
                 await etcd.close()
         return leader
 
-    def end_attempt(self) -> None:
+    def end_attempt(self, during_fault: bool = False) -> None:
         """Keep the log as this attempt left it, since a later fork changes what a replay gives."""
         path = self.folder / f"attempt{len(self.trial.attempts)}.sqlite"
         if path.exists():
             return
         data = self.cluster.data("gateway0") if self.setting.gateways == 1 else None
         asyncio.run(export_run(self.cluster.folder, path, data))
-        self.trial.attempts[-1].log = str(path)
+        attempt, steps = self.trial.attempts[-1], read_script(path).steps
+        attempt.log = str(path)
+        if during_fault or 0 <= attempt.steps < max(steps, default=0):
+            attempt.left = len(steps) + 1
 
     def resume(self, ranks: int, skip: Sequence[int]) -> None:
         self.trial.attempts.append(Attempt(ranks))
