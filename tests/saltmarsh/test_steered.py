@@ -18,6 +18,7 @@ def applied(ticket):
 
 
 def steer_water(water):
+    applied(water.command("refine", region=TOWN))  # held, or it could coarsen before the next command
     before = water.layout(region=TOWN).value["level"].min()
     applied(water.command("refine", region=TOWN, levels=2))
     assert water.layout(region=TOWN).value["level"].min() >= min(before + 2, 4)
