@@ -172,6 +172,8 @@ def check(
 @load_options
 def desk(rounds: int, capacity: bool, overhead: bool, keep: Path | None, **given: Any) -> None:
     """Start the Desk size on pinned cores, load it, check every answer, and report waits and overhead."""
+    if capacity and not overhead:
+        raise click.UsageError("capacity is what can be served within 5% overhead; leave out --no-overhead")
     setting, standard = _conditions(given)
 
     def measure(load: Load) -> benchmark.Result:
