@@ -1,0 +1,84 @@
+# A simulator for the real code
+
+## The problem
+
+The promises fail in races: a gateway dies between a sync and an ack, a query is retried across a resume. Tests on real
+processes meet a few such moments a minute, and can't repeat one. We wanted thousands of faults a minute, and a number that
+replays any failure.
+
+## What is real, and what is not
+
+The usual way is to write each role as a pure state machine and simulate those. The roles were already written for asyncio, and
+a model of them would have tested the model. So the simulator replaces what is underneath instead.
+
+| Real | Replaced |
+|---|---|
+| Agent, Station, Gateway, the public port, CommandLog, the asyncio client, the rank library, stock views | The event loop, sockets, every clock, `sleep` |
+| Frame files, the mailbox and the doorbell, in a temporary folder | The log's store (memory), the communicator, bulk data (left out) |
+
+- **Each process is an event loop of its own,** and one heap runs them all. A freeze sets a process's events aside. A crash drops
+  them, so no `finally` block runs, and closes its descriptors as the kernel would.
+- **Ranks are greenlets,** since they are blocking code. The communicator fails the run if two ranks call different collectives.
+- **A cut holds bytes; it doesn't drop them.** TCP never leaves a hole in a stream. Loss is a cut, a reset or a loss of power.
+- **The toy simulation** has twelve patches that change owner as often as every step. A cell holds the step and a hash of the
+  commands so far, in order, so a piece from another step or a swapped pair of commands changes any sum.
+- **The safety checks read three records:** what clients were told, which handlers ran, and the log's disk. They ask no role
+  what it believes. The liveness checks then require that everything works within 12 s of healing, and that no query is left behind.
+
+A seed chooses the cluster, the step time, the delays, the load and two to nine overlapping faults from a random subset of the
+kinds. The garbage collector is off during a run, since closing a dead process's coroutine is an event too.
+
+```
+python -m tests.simulator --seeds 10000    # on demand; pytest runs the first 100
+python -m tests.simulator --tell 69        # everything that happened in one
+```
+
+A seed means the same only at one commit. So each bug has a script in tests/races/, on the same machinery.
+
+## What it found
+
+| Bug | How it showed |
+|---|---|
+| A query retried after a resume didn't show the client's confirmed command | 38 of 2,000 seeds |
+| After a rollback, a ticket got the outcome of another command that had taken its index | 4 of 1,500 seeds |
+| A killed launch's request to begin arrived late and fenced off the live attempt, which could then never be steered | 1 of 2,000 seeds |
+| Just after an ended run resumed, a lagging gateway refused a command for good because "the run has ended" | 1 seed in over 2,000 |
+| With no reduction in the solver, commands that regrid drained at one a ballot | 4 of 1,500 seeds, as a missed deadline |
+
+The fault harness on real processes found the first two at the same time. The third needs two launches and a request that is
+overtaken, and it had not met that. Reading the code to write the simulator found three more: a reaction declared on some ranks
+only split a batch; one silent gateway held up a resume for 30 s; and a two-round view could be called whole although a node had
+missed its first round.
+
+## What went wrong on the way
+
+- Two "stuck" seeds were the simulator's fault: a reset that hit a connection still being opened never told the caller.
+- The fork branch of the ballot was reached by none of the first 3,700 seeds. The relay spreads an entry within two steps, so
+  the ranks must be held while one node is staged, cut off and the log rolled back. That sequence is now one of the faults.
+- The mark for a change of station was at one point reached by every seed, because agents that start before their station try
+  another. It now counts only a move from one parent to another.
+- I expected that after a fork neither command would apply. The ranks drop both, and the relay may then spread one of them to
+  all. They never differ, and the gateway refuses commands from then on.
+
+## Can it fail?
+
+`tests/simulator/test_seeds.py` plants eight bugs, one at a time, and requires that the batch catches each with a fitting check.
+When they were first planted:
+
+| Planted bug | First seed to catch it | Check |
+|---|---|---|
+| Ranks apply what they hold, not the frontier | 0 | collectives differ |
+| An overwritten frame isn't noticed | 2 | wrong answer |
+| A gap isn't named | 2 | wrong answer |
+| The log takes any sequence number | 2 | command repeated |
+| A rank waits for its agent | 2 | waiting |
+| The ballot has no hash | 4 | checkpoints differ |
+| A station forgets to ask a new gateway for entries | 19 | stuck |
+| A client doesn't resend | 26 | stuck |
+
+## What it can't see
+
+Nothing interrupts a callback, so it doesn't test torn reads or memory ordering: a frame is overwritten only between two of the
+agent's turns. It leaves out SQLite, etcd, TLS, HTTP, bulk data and full socket buffers. CPU time is a fixed tick, so it says
+nothing of real overhead. After a rollback it checks that the ranks agree and that no client is misled, but not that commands
+the disk lost come back; random trials never combine a rollback with a resume.
