@@ -11,7 +11,7 @@
 - **pyAMReX 26.10** binds a list of transposed Fortran arrays. A regrid frees them, so they are bound again in the same
   function. My first version walked two levels at once with generators, and AMReX aborted: it allows one iterator at a time.
 
-All three gave right answers at the first try. To see that the tests can fail I planted three faults: no ghost mask in
+No check found a wrong answer in any of them. To see that the tests can fail I planted three faults: no ghost mask in
 ANUGA, `apply` inside the rollback, and nested levels declared as tiles. Each was caught.
 
 ## What was mended

@@ -112,6 +112,7 @@ def steer(plate, steps):
     def refine(target, region: livesteer.Region):
         """Keep a region fine from now on. It gains a level at each regrid."""
         plate.kept_fine.append(region)
+        return sum(region.contains(*centres(0, lo, hi)).any() for lo, hi, _ in patches(plate.heat[0]))
 
     steering.react("regrid", regrid)
     regrid()
