@@ -3,8 +3,11 @@
 import asyncio
 
 import numpy as np
+import pytest
+import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec import Raw
 
 from livesteer.model import bits
 from livesteer.wire import api, codec, link, tree
@@ -63,3 +66,32 @@ def test_arrays_keep_their_values_whatever_their_order():
 @given(st.sets(st.integers(0, 5000)))
 def test_sets_of_ranks_round_trip(ranks):
     assert bits.members(bits.unpack(bits.pack(bits.of(ranks)))) == sorted(ranks)
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
+def test_large_and_small_messages_mix_on_a_socket_and_stay_intact(run):
+    random = np.random.default_rng(3)
+    sizes = [*range(16_360, 16_390), *range(32_740, 32_780), *(2 ** random.uniform(0, 21, 150)).astype(int).tolist()]
+    sent = [codec.encode(random.bytes(size)) for size in sizes]
+
+    async def exchange():
+        got, done = [], asyncio.Event()
+
+        def serve(reader, writer):
+            writer.write(b"".join(link.frame(Raw(data)) for data in sent))
+            writers.append(writer)
+
+        writers = []
+        async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+            end = await link.dial(
+                f"127.0.0.1:{server.sockets[0].getsockname()[1]}",
+                codec.decoder(Raw),
+                lambda _, message: got.append(message) or (len(got) == len(sent) and done.set()),
+                lambda _: done.set(),
+            )
+            await asyncio.wait_for(done.wait(), 60)
+            end.close()
+            writers[0].close()
+        return [bytes(message) for message in got]
+
+    assert run(exchange()) == sent

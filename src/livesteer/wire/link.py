@@ -15,6 +15,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 import msgspec
+import numpy as np
 
 from livesteer.model.cluster import split_address
 from livesteer.wire import codec
@@ -24,6 +25,7 @@ LENGTH = struct.Struct("<I")
 GREETING_BYTES_MAX = 4096
 MESSAGE_BYTES_MAX = 64 << 20
 UNSENT_BYTES_MAX = 96 << 20
+_READ_BYTES = 16 << 10
 
 logger = logging.getLogger(__name__)
 
@@ -35,8 +37,17 @@ def frame(message: Any) -> bytearray:
     return data
 
 
-class Link(asyncio.Protocol):
-    """An accepted link takes only small messages until its owner, having seen a token, raises `bytes_max`."""
+def _blank(size: int) -> memoryview:
+    """Unlike a bytearray's, its pages are not touched until they are written."""
+    return np.empty(size, np.uint8).data
+
+
+class Link(asyncio.BufferedProtocol):
+    """An accepted link takes only small messages until its owner, having seen a token, raises `bytes_max`.
+
+    A large message is read from the socket straight into a buffer of its own, which is never used again, since
+    what is decoded may point into it. A protocol that reads the socket itself can call `data_received` instead.
+    """
 
     def __init__(
         self,
@@ -59,6 +70,8 @@ class Link(asyncio.Protocol):
         self._chunks: list[bytes | memoryview] = []
         self._held = 0
         self._wanted = 4
+        self._scratch = _blank(_READ_BYTES)
+        self._large: memoryview | None = None  # filled up to `_held`
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -68,14 +81,31 @@ class Link(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()
 
+    def get_buffer(self, sizehint: int) -> memoryview:
+        if self._large is None and self._wanted - self._held > _READ_BYTES:
+            self._large = _blank(self._wanted)
+            self._large[: self._held], self._chunks = b"".join(self._chunks), []
+        return self._scratch if self._large is None else self._large[self._held :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if self._large is None:
+            return self.data_received(bytes(self._scratch[:nbytes]))
+        self.heard_at = self._clock()
+        self.received_bytes += nbytes
+        self._held += nbytes
+        if self._held == self._wanted:
+            whole, self._large = self._large, None
+            self._parse(whole)
+
     def data_received(self, data: bytes) -> None:
         self.heard_at = self._clock()
         self.received_bytes += len(data)
         self._chunks.append(data)
         self._held += len(data)
-        if self._held < self._wanted:
-            return
-        rest = memoryview(b"".join(self._chunks))
+        if self._held >= self._wanted:
+            self._parse(memoryview(b"".join(self._chunks)))
+
+    def _parse(self, rest: memoryview) -> None:
         if self._expects_magic:
             if rest[:4] != MAGIC:
                 return self.close()
