@@ -11,6 +11,7 @@ the domain, and with --witness every cell must hold the number of the gather's s
 from __future__ import annotations
 
 import json
+import math
 import os
 import secrets
 import tempfile
@@ -50,7 +51,7 @@ class Trial:
     faults: list[str] = field(default_factory=list)
 
     def alternate(self, until: float = float("inf")) -> None:
-        """A span that the load doesn't cover to its end is left out of the waits, but its gathers still count."""
+        """Stops early if the load would end before another round does."""
         with livesteer.connect(self.connection, timeout=30) as run:
             for _ in range(self.rounds):
                 begin = time.time()
@@ -110,8 +111,11 @@ def cpu_seconds(pids: list[int]) -> float:
 
 
 def step_ms(steps: Steps, span: Span, cycle: int) -> float:
-    """Over whole regrid cycles, where the span holds one."""
-    first, last = steps.between(*span)
+    """Over whole regrid cycles, where the span holds one. NaN if it holds no whole step."""
+    try:
+        first, last = steps.between(*span)
+    except ValueError:
+        return math.nan
     return steps.mean_ms(first, last - (last - first) % cycle if last - first >= cycle else last)
 
 
@@ -119,13 +123,14 @@ def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str,
     rates = [it["bytes"] / it["seconds"] / 1e9 for it in trial.gathers]
     spans = {"quiet": trial.quiet, "gathering": trial.busy}
     times = {name: [step_ms(steps, span, cycle) for span in some] for name, some in spans.items()}
+    added = [(busy / quiet - 1) * 100 for quiet, busy in zip(*times.values(), strict=True) if busy + quiet > 0]
     return {
         "gathers": len(rates),
         "gb": round(trial.gathers[-1]["bytes"] / 1e9, 3),
         "gb_per_s": {name: round(float(how(rates)), 3) for name, how in (("least", min), ("median", np.median))},
         "streams_resumed": sum(it["resumed"] for it in trial.gathers),
         "step_ms": {name: [round(ms, 2) for ms in some] for name, some in times.items()},
-        "step_added_percent": interval([(busy / quiet - 1) * 100 for quiet, busy in zip(*times.values(), strict=True)]),
+        "step_added_percent": interval(added) if added else None,
         "other_clients": {
             name: spread([wait for due, wait in waits.timed if any(begin <= due < end for begin, end in some)])
             for name, some in spans.items()
