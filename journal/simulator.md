@@ -45,7 +45,7 @@ A seed means the same only at one commit. So each bug has a script in tests/race
 | Just after an ended run resumed, a lagging gateway refused a command for good because "the run has ended" | 1 seed in over 2,000 |
 | With no reduction in the solver, commands that regrid drained at one a ballot | 4 of 1,500 seeds, as a missed deadline |
 
-The fault harness on real processes found the first two at the same time. The third needs two launches and a request that is
+The fault harness on real processes found the first, and a relative of the second, at the same time. The third needs two launches and a request that is
 overtaken, and it had not met that. Reading the code to write the simulator found three more: a reaction declared on some ranks
 only split a batch; one silent gateway held up a resume for 30 s; and a two-round view could be called whole although a node had
 missed its first round.

@@ -34,9 +34,7 @@ def main(simulated: bool, seconds: float, rounds: int, jobs: int) -> None:
         cases += [Case(name, network, rate, dead, seconds) for (rate, dead), name in product(LOADS, POLICIES)]
     with ProcessPoolExecutor(jobs) as pool:
         results = list(pool.map(measure, cases * rounds, [simulated] * len(cases) * rounds))
-    click.echo(
-        "| Network | Commands/s | Dead | Policy | Step, ms | Added | Relays a step | Acked/s | p50, ms | p99, ms |"
-    )
+    click.echo("| Network | Per s | Dead | Policy | Step, ms | Added | CPU, ms | Relays a step | Acked/s | p50 | p99 |")
     for number, case in enumerate(cases):
         *columns, latencies = zip(*results[number :: len(cases)], strict=True)
         it = Figures(*map(median, columns), [took for some in latencies for took in some])
@@ -44,7 +42,7 @@ def main(simulated: bool, seconds: float, rounds: int, jobs: int) -> None:
             idle_ms = it.step_ms
         click.echo(
             f"| {case.network} | {case.rate} | {case.dead} | {case.policy} | {it.step_ms:.2f} "
-            f"| {it.step_ms / idle_ms - 1:+.1%} | {it.relays_per_step:.2f} | {it.acked_per_s:.0f} "
+            f"| {it.step_ms / idle_ms - 1:+.1%} | {it.cpu_ms:.2f} | {it.relays_per_step:.2f} | {it.acked_per_s:.0f} "
             f"| {it.percentile(50):.0f} | {it.percentile(99):.0f} |"
         )
 

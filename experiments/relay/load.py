@@ -28,6 +28,7 @@ class Case(NamedTuple):
 
 class Figures(NamedTuple):
     step_ms: float
+    cpu_ms: float  # of rank 0, in a step; all of it is steering or the communicator
     relays_per_step: float
     acked_per_s: float
     latencies_ms: list[float]  # from sending to hearing "applied"; infinite if that never came

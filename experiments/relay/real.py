@@ -62,7 +62,7 @@ def _rank(comm: Pipes, folder: Path, progress: Any) -> None:
         steering.apply(step)
         steering.publish(step, 0.0)
         if not comm.rank:
-            progress[:] = time.monotonic(), step, comm.broadcasts
+            progress[:] = time.monotonic(), step, time.process_time(), comm.broadcasts
 
 
 async def _role(name: str, cluster: Cluster, folder: Path) -> None:
@@ -90,11 +90,11 @@ async def _load(case: Case, url: str, token: str, processes: dict[str, Any], pro
     before = progress[:]
     load = asyncio.create_task(drive(runs, case, Random(0)))
     await asyncio.sleep(case.seconds)
-    seconds, steps, relays = np.subtract(progress[:], before).tolist()
+    seconds, steps, cpu_s, relays = np.subtract(progress[:], before).tolist()
     acked, latencies = await load
     for run in runs:
         run.session.close()
-    return Figures(1e3 * seconds / steps, relays / steps, acked / case.seconds, latencies)
+    return Figures(1e3 * seconds / steps, 1e3 * cpu_s / steps, relays / steps, acked / case.seconds, latencies)
 
 
 def measure(case: Case) -> Figures:
@@ -104,7 +104,7 @@ def measure(case: Case) -> Figures:
         token = tokens.issue(folder, "user", can_steer=True)
         cluster = Cluster("relay", token, [GatewayPlace(public, tree)], [station], nodes, shm_dir=memory)
         (folder / FILE_NAME).write_bytes(msgspec.json.encode(cluster))
-        pipes, progress = {}, _fork.Array("d", 3)
+        pipes, progress = {}, _fork.Array("d", 4)
         for first, second in zip(*np.triu_indices(NODES, 1), strict=True):
             pipes[first, second], pipes[second, first] = _fork.Pipe()
         processes = {

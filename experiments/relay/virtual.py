@@ -34,4 +34,4 @@ def measure(case: Case) -> Figures:
         seconds, steps, relays = (new - old for new, old in zip(boundary(), before, strict=True))
         world.until(load.done, "the load has not ended")
         acked, latencies = load.result()
-    return Figures(1e3 * seconds / steps, relays / steps, acked / case.seconds, latencies)
+    return Figures(1e3 * seconds / steps, 0.0, relays / steps, acked / case.seconds, latencies)
