@@ -26,6 +26,7 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "singly-tree": (3, partial(scenarios.singly, roles=("gateway", "station", "agent")), 1),
     "storm": (3, partial(scenarios.storm, faults=140), 3),
     "storm-lone": (1, partial(scenarios.storm, faults=140), 3),
+    "repairs": (3, scenarios.interrupted_repairs, 1),
     "singly-lone": (1, partial(scenarios.singly, roles=("gateway",)), 1),
     "resumes": (3, scenarios.resumes, 1),
     "resumes-lone": (1, scenarios.resumes, 1),
@@ -70,7 +71,7 @@ def run_trial(name: str, scenario: Scenario, setting: Setting, folder: Path) -> 
         result.violations, result.counts = verdict.violations, dict(counts) | recovery.commands_met(trial)
         result.costs, result.timings = list(recovery.costs(trial, steps, setting.gateways)), trial.timings
         result.timings["mean step"] = [float((steps.time[-1] - steps.time[0]) / len(steps.time))]
-    for disk in [*folder.glob("old-log*"), *folder.glob("run/runs/*/log[0-9]")]:
-        shutil.rmtree(disk)  # each is over 100 MB, and the exports hold what matters
+    for disk in [] if result.violations else [*folder.glob("old-log*"), *folder.glob("run/runs/*/log[0-9]")]:
+        shutil.rmtree(disk)  # each is over 100 MB
     result.seconds = time.monotonic() - began
     return result

@@ -60,14 +60,14 @@ def _report(results: list[Result]) -> None:
 @click.command(epilog=f"Trials: {', '.join(TRIALS)}. With none named, a campaign of over 1,000 faults runs.")
 @click.argument("names", nargs=-1, type=click.Choice(list(TRIALS)), metavar="[TRIAL]...")
 @click.option("--seed", type=click.IntRange(0), help="Of the first trial; the others count up. Default: a new one.")
-@click.option("--lanes", type=click.IntRange(1), default=3, show_default=True, help="Clusters side by side.")
+@click.option("--lanes", type=click.IntRange(1), default=4, show_default=True, help="Clusters side by side.")
 @click.option("--rate", type=click.FloatRange(1), default=400.0, show_default=True, help="Queries a second, each.")
 @click.option("--peak", is_flag=True, help="Peak load: 2,000 queries a second from 200 clients. Use one lane.")
 @click.option("--out", type=click.Path(path_type=Path), help="A new folder for records and logs. Default: temporary.")
 def main(names: tuple[str, ...], seed: int | None, lanes: int, rate: float, peak: bool, out: Path | None) -> None:
     """Inject seeded faults into local clusters under load, and check every reply and command.
 
-    A lane needs nearly three cores. The exit status is 1 if any promise was broken; the records are then kept.
+    A lane needs about two cores. The exit status is 1 if any promise was broken; the records are then kept.
     """
     os.environ.update(ONE_THREAD)
     if out and out.exists():

@@ -117,6 +117,35 @@ def blackout(stage: Stage) -> None:
             time.sleep(1.0)
 
 
+def interrupted_repairs(stage: Stage, rounds: int = 4) -> None:
+    """All members of the log are killed, and again while the first of them is joining the one that restarted it."""
+    names = stage.cluster.names("log")
+
+    def joins() -> int:
+        return sum(stage.cluster.output(name).count("joins with an empty disk") for name in names)
+
+    def founded_at(name: str) -> str:
+        return max((line for line in stage.cluster.output(name).splitlines() if "furthest disk" in line), default="")
+
+    def kill_all(order: list[str]) -> None:
+        with ExitStack() as stack:
+            for name in order:
+                stack.enter_context(inflicted(stage, "down", "log", name))
+
+    for _ in range(rounds):
+        before, deadline = joins(), time.monotonic() + RECOVERY_S
+        kill_all(stage.random.sample(names, len(names)))
+        while joins() == before and time.monotonic() < deadline:
+            time.sleep(0.005)
+        # With the founder frozen, the joiner stays as far as it has come.
+        founder = max(names, key=founded_at)
+        time.sleep(stage.random.uniform(0.02, 0.15))
+        with inflicted(stage, "freeze", "log", founder):
+            time.sleep(0.3)
+            kill_all([founder, *(name for name in names if name != founder)])
+        stage.wait(stage.ailment)
+
+
 def paused_node(stage: Stage, rounds: int = 2) -> None:
     """A node's ranks and agent freeze together, so the step is stuck. The second time, the gateways restart too."""
     for turn, node in enumerate(stage.random.sample(range(stage.setting.nodes), rounds)):
