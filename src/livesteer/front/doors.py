@@ -17,8 +17,10 @@ from msgspec import Struct
 from livesteer.front.tokens import Grant, Keyring
 from livesteer.gateway import Caller
 from livesteer.model.errors import Overloaded, Unauthorized
+from livesteer.wire.link import Link
 
 MAGIC_BYTES = 4
+Inner = asyncio.Protocol | Link  # what a door passes its bytes to
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +45,7 @@ class Door(asyncio.Protocol):
     def __init__(self, doors: Doors) -> None:
         self._doors = doors
         self._first = b""
-        self._inner: asyncio.Protocol | None = None
+        self._inner: Inner | None = None
         self.grant: Grant | None = None
         self.caller: Any = None
         self.on_revoked: Callable[[], None] = self.drop
@@ -89,7 +91,7 @@ class Door(asyncio.Protocol):
 
 
 class Doors:
-    def __init__(self, folder: str | Path, limits: Limits, choose: Callable[[Door, bytes], asyncio.Protocol]) -> None:
+    def __init__(self, folder: str | Path, limits: Limits, choose: Callable[[Door, bytes], Inner]) -> None:
         self.keyring, self.limits, self.choose = Keyring(folder), limits, choose
         self.clock = asyncio.get_running_loop().time
         self.open: dict[asyncio.BaseTransport | None, Door] = {}

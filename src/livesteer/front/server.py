@@ -92,7 +92,7 @@ class Front:
     def welcome(self, id: int, caller: Caller) -> api.Session:
         return api.Session(id, self.gateway.cluster.run_id, caller.user, caller.can_steer, self.gateway.log.position)
 
-    def _choose(self, door: Door, magic: bytes) -> asyncio.Protocol:
+    def _choose(self, door: Door, magic: bytes) -> asyncio.Protocol | link.Link:
         if magic == link.MAGIC:
             return Native(self, door).link
         if magic in self.magics:
