@@ -6,6 +6,7 @@ Rows stay put through a regrid, so it costs only the patches that changed. New p
 from __future__ import annotations
 
 import hashlib
+import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -20,11 +21,22 @@ BLOCK_CELLS = 1 << 16
 
 # `floor` is the level that a refine command holds a patch at, up to the step `until`.
 PATCH = np.dtype([("key", "<i8"), ("level", "<i8"), ("floor", "<i8"), ("until", "<i8")])
+_HUGE_PAGE_BYTES = 2 << 20
 
 
 def field_names(options: Options) -> tuple[str, ...]:
     names = ("level",) if options.one_field else ("level", "u", "v", *STATIC)
     return (*names, "age") if options.witness else names
+
+
+def _zeros(shape: tuple[int, ...]) -> np.ndarray:
+    """A large array starts on a huge page. Otherwise its two ends lie in small ones, which slows the stencil."""
+    count, page = math.prod(shape), _HUGE_PAGE_BYTES // 8
+    if count < page:
+        return np.zeros(shape)
+    block = np.zeros(count + 2 * page)
+    first = -block.ctypes.data % _HUGE_PAGE_BYTES // 8
+    return block[first : first + count].reshape(shape)
 
 
 class Memory:
@@ -35,7 +47,7 @@ class Memory:
 
     def take(self, shape: tuple[int, ...]) -> np.ndarray:
         self._spare = [array for array in self._spare if array.shape == shape]
-        return self._spare.pop() if self._spare else np.zeros(shape)
+        return self._spare.pop() if self._spare else _zeros(shape)
 
     def give_back(self, array: np.ndarray) -> None:
         self._spare.append(array)
