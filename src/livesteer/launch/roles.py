@@ -28,7 +28,7 @@ from livesteer.model.errors import UsageError
 
 END_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 FINAL_ERRORS = (UsageError,)
-CLOSE_S_MAX = 10.0
+CLOSE_S_MAX, TRIM_S = 10.0, 20.0
 
 _MODULES = {
     "agent": ["agent", "bulk.agent", "views"],
@@ -75,6 +75,9 @@ def preload(kind: str) -> None:
     """All the slow part of a role's start, which a parent can do once for all its children."""
     for module in _MODULES[kind]:
         import_module(f"livesteer.{module}")
+    if kind != "log":  # or the first queries would pay for these imports, out of the budget
+        for objects in ("mesh", "points", "parameters"):
+            import_module("livesteer.views").stock_views(objects)
     if kind == "agent":
         import_module("livesteer.views").warm()
         import_module("numpy.ma")  # which NumPy would import during the first query
@@ -107,7 +110,9 @@ async def _serve(role: Role, cluster: Cluster) -> None:
     opener = {"agent": _open_agent, "station": _open_station, "gateway": _open_gateway, "log": _open_log}[role.kind]
     async with AsyncExitStack() as stack:
         logger.info("run %s: %s", cluster.run_id, await opener(role, cluster, stack))
-        await asyncio.Event().wait()
+        while True:
+            await asyncio.sleep(TRIM_S)
+            system.return_free_memory()
 
 
 async def _start(part: Any, stack: AsyncExitStack) -> None:

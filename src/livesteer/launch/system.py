@@ -7,11 +7,13 @@ import gc
 import os
 import resource
 import signal
+from pathlib import Path
 
 ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"], "1")
 
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_TRIM_ABOVE_BYTES = 110 << 20
 _libc = ctypes.CDLL(None)
 
 
@@ -24,6 +26,13 @@ def prepare() -> None:
         _libc.mallopt(_M_MMAP_THRESHOLD, 8 << 20)
         _libc.mallopt(_M_TRIM_THRESHOLD, 32 << 20)
         _libc.mallopt(_M_ARENA_MAX, 2)
+
+
+def return_free_memory() -> None:
+    """After a burst: on its own, glibc keeps all that lies below the last block in use. Small heaps are left alone."""
+    _, resident, shared = map(int, Path("/proc/self/statm").read_text().split()[:3])
+    if (resident - shared) * resource.getpagesize() > _TRIM_ABOVE_BYTES and hasattr(_libc, "malloc_trim"):
+        _libc.malloc_trim(0)
 
 
 def raise_descriptor_limit() -> None:
