@@ -15,11 +15,16 @@ from bench import desk as benchmark
 from bench import report
 from bench.check import Verdict
 from bench.check import check as check_record
+from bench.crowd import crowd
+from bench.crowd_plot import crowd_plot
+from bench.flood import flood
 from bench.load import run_load
+from bench.overload import overload
 from bench.peers.inband import inband_system
 from bench.peers.sst import sst_system
 from bench.record import read_record
 from bench.setting import Setting, calibrate
+from bench.soak import soak
 from bench.twin import twin_round
 from bench.waits import Steps, Waits
 from bench.workload import MIXES, STORM_RATE, Load
@@ -43,6 +48,10 @@ class Group(click.Group):
 @click.group(cls=Group, context_settings={"show_default": True, "max_content_width": 120})
 def main() -> None:
     """Load, checks and benchmarks for Livesteer."""
+
+
+for _command in (crowd, crowd_plot, flood, overload, soak):
+    main.add_command(_command)
 
 
 def options(*declared: Callable[..., Any]) -> Callable[..., Any]:

@@ -1,6 +1,6 @@
 """The crowd: full counts of ranks, nodes and patches on one machine, for answers, messages and memory. Not for timing.
 
-A run is measured with no clients, and then under each load. Each prints one line of JSON, from which `plot` draws.
+A run is measured with no clients, and then under each load. Each prints one line of JSON, for `crowd-plot` to draw.
 """
 
 from __future__ import annotations
@@ -124,7 +124,7 @@ def _under_load(cluster: LocalCluster, pids: dict[str, list[int]], load: Load) -
 def crowd(
     nodes: int, ranks: int, client_counts: list[int], flood_s: float, replay_ranks: int, seed: int, **given: Any
 ) -> None:
-    """Start the crowd, load it, check every answer, and print what each role uses. The defaults take about 80 GB."""
+    """Start the crowd, load it, check every answer, and print what each role uses. The defaults take about 95 GB."""
     problem = {"patches": given["patches"], "patch_size": 4, "witness": True, "seed": seed}
     size = {"nodes": nodes, "ranks": ranks, "patches": given["patches"], "ownership": given["ownership"]}
     records, began = [], time.monotonic()
@@ -160,7 +160,3 @@ def crowd(
     say("checked", **verdict.summary(), faults=verdict.faults[:5])
     if verdict.faults:
         raise SystemExit(1)
-
-
-if __name__ == "__main__":
-    crowd()

@@ -110,7 +110,3 @@ def flood(nodes: int, ranks: int, rate: float, duration_s: float, seed: int, **s
     print(verdict)
     if verdict.faults:
         raise SystemExit(1)
-
-
-if __name__ == "__main__":
-    flood()

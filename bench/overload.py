@@ -39,6 +39,7 @@ from livesteer import SteeringError
 from livesteer.launch import LocalCluster, Pins
 
 SWAP_S, BLOCKS, STEPS_MIN = 0.25, 6, 12
+PATIENCE_S = 6.0  # after which the bystander's command counts as an infinite wait
 # The storm is last, since its backlog outlasts it.
 LOADS: dict[str, dict[str, Any]] = {
     "standard": {},
@@ -49,7 +50,7 @@ LOADS: dict[str, dict[str, Any]] = {
     "storm": {"mix": "storm", "rate": 100, "command_rate": STORM_RATE},
 }
 COLUMNS = ("step_ms", "frames", "placement", "load", "bare_ms", "added", "within", "shown", "offered", "served")
-COLUMNS += ("served_p99", "refusal_p99", "ack_max", "applied_max", "applied", "gather_mb_s", "memory_mb")
+COLUMNS += ("stale", "served_p99", "refusal_p99", "ack_max", "applied_max", "applied", "gather_mb_s", "memory_mb")
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,7 @@ class Case:
     ranks: list[int]  # the cores of the steered ranks, at first
     twin: list[int]
     seed: int
+    favour: bool
 
 
 def _pin(pid: int, cores: list[int]) -> None:
@@ -106,6 +108,9 @@ def _twin(case: Case, pids: dict[str, list[int]], folder: Path) -> Iterator[None
                     raise click.ClickException("the bare twin did not start; its error is above")
                 time.sleep(0.02)
             bare = [rank["pid"] for rank in json.loads(pid_file.read_text())]
+            if case.favour:
+                for pid in bare + pids["rank"] + pids["agent"] * (case.setting.placement == "shared"):
+                    Path(f"/proc/{pid}/autogroup").write_text("-20")
             with _repeating(swap, SWAP_S):
                 yield
         finally:
@@ -113,13 +118,12 @@ def _twin(case: Case, pids: dict[str, list[int]], folder: Path) -> Iterator[None
 
 
 class Bystander:
-    """One more client, which sends a command now and then, and reads the overhead that the run shows."""
+    """One more client, which sends a command now and then, and may gather."""
 
     def __init__(self, run: Any) -> None:
         self._run = run
         self.acks: list[float] = []
         self.applied: list[float] = []
-        self.shown: list[float] = []
         self.gathered_bytes = 0
 
     def command(self) -> None:
@@ -127,9 +131,8 @@ class Bystander:
         with suppress(SteeringError):
             ticket = self._run["breach"].set(width=200.0)
             acked = time.time()
-            ticket.wait()
+            ticket.wait(timeout=PATIENCE_S)
             applied = time.time()
-            self.shown.append(self._run.status().overhead)
         self.acks.append(acked - began)
         self.applied.append(applied - began)
 
@@ -165,7 +168,8 @@ def _service(record: Record, steps: Steps) -> dict[str, Any]:
     refusals = [it.done - it.sent for it in record.asked if it.status == "overloaded" and it.due >= begin]
     return {
         "offered": round(len(queries) / seconds),
-        "served": round(len(served) / seconds),
+        "served": round(len(served) / seconds, 1),
+        "stale": waits.failures["stale"],
         "served_p99": round(percentile(served, 0.99) * 1e3, 1),
         "refusal_p50": round(percentile(refusals, 0.5) * 1e3, 1),
         "refusal_p99": round(percentile(refusals, 0.99) * 1e3, 1),
@@ -175,8 +179,8 @@ def _service(record: Record, steps: Steps) -> dict[str, Any]:
 
 
 def _one_load(cluster: LocalCluster, name: str, load: Load, verdict: Verdict) -> dict[str, Any]:
-    with cluster.connect(timeout=20) as run, tempfile.TemporaryDirectory() as scratch:
-        bystander, memory = Bystander(run), {}
+    with cluster.connect(timeout=10) as run, tempfile.TemporaryDirectory() as scratch:
+        bystander, memory, shown = Bystander(run), {}, []
 
         def meanwhile(header: Header) -> None:
             begin, end = header.measured
@@ -185,6 +189,7 @@ def _one_load(cluster: LocalCluster, name: str, load: Load, verdict: Verdict) ->
                 if name == "gathers":
                     bystander.gather(end)
                 time.sleep(max(end - time.time(), 0.0))
+                shown.append(run.status().overhead)
             usage = usage_by_role(pids_by_role(cluster))
             memory.update({role: round(max(it.anonymous_mb for it in usage[role])) for role in usage if role != "rank"})
             run.set_budget(1.0)  # to clear the backlog
@@ -197,7 +202,7 @@ def _one_load(cluster: LocalCluster, name: str, load: Load, verdict: Verdict) ->
         _added(cluster.folder, record.header.measured)
         | _service(record, Steps.read(cluster.folder / "steered"))
         | {
-            "shown": round((bystander.shown or [math.nan])[-1] * 100, 1),
+            "shown": round(shown[0] * 100, 1),
             "ack_max": round(max(bystander.acks, default=math.nan) * 1e3, 1),
             "applied_max": round(max(bystander.applied, default=math.nan) * 1e3, 1),
             "gather_mb_s": round(bystander.gathered_bytes / load.duration_s / 1e6),
@@ -216,6 +221,9 @@ def _run_case(case: Case, names: list[str], duration_s: float, rate: float, verd
         options = flags(setting.solver(case.seed, pin=tuple(case.ranks), step_log=folder / "steered"))
         size = {"nodes": setting.nodes, "ranks": setting.ranks, "saltmarsh": options, "keep_checkpoints": False}
         with LocalCluster(folder, pins=pins, **size) as cluster, _twin(case, pids_by_role(cluster), folder):
+            with cluster.connect() as run:  # agents' first queries fault their pages in
+                run.set_budget(1.0)
+                run_load(cluster.connection, Load(case.seed, 0.5, 0.5, command_rate=0), folder / "warm-up")
             for number, name in enumerate(names):
                 given = {"rate": rate} if name in ("tenfold", "gathers") else {}
                 warm_up_s = max(1.0, 2 * case.step_ms / 1e3)
@@ -259,6 +267,7 @@ def _each(name: str, kind: Any, *default: Any, help: str = "") -> Any:
 @click.option("--rate", type=click.FloatRange(1), default=8000.0, help="Queries a second of tenfold and gathers.")
 @click.option("--duration", "duration_s", type=click.FloatRange(1), default=6.0, help="Seconds, or 12 steps if longer.")
 @click.option("--out", type=click.File("a"), help="Add each row to this file too, as JSON with more figures.")
+@click.option("--favour", is_flag=True, help="Give the ranks' cores to this run first, on a busy machine. Needs root.")
 @click.option("--seed", type=click.IntRange(0), default=1)
 def overload(ranks_per_node: int, rate: float, duration_s: float, out: Any, seed: int, **each: Any) -> None:
     """Overload a run in every way, beside a bare twin. Waits are in ms, overheads in percent, rates a second."""
@@ -273,7 +282,7 @@ def overload(ranks_per_node: int, rate: float, duration_s: float, out: Any, seed
     for step_ms in each["step_ms"]:
         sized = _sized(base, step_ms, ranks)
         for frames, placement in product(each["frames"], each["placement"]):
-            case = Case(step_ms, replace(sized, frames=frames, placement=placement), ranks, twin, seed)
+            case = Case(step_ms, replace(sized, frames=frames, placement=placement), ranks, twin, seed, each["favour"])
             for row in _run_case(case, each["load"], duration_s, rate, verdict):
                 _print_row(row[name] for name in COLUMNS)
                 if out:
@@ -281,7 +290,3 @@ def overload(ranks_per_node: int, rate: float, duration_s: float, out: Any, seed
     print(verdict)
     if verdict.faults:
         raise SystemExit(1)
-
-
-if __name__ == "__main__":
-    overload()

@@ -83,7 +83,3 @@ def soak(minutes: float, spell_s: float, seed: int) -> None:
     print(verdict)
     if verdict.faults:
         raise SystemExit(1)
-
-
-if __name__ == "__main__":
-    soak()

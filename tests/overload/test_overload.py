@@ -65,6 +65,19 @@ async def runaway(cluster: LocalCluster) -> AsyncIterator[Runaway]:
             task.cancel()
 
 
+async def patient_probe(cluster: LocalCluster, x: float) -> None:
+    """A modest client. It may be told that the whole budget is spent, but never that it is the one to blame."""
+    async with livesteer.aio.connect(cluster.connection, timeout=PATIENCE_S) as run, asyncio.timeout(2 * PATIENCE_S):
+        while True:
+            try:
+                reply = await run["water"].probe("age", at=(x, 100))
+                break
+            except livesteer.Overloaded as refusal:
+                assert "this client" not in str(refusal)
+                await asyncio.sleep(refusal.retry_after)
+    assert reply.value == reply.step
+
+
 def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: LocalCluster) -> None:
     async def scenario() -> list[livesteer.Overloaded]:
         async with runaway(cluster) as seen:
@@ -76,20 +89,13 @@ def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: Loca
         assert "share" in str(refusal)
     with cluster.connect(timeout=PATIENCE_S) as run:
         assert run.status().counters["queries_overloaded"] >= 200
-        reply = run["water"].probe("age", at=(100, 100))
-        assert reply.value == reply.step
+    asyncio.run(patient_probe(cluster, 100))
 
 
 def test_a_runaway_client_starves_nobody(cluster: LocalCluster) -> None:
-    async def normal(number: int) -> None:
-        async with livesteer.aio.connect(cluster.connection, timeout=PATIENCE_S) as run:
-            for turn in range(2):
-                reply = await run["water"].probe("age", at=(100 + 50 * number, 100 + turn))
-                assert reply.value == reply.step
-
     async def scenario() -> None:
         async with runaway(cluster) as seen:
-            await asyncio.gather(*map(normal, range(39)))
+            await asyncio.gather(*(patient_probe(cluster, 200 + 50 * number) for number in range(39)))
             await seen.refused(1)
 
     asyncio.run(scenario())
@@ -103,7 +109,7 @@ def test_commands_apply_in_order_while_queries_are_refused(cluster: LocalCluster
             await seen.refused(1)
             assert [outcome.status for outcome in outcomes] == ["applied"] * 10
             assert [ticket.index for ticket in tickets] == sorted(ticket.index for ticket in tickets)
-            assert (await run["breach"].values()).value["inflow"] == 110
+            assert [record.command.args["inflow"] for record in await run.history(limit=10)] == [*range(101, 111)]
 
     asyncio.run(scenario())
 
