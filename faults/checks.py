@@ -170,7 +170,7 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
     verdict.replayed += len(usable)
     verdict.unvouched += len(unsaved)
     if attempt.checksum:
-        options = dataclasses.replace(setting.replay(attempt.log), ranks=2, steps=attempt.steps)
+        options = dataclasses.replace(setting.replay(attempt.log), ranks=1, steps=attempt.steps)
         if (checksum := saltmarsh.launch(options)["checksum"]) != attempt.checksum:
             verdict.violations.append(f"attempt {number} ended with {attempt.checksum}, and its replay with {checksum}")
 
