@@ -42,13 +42,30 @@ A seed means the same only at one commit. So each bug has a script in tests/race
 | A query retried after a resume didn't show the client's confirmed command | 38 of 2,000 seeds |
 | After a rollback, a ticket got the outcome of another command that had taken its index | 4 of 1,500 seeds |
 | A killed launch's request to begin arrived late and fenced off the live attempt, which could then never be steered | 1 of 2,000 seeds |
-| Just after an ended run resumed, a lagging gateway refused a command for good because "the run has ended" | 1 seed in over 2,000 |
+| Just after an ended run resumed, a lagging gateway refused a command for good because "the run has ended" | 2 of 10,000 seeds |
 | With no reduction in the solver, commands that regrid drained at one a ballot | 4 of 1,500 seeds, as a missed deadline |
 
 The fault harness on real processes found the first, and a relative of the second, at the same time. The third needs two launches and a request that is
 overtaken, and it had not met that. Reading the code to write the simulator found three more: a reaction declared on some ranks
 only split a batch; one silent gateway held up a resume for 30 s; and a two-round view could be called whole although a node had
 missed its first round.
+
+Measuring the relay in it also showed that a dead agent could add 12% to a short step; see [relay.md](relay.md).
+
+## Ten thousand seeds
+
+Seeds 0 to 9,999 take about 7 minutes on 8 cores of a busy EPYC machine: 58,000 faults, 366,000 replies and 773,000 acks, in 12.6
+hours of virtual time. At commit 1dd0026 two failed, both on the refusal above. At 0d9542d, with that fixed and the relay paced,
+none did.
+
+| Branch | Seeds that reached it |
+|---|---|
+| A query retried; a partial reply | 6,691; 4,903 |
+| A relay; an agent changing station | 4,582; 4,303 |
+| A command in doubt; a resend of one already logged | 3,733; 1,939 |
+| A resume from a checkpoint; a new attempt after a clean close | 3,373; 1,920 |
+| A frame lost; one found overwritten after it was read | 2,874; 1,474 |
+| A log found to be rolled back; a fork seen in the ballot | 605; 330 |
 
 ## What went wrong on the way
 
