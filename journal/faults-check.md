@@ -36,7 +36,11 @@ No whole reply had a wrong value in any run, and no command was repeated or reor
 | Light clients got `Overloaded` while a station was silent | Single faults: 52 in one | Queries waiting on the silent child kept the whole window |
 | Confirmation had a p99 of 106 ms with three gateways, and 45 with one | The same record | A 100 ms sleep that a waiting client didn't end |
 
-Each got a fix, and its seed or test was run again. Two more became stated limits: a resumed run that ends before it
+Each got a fix, and its seed or test was run again. With all of them, `python -m faults --seed 300` made 1,094 faults
+in 7.5 minutes with no violation, over 298,323 replayed replies and 23,158 applied commands. The confirmation p99 was
+not measured again on a machine quiet enough to tell.
+
+Two more became stated limits: a resumed run that ends before it
 has caught up, and commands that wait while shared memory is full. The second was seen on a real, filled tmpfs, where
 the run went on to the replay's checksum.
 
