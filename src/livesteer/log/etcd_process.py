@@ -78,8 +78,8 @@ def etcd_pid(cluster: Cluster, folder: str | Path, index: int) -> int | None:
 class Disk:
     """A member's data folders, `data-N`. Each start as a new member gets a new one.
 
-    One that is still catching up has never voted, so it is marked and never counts. Older ones stay until others
-    are known to hold all that they do.
+    One that is still catching up has never voted, so it is marked and never counts; nor could etcd restart the
+    log from it. Older ones stay until others are known to hold all that they do.
     """
 
     def __init__(self, home: Path) -> None:
@@ -89,8 +89,11 @@ class Disk:
         return sorted(self.home.glob("data-*"))
 
     def best(self) -> tuple[Path, wal.Tail] | None:
-        tails = [(data, wal.read_tail(data)) for data in self._all() if not (data / "catching-up").exists()]
-        found = [(data, tail) for data, tail in tails if tail]
+        tails = [(data, tail) for data in self._all() if (tail := wal.read_tail(data))]
+        for data, tail in tails:
+            if tail.promoted:  # it may have voted before its supervisor knew
+                (data / "catching-up").unlink(missing_ok=True)
+        found = [(data, tail) for data, tail in tails if not (data / "catching-up").exists()]
         return max(found, key=lambda pair: (pair[1].term, pair[1].index), default=None)
 
     def fresh(self) -> Path:
@@ -104,6 +107,9 @@ class Disk:
 
     def trust(self, data: Path) -> None:
         (data / "catching-up").unlink(missing_ok=True)
+        self.sync(data)
+
+    def sync(self, data: Path) -> None:
         for folder in (data, self.home, self.home.parent):
             sync_folder(folder)
 

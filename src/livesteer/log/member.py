@@ -225,8 +225,10 @@ class Member:
         listed = ",".join(f"member{peers.index(seat.peers[0])}={seat.peers[0]}" for seat in seats)
         async with self._etcd.running(data, {"initial-cluster-state": "existing", "initial-cluster": listed}):
             await self._until(lambda: self._serves(self._url), lambda: self._is_seated(me))
-            self._disk.trust(data)
+            self._disk.sync(data)
             await self._until(lambda: self._promote(me), lambda: self._is_seated(me))
+            await self._until(self._is_voter, lambda: self._is_seated(me))
+            self._disk.trust(data)
             await asyncio.to_thread(self._disk.keep_only, data)
             await self._vote()
 
@@ -242,7 +244,11 @@ class Member:
         for url in self._others:
             if await self._call(url, "cluster/member/promote", {"ID": me}) is not None:
                 return True
-        return bool(await self._seats(self._url))  # an answer may have been lost; a learner would refuse this
+        return await self._is_voter()  # an answer may have been lost
+
+    async def _is_voter(self) -> bool:
+        """Whether its own disk holds its promotion. A learner refuses the read."""
+        return bool(await self._seats(self._url))
 
     async def _until(self, done: Callable[[], Awaitable[bool]], hopeful: Callable[[], Awaitable[bool]] | None) -> None:
         """Waits however long a large log takes, but only while etcd runs and there is reason to."""

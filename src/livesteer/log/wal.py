@@ -17,7 +17,8 @@ from typing import Any
 
 import google_crc32c
 
-_ENTRY, _STATE, _CRC, _SNAPSHOT = 2, 3, 4, 5
+_METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
+_CHANGE_OF_MEMBERS, _ADD_VOTER = 1, 0
 
 
 @dataclass
@@ -30,6 +31,7 @@ class Tail:
     term: int = 0  # of the last entry
     index: int = 0
     term_seen: int = 0
+    promoted: int = 0  # the index of a recent entry that makes this member a voter
 
 
 def _read_varint(data: bytes, at: int) -> tuple[int, int]:
@@ -82,13 +84,20 @@ def read_tail(data_dir: Path) -> Tail | None:
     files = sorted(data_dir.glob("member/wal/*.wal"))
     if not files:
         return None
-    tail = Tail(files[0])
+    tail, me = Tail(files[0]), None
     for file in files[-2:]:  # the newest may have just been started
         for kind, payload, crc, end in _records(file.read_bytes()):
             tail.file, tail.offset, tail.crc = file, end, crc
-            fields = _fields(payload) if kind in (_ENTRY, _STATE, _SNAPSHOT) else {}
-            if kind == _ENTRY:  # it replaces any earlier entries from its index on
+            fields = _fields(payload) if kind in (_METADATA, _ENTRY, _STATE, _SNAPSHOT) else {}
+            if kind == _METADATA:
+                me = fields[1]
+            elif kind == _ENTRY:  # it replaces any earlier entries from its index on
                 tail.term, tail.index = fields[2], fields[3]
+                change = _fields(fields[4]) if fields.get(1) == _CHANGE_OF_MEMBERS else {}
+                if (change.get(2), change.get(3)) == (_ADD_VOTER, me):
+                    tail.promoted = tail.index
+                elif tail.index <= tail.promoted:
+                    tail.promoted = 0
             elif kind == _STATE:
                 tail.term_seen = fields[1]
             elif kind == _SNAPSHOT and (fields[2], fields[1]) > (tail.term, tail.index):
