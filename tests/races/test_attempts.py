@@ -178,3 +178,18 @@ def test_the_ranks_of_an_old_attempt_that_wake_up_are_not_heard(boot):
     assert outcome(world, user.send()).step == history(world.job)[0].step
     reply = answered(world, user.ask()).reply
     assert reply.complete and reply.attempt == 2
+
+
+def test_a_gateway_that_lags_does_not_say_that_a_resumed_run_has_ended(boot):
+    # The tree tells it of the new attempt before the log does, and a refusal would be final.
+    world = boot(gateways=2, log_s=0.1, step_s=0.01)
+    user, gateway = world.user("ann", gateways=(1,)).ready(), world.roles["gateway1"]
+    world.job.end()
+    world.until(lambda: world.job.ended and gateway.log.sealed, "the run has not ended")
+    thaw = world.freeze("gateway1")
+    world.launch()
+    world.until(lambda: world.job.step > 5, "the run has not resumed")
+    thaw()
+    world.until(lambda: gateway.picture.attempt == 2 and gateway.picture.mark, "the new attempt is not visible")
+    assert gateway.log.sealed
+    assert outcome(world, user.send()).status == "applied"

@@ -65,11 +65,11 @@ class Commands:
             raise Unavailable(self._recorder.broken)
         if not log.sealed and not (picture.heard and picture.mark):
             raise Unavailable("this gateway has not heard from the simulation, so it can't check the command")
-        if max(request.acked, picture.vitals.held) > log.head:
+        if max(request.acked, picture.vitals.held) > log.head or picture.attempt > log.attempt:
             if not self._refresh or self._refresh.done():
                 self._refresh = asyncio.ensure_future(log.refresh())
                 self._refresh.add_done_callback(lambda done: done.cancelled() or done.exception())
-            raise Unavailable(f"this gateway's log ends at command {log.head}, and later ones have been acked")
+            raise Unavailable(f"this gateway's log ends at command {log.head}, and the run is further on")
 
     def _check_share(self, caller: Caller) -> None:
         """Commands apply in log order, so one caller's backlog would be everybody's wait."""

@@ -25,6 +25,7 @@ _VALUE, _ELAPSED, _COST, _COMMANDS, _FRAMES, _BEYOND_WAIT, _WAIT, _ACTIVITY, _BU
 _BLOCKED, _OWN = _DECLARED + 1, _DECLARED + 2
 _VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
 _HABITS = 1 << 16
+_RELAY_SHARE = 0.4  # of the budget
 # A ballot of the library's own is given more steps while any rank is blocked for over this share of the budget.
 _BLOCKED_SHARE, _DRIFT_STEPS_MAX = 0.5, 64.0
 
@@ -43,6 +44,7 @@ class Voter:
         self._cast_published = 0
         self._agent_cpu_s = writer.mailbox.floats[mailbox.AGENT_CPU_S] if writer else 0.0
         self._relay_s = self._cost_s = self._wait_s = 0.0
+        self._since_relay_s = math.inf
         self._costs = (0.0, 0.0, 0.0, 0.0, 0.0)
         self._worked = 0
         self._request: Any = None
@@ -117,7 +119,10 @@ class Voter:
         felt = min(max((votes[_WAIT] - votes[_BEYOND_WAIT]) / cost_s, CHARGED_LEAST), 1.0) if cost_s else 1.0
         budget.settle(elapsed_s, cost_s * felt, commands_s * felt, frames_s * felt, activity)
         budget.pass_time(-votes[_ELAPSED])
-        if self.ballot.count(votes[_OWN:]):
+        # The least wait in a reduction is what a collective takes, so it says how often a relay can be afforded.
+        self._since_relay_s -= votes[_ELAPSED]
+        if self.ballot.count(votes[_OWN:]) and self._since_relay_s * budget.budget * _RELAY_SHARE >= votes[_WAIT]:
+            self._since_relay_s = 0.0
             self.ballot.relay()
             # On crowded cores this wait is mostly for other ranks' turns, so no more than a step's budget counts.
             self._relay_s = min(monotonic() - now, budget.budget * budget.step_s)
