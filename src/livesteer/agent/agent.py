@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import importlib.util
 import zlib
 from time import monotonic, perf_counter
 from typing import Any
@@ -48,6 +47,8 @@ class Agent:
         self.bulk_address = ""
 
     async def start(self) -> None:
+        from livesteer.bulk.agent import AgentBulk  # which builds on this package
+
         cluster, self._loop = self.cluster, asyncio.get_running_loop()
         sweep(cluster.shm_dir, cluster.run_id)
         self.folder = NodeFolder(cluster.node_dir(self.node))
@@ -57,10 +58,8 @@ class Agent:
         self._stager = Stager(self._box)
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services.update({outcomes.PATH: self.answerer.outcomes, details.PATH: self._details})
-        self.bulk = None
-        if importlib.util.find_spec("livesteer.bulk") and importlib.util.find_spec("livesteer.bulk.agent"):
-            self.bulk = importlib.import_module("livesteer.bulk.agent").AgentBulk(self)
-            self.bulk_address = await self.bulk.start()
+        self.bulk = AgentBulk(self)
+        self.bulk_address = await self.bulk.start()
         # A lost station's nodes spread over all the others, so that none of them gets twice its load.
         others = [address for number, address in enumerate(cluster.stations) if number != self._home]
         others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
@@ -72,8 +71,7 @@ class Agent:
         self._pulse.cancel()
         self._uplink.close()
         self._loop.remove_reader(self.folder.doorbell)
-        if self.bulk:
-            await self.bulk.close()
+        await self.bulk.close()
         self._box.close()
         self.folder.leave()
 
@@ -108,7 +106,7 @@ class Agent:
         if self._uplink.link:
             self._report()
             self._want()
-        self.meter.charge()
+        self.meter.charge(for_frames=True)
 
     def _arm(self) -> None:
         """Ask the rank that is furthest behind to ring. Look again afterwards, in case it has just moved on."""
@@ -166,19 +164,19 @@ class Agent:
             self._take_asks(message.asks)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
+            self.meter.charge()
         elif isinstance(message, tree.Settings):
             self._box.floats[mailbox.BUDGET] = message.budget or 0.0
             self.frames.outlive(message.attempt)
 
     def _take_entries(self, message: tree.Entries) -> None:
         self._stager.stage(message.entries)
-        if self.bulk:
-            self.bulk.staged(message.entries)
+        self.bulk.staged(message.entries)
         if message.after == self._wanted:
             self._wanted = None
         # Ranks look once a step, so in a storm of commands there is no point in waking much more often.
         step_s = self.frames.readers[0].floats[control.STEP_S] if self.frames.readers else 0.0
-        gap_s = min(max(step_s / 4, 0.02), 0.2) if self.meter.shared else 0.004
+        gap_s = min(max(step_s / 4, 0.05), 0.2) if self.meter.shared else 0.004
         now, before = self._loop.time(), self._entries_at
         self._entries_at = now
         if now - before > 2 * gap_s:
@@ -210,6 +208,7 @@ class Agent:
             self._uplink.send(
                 tree.Parts(self.answerer.take_parts(), self.meter.pause_s(readers), self.meter.rest_s(readers))
             )
+            self.meter.charge()
         if waiting:
             self._loop.call_later(0, self._work)
 

@@ -42,11 +42,14 @@ class Meter:
         self._box.floats[mailbox.CROWDED_CORES] = len(theirs) if len(theirs) < len(readers) else 0
         self._cpu_s = process_time()
 
-    def charge(self) -> None:
+    def charge(self, for_frames: bool = False) -> None:
+        """What frames cost here counts in the ranks' account for them, which sets how many are kept."""
         if self.shared:
             with self._lock:
                 cpu_s, self._cpu_s = self._cpu_s, process_time()
                 self._box.floats[mailbox.AGENT_CPU_S] += self._cpu_s - cpu_s
+                if for_frames:
+                    self._box.floats[mailbox.AGENT_FRAMES_S] += self._cpu_s - cpu_s
 
     def pause_s(self, readers: list[RankReader], reserve_s: float = 0.0) -> float:
         """How long until the credit is back up to `reserve_s`, which lets one kind of work yield to another."""

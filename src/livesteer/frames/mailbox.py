@@ -12,7 +12,7 @@ import struct
 from pathlib import Path
 
 from livesteer.frames.fence import fence
-from livesteer.model.entries import Entry
+from livesteer.model.entries import ENTRY_BYTES_MAX, Entry
 
 STAGE_BYTES = 8 << 20
 _HEAD_BYTES = 4096
@@ -22,6 +22,7 @@ _RECORD = struct.Struct("<Iq16s")
 EPOCH, END, STAGED, ARMED, WORKED = range(5)
 # Float words.
 WATCHED_UNTIL, AGENT_CPU_S, CROWDED_CORES, BUDGET = range(8, 12)
+AGENT_FRAMES_S = 12  # the part of AGENT_CPU_S that went on reporting frames
 # Where ranks outnumber cores, their costs add up, so they sum them here. An addition lost in a race does no harm.
 COMMANDS_S, FRAMES_S = range(16, 18)
 
@@ -33,7 +34,7 @@ class Mailbox:
         self._fd = os.open(folder / "mailbox", os.O_RDWR | os.O_CREAT, 0o600)
         try:
             os.ftruncate(self._fd, _HEAD_BYTES + STAGE_BYTES)
-            os.posix_fallocate(self._fd, 0, _HEAD_BYTES)
+            os.posix_fallocate(self._fd, 0, _HEAD_BYTES + 2 * ENTRY_BYTES_MAX)  # room for commands, come what may
             words = memoryview(mmap.mmap(self._fd, _HEAD_BYTES))
         except OSError:
             os.close(self._fd)

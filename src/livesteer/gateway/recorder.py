@@ -149,7 +149,9 @@ class Recorder:
         log, attempt, vitals = self._log, self._picture.attempt, self._picture.vitals
         if vitals.held > log.head or attempt > log.attempt:
             await log.refresh()
-        if vitals.held > log.head or attempt > log.attempt or vitals.forked:
+        if vitals.forked and attempt == log.attempt:
+            self._break("ranks were given different commands with one index", ", and the run resumed from a checkpoint")
+        elif vitals.held > log.head or attempt > log.attempt:
             self._break(f"the run holds command {vitals.held} of attempt {attempt}")
 
     async def _save(self, attempt: int, after: int, last: int) -> None:
@@ -163,9 +165,9 @@ class Recorder:
             whole = ranks == self._picture.everyone
             await self._log.save_outcomes(attempt, outcomes.read_outcomes(merged, after, whole))
 
-    def _break(self, evidence: str) -> None:
+    def _break(self, evidence: str, remedy: str = "") -> None:
         self.broken = (
             f"the command log has been lost or rolled back ({evidence}, and the log ends at {self._log.head}); "
-            "commands are refused until the gateway is started on the newest copy of the log"
+            f"commands are refused until the gateway is started on the newest copy of the log{remedy}"
         )
         self._wake.set()

@@ -15,7 +15,9 @@ CHARGED_LEAST = 0.25
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 # Fractions of the budget. The rest is slack for costs that no clock in a rank sees, such as cache misses.
 _TOTAL, _COMMANDS, _FRAMES = 0.76, 0.35, 0.35
-_AGENTS_LEAST = 0.15  # of the total: what agents still get if the fixed costs alone are over it
+_COMMANDS_YIELD = 0.5  # of their share, while agents are in debt, so that a storm leaves room for queries
+_BATCH_INTERVAL_S = 0.25  # in such a storm: however small, a batch wakes every agent several times
+_AGENTS_LEAST = 0.3  # of the total: what agents still get if the fixed costs alone are over it
 _SMOOTHING_S = 3.0
 
 
@@ -56,10 +58,10 @@ class Budget:
         self.step_s = 0.0
         self._recent_s = self._recent_spent_s = 0.0
         self._command_s = 1e-3
-        self._frame_s = self._since_step_s = 0.0
-        self._since_frame_s = float("inf")
+        self._frame_s = self._since_step_s = self._fixed_s = 0.0
+        self._since_frame_s = self._since_batch_s = float("inf")
         self._commands_run = self._commands_voted = 0  # costs are settled two ballots after they are run
-        self._watched = False
+        self._watched = self._rationed = False  # the second: the last batch took all the commands' credit
 
     @property
     def overhead(self) -> float:
@@ -67,16 +69,21 @@ class Budget:
 
     def settle(self, elapsed_s: float, total_s: float, commands_s: float, frames_s: float, activity: float) -> None:
         owed_s = self.commands.debt_s + self.frames.debt_s
-        self.commands.settle(self, elapsed_s, commands_s)
+        self.commands.settle(self, elapsed_s * (1 - _COMMANDS_YIELD * (self.total.credit_s < 0)), commands_s)
         self.frames.settle(self, elapsed_s, frames_s)
         # What commands and frames borrow comes out of the total as they repay it, so it doesn't stop queries.
         due_s = total_s + owed_s - self.commands.debt_s - self.frames.debt_s
-        if activity < WORKING:
-            due_s = min(due_s, (1 - _AGENTS_LEAST) * self.total.fraction * self.budget * elapsed_s)
+        # Fixed costs come in lumps, such as a frame in eight steps, so it is their mean that must leave agents a part.
+        agents_s = max(total_s - commands_s - frames_s, 0.0) if activity == WORKING else 0.0
+        self._fixed_s += due_s - agents_s
+        share = (1 - _AGENTS_LEAST) * self.total.fraction * self.budget
+        paid_s = min(self._fixed_s, share * elapsed_s)
+        self._fixed_s, due_s = min(self._fixed_s - paid_s, share * burst_s(self.step_s)), agents_s + paid_s
         before_s = self.total.credit_s
         self.total.settle(self, elapsed_s, due_s)
         unused_s = before_s + self.total.fraction * self.budget * elapsed_s - due_s - self.total.credit_s
-        self.commands.settle(self, 0.0, -unused_s)  # what agents have no use for
+        if not self._fixed_s:  # or it is spent already
+            self.commands.settle(self, 0.0, -unused_s)  # what agents have no use for
         if self._commands_voted and commands_s:
             self._command_s += (commands_s / self._commands_voted - self._command_s) / 4
         self._commands_voted, self._commands_run = self._commands_run, 0
@@ -89,6 +96,7 @@ class Budget:
 
     def pass_time(self, elapsed_s: float) -> None:
         self._since_frame_s += elapsed_s
+        self._since_batch_s += elapsed_s
         self._since_step_s += elapsed_s
 
     def count_steps(self, steps: int) -> None:
@@ -96,10 +104,14 @@ class Budget:
         self.step_s += (step_s - self.step_s) / 8 if self.step_s else step_s
 
     def commands_affordable(self) -> int:
+        if self._rationed and self.total.credit_s < 0 and self._since_batch_s < _BATCH_INTERVAL_S:
+            return 0
         credit_s = self.commands.credit_s - (self._commands_voted + self._commands_run) * self._command_s
         return 0 if credit_s < 0 else 1 + int(credit_s / max(self._command_s, 1e-6))
 
     def count_commands(self, count: int) -> None:
+        if count:
+            self._rationed, self._since_batch_s = count >= self.commands_affordable(), 0.0
         self._commands_run += count
 
     def frame_due(self, news: bool) -> bool:

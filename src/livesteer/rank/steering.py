@@ -161,7 +161,7 @@ class Steering:
         self._comm.minimum(votes)
         self._agreed = True
         value = voter.count()
-        voter.ballots_s += 2 * cast_s  # counting costs about as much as casting
+        voter.ballots_s += 3 * cast_s  # counting costs about as much as casting, and so does the rest of a boundary
         return value
 
     def apply(self, step: int) -> frozenset[str]:
@@ -195,6 +195,8 @@ class Steering:
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
         self._time = time
+        if editing_s := self._publisher.take_editing_s():  # kept frames cause it, so fewer frames are the cure
+            self._voter.spend(0.0, editing_s)
         applied = self._ledger.applied
         if self._counted and self._voter.budget.frame_due(applied != self._shown):
             self._keep_frame()
@@ -237,6 +239,12 @@ class Steering:
         self._closed = True
         self._voter.finish()
         sealed = self.attempt > 0 and self._begun and self._apply_remaining()
+        if self._applier.due and self._comm.rank == 0:
+            logger.warning(
+                "the run ends before step %d, so its state lacks command %d and those after; resume it to apply them",
+                self._applier.due[0],
+                self._ledger.applied + 1,
+            )
         if self._begun and self.attempt:
             self._keep_frame()
             self._comm.minimum(np.zeros(1))
@@ -253,20 +261,22 @@ class Steering:
         applier, ledger, voter = self._applier, self._ledger, self._voter
         effects: set[str] = set()
         first, spent_s = ledger.applied, 0.0
+        editing_s, started = self._publisher.take_editing_s(), thread_time()
         while applier.is_due(self.step) or (not applier.due and ledger.applied < last):
-            started = thread_time()
             caused = applier.apply_next(self.step)
-            spent_s += thread_time() - started
             effects.update(caused)
             for effect in caused:
                 if effect in self._reactions:
+                    spent_s += thread_time() - started
                     self._reactions[effect]()
-                    last = last if closing else 0
+                    last, started = last if closing else 0, thread_time()
+        spent_s += thread_time() - started
+        self._publisher.take_editing_s()  # what commands copied is in their own time
         started = monotonic()
         applier.compare_fates()
         voter.blocked_s += monotonic() - started
         voter.budget.count_commands(ledger.applied - first)
-        voter.spend(spent_s, 0.0)
+        voter.spend(spent_s, editing_s)
         return frozenset(effects)
 
     def _apply_remaining(self) -> bool:

@@ -43,6 +43,7 @@ class Voter:
         self._cast_at = monotonic()
         self._cast_published = 0
         self._agent_cpu_s = writer.mailbox.floats[mailbox.AGENT_CPU_S] if writer else 0.0
+        self._agent_frames_s = writer.mailbox.floats[mailbox.AGENT_FRAMES_S] if writer else 0.0
         self._relay_s = self._cost_s = self._wait_s = 0.0
         self._since_relay_s = math.inf
         self._costs = (0.0, 0.0, 0.0, 0.0, 0.0)
@@ -76,6 +77,9 @@ class Voter:
                 commands_s = max(commands_s, (floats[mailbox.COMMANDS_S] - self._node_commands_s) / cores)
                 frames_s = max(frames_s, (floats[mailbox.FRAMES_S] - self._node_frames_s) / cores)
                 self._node_commands_s, self._node_frames_s = floats[mailbox.COMMANDS_S], floats[mailbox.FRAMES_S]
+            reporting_s = floats[mailbox.AGENT_FRAMES_S] - self._agent_frames_s
+            self._agent_frames_s += reporting_s
+            frames_s, agent_s = frames_s + reporting_s, agent_s - reporting_s
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
         cost_s = self.ballots_s + commands_s + frames_s + agent_s + self._relay_s
         _VOTES.pack_into(
