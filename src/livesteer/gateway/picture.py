@@ -61,7 +61,10 @@ class Picture:
     def counts(self) -> dict[str, int]:
         serial = self.mark.serial if self.mark else 0
         holdings = [child.holdings[serial] for child in self._children.current if serial in child.holdings]
-        return {name: sum(it.counts.get(spec.key, 0) for it in holdings) for name, spec in self.specs.items()}
+        return {
+            name: sum(it.counts.get(spec.key, 0) for it in holdings) if spec.domain else 1
+            for name, spec in self.specs.items()
+        }
 
     def take_rosters(self) -> None:
         children = self._children
