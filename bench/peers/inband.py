@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import asyncio
 import json
+import os
 import queue
 import socket
 import sys
@@ -50,7 +51,10 @@ class Channel:
         self._unsent: queue.Queue[list[bytes]] = queue.Queue(BATCHES_UNSENT_MAX)
         self.send = self._unsent.put
         self.stopped = self._stop.exists
-        threading.Thread(target=self._send_all, daemon=True).start()
+        sender = threading.Thread(target=self._send_all, daemon=True)
+        sender.start()
+        server = int.from_bytes(self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 4), sys.byteorder)
+        os.sched_setaffinity(sender.native_id, os.sched_getaffinity(server))  # or it would take rank 0's time
 
     def poll(self) -> bytes:
         """The whole messages that have arrived."""
@@ -161,7 +165,7 @@ class InbandServer(Server):
 
 @contextmanager
 def peer_system(name: str, setting: Setting, solver: dict[str, Any], folder: Path) -> Iterator[Served]:
-    """The server may use every core that Livesteer's agents, station and gateways would have had to themselves."""
+    """The server and the sending thread may use every core that Livesteer's roles would have had to themselves."""
     cores = setting.cores()
     spare = cores["gateways"] + cores["stations"] + (cores["agents"] if setting.placement == "spare" else [])
     options = solver | {"steering": False, "steps": 0}
