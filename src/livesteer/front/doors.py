@@ -34,8 +34,8 @@ class Limits(Struct):
     request_bytes_max: int = 8 << 20
     unanswered_max: int = 1024  # on one connection
     subscriptions_max: int = 32  # on one WebSocket
-    unsent_bytes_max: int = 48 << 20  # on one connection; past it, replies become refusals
-    unsent_bytes_total_max: int = 96 << 20
+    unsent_bytes_max: int = 24 << 20  # on one connection; past it, replies become refusals
+    unsent_bytes_total_max: int = 48 << 20
     sweep_s: float = 0.25
 
 

@@ -6,8 +6,6 @@ import asyncio
 import logging
 import ssl
 from collections.abc import Callable
-from importlib import import_module
-from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
 
@@ -58,8 +56,9 @@ class Front:
     async def start(self) -> None:
         loop = asyncio.get_running_loop()
         self.doors = Doors(self.folder, self.limits, self._choose)
-        if find_spec("livesteer.bulk") and find_spec("livesteer.bulk.service"):
-            self._bulk = import_module("livesteer.bulk.service").install(self)
+        from livesteer.bulk.service import install  # which imports this package
+
+        self._bulk = install(self)
         await self._runner.setup()
         host, port = split_address(self.address)
         secure: dict[str, Any] = {"ssl": self.tls, "ssl_handshake_timeout": self.limits.login_s} if self.tls else {}
