@@ -44,6 +44,14 @@ def merge(most: str) -> None:
     relay.UNMERGED_MAX, window._BLOCKS_MAX = int(most), 0
 
 
+def discard() -> None:
+    """Agents read a window's cells and then drop them, so that nothing above them has bytes to move."""
+    from livesteer.views.window import Window
+
+    answer = Window.answer
+    Window.answer = lambda self, pieces, args: ([], answer(self, pieces, args)[1])
+
+
 def slack() -> None:
     """Agents on the ranks' cores run only when a rank blocks, and are charged nothing."""
     from livesteer.agent.meter import Meter

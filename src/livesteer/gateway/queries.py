@@ -33,7 +33,7 @@ PARKED_MAX, FLIGHTS_MAX, WAITERS_MAX = 8192, 4096, 1024
 WINDOW_S, WINDOW_S_MAX = 0.02, 0.05
 _TRIES_MAX, _ROUNDS_MAX = 6, 4
 _SWEEP_S, _PAUSE_WAITED_S, _BUSY_S = 0.02, 1.0, 0.1
-_ROUND_S_PER_NODE, _ROUND_S_MAX = 2e-5, 0.01
+_ROUND_S_PER_NODE, _ROUND_S_MIN, _ROUND_S_MAX = 2e-5, 0.003, 0.01
 _REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 20
 _CUT_OFF = "this gateway can reach none of the run's nodes"
 _TOO_LATE = "the query waited for its turn until its deadline"
@@ -211,7 +211,7 @@ class Queries:
             self._launch(flight, afresh=True)
             launched = True
         # In a large tree a round of messages costs more than the queries in it, so let a few gather.
-        if launched and self._nodes * _ROUND_S_PER_NODE > 0.001:
+        if launched and self._nodes * _ROUND_S_PER_NODE > _ROUND_S_MIN:
             self.pause(min(self._nodes * _ROUND_S_PER_NODE, _ROUND_S_MAX))
 
     def _still_fresh(self, flight: Flight) -> bool:
