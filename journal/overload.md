@@ -44,7 +44,7 @@ the rows from 100 ms up and in the spare 5 ms rows; the others are in all.
 | 5 to 6 ms | spare | lent | 6.9 ± 4.2 (3.4) | **10.9 ± 3.3** (3.3) | **12.3 ± 4.9** (3.1) | 10.0 ± 6.9 (3.2) | **10.3 ± 3.8** (3.4) | **16.3 ± 6.6** (6.3) |
 | 6 to 7 ms | spare | copied | 4.7 ± 7.7 (3.7) | 5.4 ± 1.2 (3.6) | **6.0 ± 0.6** (3.6) | 6.7 ± 6.4 (3.8) | 5.4 ± 1.6 (4.0) | **10.3 ± 1.4** (6.6) |
 | 5 to 6 ms | shared | lent | 8.0 ± 4.0 (6.9) | **9.7 ± 2.9** (5.3) | **12.5 ± 6.3** (5.1) | 8.3 ± 6.0 (4.8) | 13.6 ± 11.3 (9.7) | 9.4 ± 8.0 (8.0) |
-| 6 to 6 ms | shared | copied | 10.1 ± 6.6 (6.4) | 7.3 ± 3.1 (5.4) | 6.0 ± 6.3 (6.1) | 3.7 ± 4.7 (5.7) | 6.7 ± 3.5 (4.9) | 9.2 ± 6.7 (8.2) |
+| 6 ms | shared | copied | 10.1 ± 6.6 (6.4) | 7.3 ± 3.1 (5.4) | 6.0 ± 6.3 (6.1) | 3.7 ± 4.7 (5.7) | 6.7 ± 3.5 (4.9) | 9.2 ± 6.7 (8.2) |
 | 29 to 32 ms | spare | lent | 3.1 ± 1.6 (1.3) | 2.1 ± 2.6 (1.3) | 3.6 ± 4.2 (1.4) | 3.8 ± 1.4 (1.4) | 2.4 ± 1.9 (1.4) | **8.8 ± 1.9** (6.1) |
 | 22 to 29 ms | spare | copied | 3.0 ± 5.8 (2.5) | -0.1 ± 5.8 (2.3) | 2.2 ± 4.6 (2.7) | 5.2 ± 12.1 (2.7) | 1.8 ± 4.5 (2.5) | **10.1 ± 2.1** (6.8) |
 | 36 to 47 ms | shared | lent | 2.0 ± 8.0 (4.6) | 5.4 ± 2.6 (4.6) | 5.2 ± 3.6 (4.5) | 5.0 ± 5.2 (5.0) | 3.1 ± 4.2 (3.2) | 5.3 ± 2.5 (5.6) |
@@ -74,7 +74,7 @@ ones. In brackets is the p99 of those served, in ms.
 | 5 to 6 ms | spare | lent | 398 (9) | 1,883 (2,837) | 1,827 (2,674) | 392 (3,533) | 100 (73) | 103 (78) |
 | 6 to 7 ms | spare | copied | 236 (27) | 908 (1,108) | 1,884 (762) | 112 (1,841) | 24 (105) | 41 (89) |
 | 5 to 6 ms | shared | lent | 12 (1,372) | 163 (4,666) | 62 (4,135) | 40 (4,618) | 47 (3,605) | 75 (983) |
-| 6 to 6 ms | shared | copied | 73 (1,495) | 300 (4,397) | 128 (4,345) | 0 (-) | 69 (3,882) | 58 (4,931) |
+| 6 ms | shared | copied | 73 (1,495) | 300 (4,397) | 128 (4,345) | 0 (-) | 69 (3,882) | 58 (4,931) |
 | 29 to 32 ms | spare | lent | 398 (19) | 1,332 (2,567) | 675 (4,035) | 320 (3,633) | 98 (118) | 103 (108) |
 | 22 to 29 ms | spare | copied | 172 (14) | 510 (2,766) | 346 (2,101) | 109 (3,294) | 18 (106) | 47 (311) |
 | 36 to 47 ms | shared | lent | 218 (2,405) | 179 (4,590) | 123 (4,517) | 0 (-) | 0 (-) | 30 (4,642) |
@@ -98,7 +98,7 @@ for a confirmation.
 | 5 to 6 ms | spare | lent | - / 8 / 22 | 80 / 162 / 418 | 68 / 171 / 483 | 40 / 45 / 187 | - / 28 / 188 | - / 108 / inf |
 | 6 to 7 ms | spare | copied | - / 4 / 14 | 48 / 104 / 322 | 51 / 80 / 294 | 23 / 41 / 214 | - / 25 / 132 | - / 84 / inf |
 | 5 to 6 ms | shared | lent | 20 / 44 / 61 | 8 / 14 / 78 | 4,726 / 60 / 109 | 252 / 6 / 19 | 1 / 4 / 158 | 16 / 47 / inf |
-| 6 to 6 ms | shared | copied | 1 / 4 / 66 | 2 / 6 / 37 | 4 / 5 / 70 | 48 / 4 / 20 | 1 / 6 / 61 | 4,998 / 103 / inf |
+| 6 ms | shared | copied | 1 / 4 / 66 | 2 / 6 / 37 | 4 / 5 / 70 | 48 / 4 / 20 | 1 / 6 / 61 | 4,998 / 103 / inf |
 | 29 to 32 ms | spare | lent | - / 14 / 59 | 376 / 135 / 456 | 1,371 / 300 / 548 | 546 / 143 / 273 | 285 / 63 / 157 | - / 152 / 5,853 |
 | 22 to 29 ms | spare | copied | - / 16 / 56 | 103 / 276 / 647 | 121 / 298 / 447 | 86 / 80 / 309 | 58 / 31 / 172 | - / 63 / 4,010 |
 | 36 to 47 ms | shared | lent | 4 / 14 / 111 | 32 / 26 / 83 | 46 / 32 / 118 | 4 / 10 / 83 | 4 / 10 / 81 | 34 / 76 / inf |
