@@ -61,7 +61,8 @@ class Recorder:
         self._loop = asyncio.get_running_loop()
         self._wake, self._wanted = asyncio.Event(), asyncio.Event()
         self._changed: asyncio.Future[None] = self._loop.create_future()
-        self._awaiting = 0
+        self._by_index: dict[int, asyncio.Future[None]] = {}  # of entries in the log that are not saved yet
+        self._awaiting = self._told = 0
         self._task = self._loop.create_task(self._work())
 
     @property
@@ -76,18 +77,26 @@ class Recorder:
         if self._awaiting:
             self._changed.set_result(None)
             self._changed = self._loop.create_future()
+        saved, over = self._log.saved, self.ended or self.broken
+        if over or saved != self._told:
+            self._told = saved
+            for index in [index for index in self._by_index if over or index <= saved]:
+                self._by_index.pop(index).set_result(None)
 
     def close(self) -> None:
         self._task.cancel()
 
-    async def until(self, condition: Callable[[], Any]) -> None:
+    async def until(self, condition: Callable[[], Any], index: int | None = None) -> None:
+        """With `index`, look again only when that entry is saved or never will be. A storm has thousands waiting."""
         if self._awaiting >= AWAITING_MAX:
             raise Overloaded("too many requests are waiting on this gateway", 1.0)
         self._awaiting += 1
         self._wanted.set()
         try:
             while not condition():
-                await asyncio.shield(self._changed)
+                if index is not None and index not in self._by_index:
+                    self._by_index[index] = self._loop.create_future()
+                await asyncio.shield(self._changed if index is None else self._by_index[index])
         finally:
             self._awaiting -= 1
 
@@ -102,7 +111,7 @@ class Recorder:
 
     async def outcome(self, index: int) -> Outcome:
         log = self._log
-        await self.until(lambda: log.saved >= index or self.ended or self.broken)
+        await self.until(lambda: log.saved >= index or self.ended or self.broken, index)
         if self.broken:
             raise Unavailable(self.broken)
         if log.saved < index:
