@@ -124,6 +124,18 @@ async def test_a_run_is_exported_from_its_folder(tmp_path):
     await log.close()
 
 
+async def test_an_export_leaves_the_log_and_its_journal_as_they_were(log, tmp_path):
+    """A copy of a live log's files is what a machine that can't see the gateway's locks finds."""
+    await fill(log, 2, [4, 9])
+    (afar := tmp_path / "afar").mkdir()
+    (afar / FILE_NAME).write_bytes(msgspec.json.encode(CLUSTER))
+    files = [Path(shutil.copy(f"{log_path(CLUSTER, tmp_path)}{suffix}", afar)) for suffix in ("", "-wal")]
+    before = [file.read_bytes() for file in files]
+    await export_run(afar, tmp_path / "copy")
+    assert read_script(tmp_path / "copy").steps == [4, 9]
+    assert [file.read_bytes() for file in files] == before
+
+
 @pytest.mark.parametrize("from_snapshot", [True, False])
 async def test_a_log_in_the_first_format_still_opens(tmp_path, from_snapshot):
     """Never regenerate the stored file: it stands for the logs that users have."""

@@ -68,7 +68,7 @@ async def export_run(folder: str | Path, path: str | Path, data: str | Path | No
         raise UsageError(
             f"found {len(files)} files named {name} in {data or folder}; name the gateway's data folder, on its machine"
         )
-    store = _store(cluster, files[0].parent if files else folder, 0)
+    store = SqliteStore(files[0], cluster.run_id, read_only=True) if files else _store(cluster, folder, 0)
     try:
         await _copy(store, cluster.run_id, Path(path))
     finally:

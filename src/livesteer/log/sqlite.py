@@ -34,10 +34,14 @@ def sync_folder(folder: Path) -> None:
 
 
 class SqliteStore(Store):
-    """All calls run in order on one thread. The file is opened on first use, and again after any error."""
+    """All calls run in order on one thread. The file is opened on first use, and again after any error.
 
-    def __init__(self, path: Path, run_id: str) -> None:
-        self.path, self._run_id = path.absolute(), run_id
+    All but the gateway must be `read_only`. On a network file system they may not see its locks, and a writer that
+    believes itself alone folds the `-wal` file into the log and removes it.
+    """
+
+    def __init__(self, path: Path, run_id: str, read_only: bool = False) -> None:
+        self.path, self._run_id, self._read_only = path.absolute(), run_id, read_only
         self._thread = ThreadPoolExecutor(1, "log")
         self._database: sqlite3.Connection | None = None
         self._inodes: list[int] = []
@@ -79,6 +83,19 @@ class SqliteStore(Store):
             ) from error
 
     def _connect(self) -> sqlite3.Connection:
+        if self._read_only:
+            database = self._database = sqlite3.connect(f"{self.path.as_uri()}?mode=ro", uri=True, timeout=2.0)
+        else:
+            database = self._open_for_writing()
+        (owner,) = database.execute("SELECT max(id) FROM run").fetchone()
+        if owner != self._run_id:
+            raise Damaged(f"{self.path} is the log of run {owner}, not of run {self._run_id}; move it away")
+        # A process that died between its write and its sync left a record that can be read but is not yet safe.
+        with suppress(FileNotFoundError), open(self._files()[1], "rb") as journal:
+            os.fsync(journal.fileno())
+        return database
+
+    def _open_for_writing(self) -> sqlite3.Connection:
         with suppress(FileExistsError):  # SQLite gives its side files the same mode
             os.close(os.open(self.path, os.O_CREAT | os.O_EXCL, 0o600))
         database = self._database = sqlite3.connect(self.path, isolation_level=None, timeout=2.0)
@@ -92,12 +109,6 @@ class SqliteStore(Store):
                 for table in _TABLES:
                     database.execute(f"CREATE TABLE {table}")
                 database.execute("INSERT INTO run VALUES (?)", (self._run_id,))
-        (owner,) = database.execute("SELECT max(id) FROM run").fetchone()
-        if owner != self._run_id:
-            raise Damaged(f"{self.path} is the log of run {owner}, not of run {self._run_id}; move it away")
-        # A process that died between its write and its sync left a record that can be read but is not yet safe.
-        with open(self._files()[1], "rb") as journal:
-            os.fsync(journal.fileno())
         sync_folder(self.path.parent)
         with suppress(PermissionError):  # the run's folder may be new too
             sync_folder(self.path.parent.parent)
@@ -120,7 +131,7 @@ class SqliteStore(Store):
         return records
 
     def _finish(self) -> None:
-        if self._database:
+        if self._database and not self._read_only:
             with suppress(sqlite3.Error):  # leave one file, which can be copied alone or read from a read-only folder
                 self._database.execute("PRAGMA busy_timeout = 0")
                 self._database.execute("PRAGMA journal_mode = DELETE")
