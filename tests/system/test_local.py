@@ -2,13 +2,14 @@
 
 import asyncio
 import os
+import shutil
 import sys
 
 import pytest
 
 from livesteer.launch import LaunchError, Pins
 from livesteer.launch.claims import Claims
-from livesteer.model.cluster import split_address
+from livesteer.model.cluster import load_cluster, split_address
 from tests.support import wait_until
 from tests.system.support import CHURN, PATIENT, TIMEOUT_S, running, saltmarsh, wait_for_step
 
@@ -105,3 +106,12 @@ def test_an_existing_etcd_holds_the_log(start_cluster, tmp_path):
             summary, log = cluster.end_simulation(), cluster.export_log()
             cluster.close()
     assert saltmarsh("--steps", summary["steps"], "--replay", log)["checksum"] == summary["checksum"]
+
+
+def test_an_agent_whose_shared_memory_is_removed_says_so_once_and_serves_on(start_cluster):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=CHURN, settings={"shared_cores": False})
+    shutil.rmtree(load_cluster(cluster.folder).node_dir("node0"))
+    wait_until(lambda: "RemoveIPC" in cluster.output("agent0"))
+    with cluster.connect(timeout=TIMEOUT_S) as run:
+        wait_for_step(run, run["water"].add("inflow", 1.0).wait().step)
+    assert cluster.output("agent0").count("RemoveIPC") == 1 and "Traceback" not in cluster.output("agent0")

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import logging
 import os
 from functools import lru_cache
 from pathlib import Path
@@ -20,6 +21,11 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.wire import codec, tree
 
 decode_spec = lru_cache(256)(codec.decoder(ObjectSpec).decode)
+_REMOVED = (
+    "%s has been removed, as systemd's RemoveIPC does at a logout. The present ranks can still be read, but not by "
+    "a restarted agent; restart this agent before resuming the run"
+)
+logger = logging.getLogger(__name__)
 
 
 class NodeFrame:
@@ -75,13 +81,19 @@ class NodeFrames:
         self.attempt = 0
         self.readers: list[RankReader] = []
         self.ranks = b""
-        self._folder = folder
+        self._folder, self._removed = folder, False
         self._frames: dict[int, NodeFrame] = {}
         self._latest: dict[str, Any] = {}
         self._routing: dict[str, tuple[list[Any], bytes, int]] = {}
 
     def scan(self) -> None:
-        files = [name.split("-") for name in os.listdir(self._folder) if name.startswith("rank-")]
+        try:
+            files = [name.split("-") for name in os.listdir(self._folder) if name.startswith("rank-")]
+        except FileNotFoundError:
+            if not self._removed:
+                logger.warning(_REMOVED, self._folder)
+            self._removed = True
+            return
         found = sorted((int(attempt), int(rank)) for _, attempt, rank in files)
         if found:
             self.outlive(found[-1][0])
