@@ -12,14 +12,11 @@ import msgspec
 
 import saltmarsh
 from bench import oracle, promises
-from bench.answers import Extreme, Patches
 from bench.record import Header, Logged, Record
 from bench.workload import Load
 from faults.record import Attempt, Read, Sent, Trial
 from faults.stage import Setting
 from livesteer.log import read_script
-
-EMPTY = (Extreme(None, None), Patches(0, b"", b""))
 
 
 def _name(sent: Sent) -> str:
@@ -163,8 +160,7 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
     ]
     record = Record(Header(Load(0), trial.grid, 0.0), ordered=trial.sent, logged=logged)
     witnessed = usable + [read for read in unsaved if read.question.field != "inflow"]
-    # A small box may hold no cell's centre. Only the replay can tell whether an empty answer is right.
-    wrong = list(promises.foresee(record, [read for read in witnessed if read.answer not in EMPTY]))
+    wrong = list(promises.foresee(record, witnessed))
     wrong += oracle.replay(setting.replay(attempt.log), trial.grid, usable, owners=number == 1)
     verdict.violations += [f"{_describe(read)}: {symptom}" for read, symptom in wrong if symptom]
     verdict.replayed += len(usable)

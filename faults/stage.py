@@ -133,7 +133,8 @@ class Stage:
         asyncio.run(export_run(self.cluster.folder, path, data))
         attempt, steps = self.trial.attempts[-1], read_script(path).steps
         attempt.log = str(path)
-        if during_fault or 0 <= attempt.steps < max(steps, default=0):
+        behind = len(self.trial.attempts) > 1 and 0 <= attempt.steps < max(steps, default=0)
+        if during_fault or behind:
             attempt.left = len(steps) + 1
 
     def resume(self, ranks: int, skip: Sequence[int]) -> None:

@@ -11,6 +11,7 @@ import pytest
 import livesteer
 from livesteer import BadRequest, Overloaded, Unauthorized, Unavailable
 from livesteer.client import gateways
+from livesteer.client.pipeline import ANSWER_S
 from livesteer.front import tokens
 from livesteer.log import Forgotten
 from livesteer.wire import api
@@ -233,12 +234,23 @@ async def test_overload_delays_commands_and_keeps_their_order(one):
 
 
 async def test_a_burst_that_meets_lasting_overload_is_refused_and_not_resent_whole(one):
+    """A command may end in doubt only if this process was held up while it was out, and must then be refused too."""
     refuse_submits(one.gateway, Overloaded("busy", 0.01))
+    clock, held_up_s = asyncio.get_running_loop().time, 0.0
     async with connect(one) as run:
         acks = [run["water"].add("level", float(n), timeout=2) for n in range(600)]
-        answers = await asyncio.gather(*acks, return_exceptions=True)
-    in_doubt = [answer for answer in answers if not isinstance(answer, Overloaded)]  # only if this process was held up
-    assert len(in_doubt) <= 2 and all(answer.ticket for answer in in_doubt)
+        answers, last_second = asyncio.gather(*acks, return_exceptions=True), clock() + 1
+        while not answers.done():
+            before = clock()
+            await asyncio.sleep(0.002)
+            if clock() > last_second:
+                held_up_s = max(held_up_s, clock() - before)
+        in_doubt = [answer for answer in answers.result() if not isinstance(answer, Overloaded)]
+        assert len(in_doubt) <= (2 if held_up_s > ANSWER_S / 5 else 0)
+        for answer in in_doubt:
+            assert isinstance(answer, Unavailable)
+            with pytest.raises(Overloaded):
+                await answer.ticket.settle()
     assert one.gateway.counters["Submit"] < 1200 and await logged(one) == []
 
 
