@@ -127,3 +127,19 @@ for a confirmation.
   is applied in order.
 - **Gathers nearly stop** under a flood of queries: 0 to 2 MB/s on shared cores, and 5 to 72 on spare ones.
 - Agents stayed under 130 MB, and gateways under 135. **A station reached 171 MB** at 8,000 queries a second.
+
+## A second pass at admission
+
+The tables above are from before these changes. Each figure below is one run of `bench overload --favour --frames lent`.
+
+| Problem | Change | Before | After |
+|---|---|---|---|
+| A runaway on shared cores starved the others | While the budget is tight, a caller with five times the others' mean cost is refused, and has one costly query in flight at most | 0 of 100/s at 25 ms steps; 29 at 100 ms | 43 and 84 in two runs; 97 in both |
+| At 8,000/s, queries older than 100 ms gave back their share of the window, so a saturated gateway had no window | Only when every station that it waits for is quiet, or says that it is waiting too; a slot is at least 0.2 ms | 1,332/s fresh, station 171 MB | 3,745/s, station 51 MB |
+| Each of 400 clients could always queue one | Newcomers are refused once a turn takes over 0.5 s | Served p99 2.6 s | 1.4 s |
+| Each storming client could have 64 commands waiting | Two, plus its recent rate, once 128 wait in all | Another client's confirmation took 5.9 s or more at 25 ms steps; 3.8 s at 100 ms | 3.8 s; 2.0 s |
+
+Capping every caller's cost in flight, not just its costly queries, was tried first. We dropped it because a capped
+caller at the head of the queue stops the batch for everybody, but the runs don't show that: the standard load on shared
+cores at 25 ms steps was served at 87/s with the cap and 30/s without, and at 218/s in the table's run with 36 ms steps.
+The modest client in `tests/overload` may no longer be refused at all.

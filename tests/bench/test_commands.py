@@ -39,10 +39,12 @@ def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_clu
     cluster = start_cluster(nodes=2, ranks=2, saltmarsh=[*problem, "--work=20"])
     record = tmp_path / "record"
     summary, _ = bench("load", cluster.connection, "--out", record, "--witness", "--rate=60", "--processes=1", *LIGHT)
-    assert summary["check"]["checked"] == summary["check"]["answers"] > 0
+    answers = summary["check"]["answers"]
+    assert summary["check"]["checked"] > 0.8 * answers > 0  # an empty answer for a tiny region needs the replay
     replay = ["--ranks=2", *problem, "--replay", cluster.export_log()]
     cluster.close()
-    assert bench("check", record, "--", *replay)[1]["wrong"] == "0"
+    replayed, figures = bench("check", record, "--", *replay)
+    assert figures["wrong"] == "0" and replayed["check"]["checked"] == answers
     assert bench("check", record, "--", *replay, "--patches=256", status=1)[1]["wrong"] != "0"
 
 

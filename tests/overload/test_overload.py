@@ -66,15 +66,9 @@ async def runaway(cluster: LocalCluster) -> AsyncIterator[Runaway]:
 
 
 async def patient_probe(cluster: LocalCluster, x: float) -> None:
-    """A modest client. It may be told that the whole budget is spent, but never that it is the one to blame."""
-    async with livesteer.aio.connect(cluster.connection, timeout=PATIENCE_S) as run, asyncio.timeout(2 * PATIENCE_S):
-        while True:
-            try:
-                reply = await run["water"].probe("age", at=(x, 100))
-                break
-            except livesteer.Overloaded as refusal:
-                assert "this client" not in str(refusal)
-                await asyncio.sleep(refusal.retry_after)
+    """A modest client. It may have to wait, but is never refused."""
+    async with livesteer.aio.connect(cluster.connection, timeout=PATIENCE_S) as run:
+        reply = await run["water"].probe("age", at=(x, 100))
     assert reply.value == reply.step
 
 

@@ -28,7 +28,7 @@ def tick(milliseconds: str) -> None:
         pump(self)
 
     def resume(self):
-        self._pump_timer, self._resume_at = None, min(self._resume_at, self._loop.time())
+        self._pump_timer, self._queue.resume_at = None, min(self._queue.resume_at, self._loop.time())
         pump(self)
 
     queries._ROUND_S_PER_NODE = 0.0

@@ -15,6 +15,7 @@ class Caller:
         self.user, self.can_steer = user, can_steer
         self.gone = False
         self.served_until = 0.0  # in the fair queue's virtual time
+        self.costly_flights = 0
         self.queued_at: deque[float] = deque()  # when each of its waiting queries came
         self.committing = 0
         self.unsaved: deque[int] = deque()  # its commands whose steps are not saved yet

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 
 CLIENT_ID_MAX = 128
 UNSAVED_ALLOWED = 64  # beyond this, a caller may queue only as many as have lately been applied for it
+_ALLOWED_IN_A_STORM = 2
 _LATELY_S, _LATELY_STEPS = 0.5, 3
 
 
@@ -34,6 +35,7 @@ class Commands:
         self.vouch: Callable[[ObjectSpec, str, dict, Blob], None] = _no_blobs
         self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
         self._loop = asyncio.get_running_loop()
+        self._committing = 0
         self._refresh: asyncio.Future[None] | None = None
 
     def submit(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
@@ -56,6 +58,7 @@ class Commands:
         client = f"{len(caller.user)}:{caller.user}:{request.client}"
         logged = self._log.submit(Submission(client, request.born, request.seq, digest, body, refusal))
         caller.committing += 1
+        self._committing += 1
         logged.add_done_callback(partial(self._answer, caller, request.id, respond))
 
     def _check_log(self, request: api.Submit) -> None:
@@ -80,7 +83,9 @@ class Commands:
         step_s = self._picture.vitals.step_s
         while saved_at and saved_at[0] < now - max(_LATELY_S, _LATELY_STEPS * step_s):
             saved_at.popleft()
-        if len(unsaved) + caller.committing >= UNSAVED_ALLOWED + len(saved_at) and not self._log.sealed:
+        backlog = self._log.head + self._committing - self._log.saved
+        allowed = UNSAVED_ALLOWED if backlog < 2 * UNSAVED_ALLOWED else _ALLOWED_IN_A_STORM
+        if len(unsaved) + caller.committing >= allowed + len(saved_at) and not self._log.sealed:
             raise Overloaded("many of this client's commands are still waiting to apply", max(step_s, 0.02))
 
     def _body(self, caller: Caller, request: api.Submit) -> bytes:
@@ -105,6 +110,7 @@ class Commands:
 
     def _answer(self, caller: Caller, id: int, respond: Respond, logged: asyncio.Future[int]) -> None:
         caller.committing -= 1
+        self._committing -= 1
         error = Unavailable("the gateway is closing") if logged.cancelled() else logged.exception()
         self._counters["commands_refused" if error else "commands_acked"] += 1
         if error is None:

@@ -116,8 +116,8 @@ class Gateway:
 
     def received(self, child: Child, message: Any) -> None:
         if isinstance(message, tree.Parts):
-            if message.pause_s:
-                self.queries.pause(message.pause_s)
+            if message.pause_s or message.tight:
+                self.queries.pause(message.pause_s, tight=True)
             self.fanout.take(child, message)
         elif isinstance(message, tree.Want):
             self._desk.want(child.link, message.after)

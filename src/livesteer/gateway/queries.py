@@ -15,8 +15,8 @@ from typing import Any
 
 from msgspec import Raw
 
+from livesteer.gateway.admission import WINDOW_S, Admission
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.gateway.fair import FairQueue
 from livesteer.gateway.picture import Picture
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
@@ -29,10 +29,8 @@ from livesteer.wire import api, codec, tree
 from livesteer.wire.tree import More
 
 PARKED_MAX, FLIGHTS_MAX, WAITERS_MAX = 8192, 4096, 1024
-# Estimated CPU time in flight, on the busiest node. It must be well under the life of a frame.
-WINDOW_S, WINDOW_S_MAX = 0.02, 0.05
 _TRIES_MAX, _ROUNDS_MAX = 6, 4
-_SWEEP_S, _PAUSE_WAITED_S, _BUSY_S = 0.02, 1.0, 0.1
+_SWEEP_S, _BUSY_S = 0.02, 0.1
 _ROUND_S_PER_NODE, _ROUND_S_MIN, _ROUND_S_MAX = 2e-5, 0.003, 0.01
 _REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 20
 _CUT_OFF = "this gateway can reach none of the run's nodes"
@@ -51,6 +49,7 @@ class Flight:
     __slots__ = (
         "absent",
         "attempt",
+        "caller",
         "cost_s",
         "epoch",
         "first_plan",
@@ -69,6 +68,7 @@ class Flight:
 
     def __init__(self, key: tuple[str, str, bytes], spec: ObjectSpec, path: str, plan: Plan, waiter: Waiter) -> None:
         self.key, self.spec, self.path, self.waiters = key, spec, path, [waiter]
+        self.caller = waiter.caller  # who pays
         self.first_plan = self.plan = plan
         self.tally: Tally | None = None
         self.mark = tree.Mark(0, -1, 0.0, 0)
@@ -86,15 +86,12 @@ class Queries:
         self._grace_s = 3 * cluster.silence_s
         self._loop = asyncio.get_running_loop()
         self._parked: list[Waiter] = []
-        self._queue: FairQueue[Flight] = FairQueue()
+        self._queue: Admission[Flight] = Admission(self._loop.time, lambda: picture.vitals)
         self._retries: deque[Flight] = deque()
         self._flights: dict[Flight, None] = {}  # launched and not finished, oldest first
         self._joinable: dict[tuple[str, str, bytes], Flight] = {}  # at the newest step
         self._remembered: dict[tuple[str, str, bytes], tuple[Flight, dict[str, Any]]] = {}
         self._newest: tuple[int, tree.Mark | None] = (0, None)
-        self._scale: dict[str, float] = {}  # measured cost over estimated, by view
-        self._flying_s = self._resume_at = 0.0
-        self._timed: Counter[str] = Counter()
         self._sweeps = 0
         self._pump_timer: asyncio.Handle | None = None
         self._sweep_timer: asyncio.Handle | None = None
@@ -104,8 +101,8 @@ class Queries:
         margin_s = min(0.1 * query.timeout_s, 0.25)
         self._admit(Waiter(caller, query, respond, self._loop.time() + query.timeout_s - margin_s, path))
 
-    def pause(self, pause_s: float) -> None:
-        self._resume_at = max(self._resume_at, self._loop.time() + pause_s)
+    def pause(self, pause_s: float, tight: bool = False) -> None:
+        self._queue.pause(pause_s, tight)
 
     def picture_changed(self) -> None:
         newest = (self._picture.attempt, self._picture.mark)
@@ -140,7 +137,7 @@ class Queries:
         return self._picture.vitals.ended and mark.serial >= self._picture.vitals.proved
 
     def _admit(self, waiter: Waiter) -> None:
-        query, now = waiter.query, self._loop.time()
+        query = waiter.query
         try:
             if self._cut_off:
                 raise Unavailable(_CUT_OFF)
@@ -152,10 +149,7 @@ class Queries:
             key = (query.object, query.view, codec.encode(query.args))
             if self._share(key, waiter):
                 return
-            if (wait_s := self._queue.wait_s(waiter.caller, now)) is not None:
-                raise Overloaded("this client asks more than its share of what steering may cost", wait_s)
-            if self._resume_at > min(waiter.deadline, now + _PAUSE_WAITED_S):
-                raise Overloaded("steering has used its share of step time for now", self._resume_at - now)
+            self._queue.check(waiter.caller, waiter.deadline)
             spec = self._picture.spec(query.object)
             if not waiter.path and query.view not in spec.views:
                 raise BadRequest(f"{spec.name} has no view {query.view[:100]!r}; it has {', '.join(spec.views)}")
@@ -163,7 +157,7 @@ class Queries:
             flight = Flight(key, spec, path, load_view(path).plan(spec, query.args, self._nodes), waiter)
         except Exception as error:
             return self._fail([waiter], error)
-        self._queue.put(waiter.caller, flight, self._estimate_s(flight), now)
+        self._queue.put(waiter.caller, flight, self._estimate_s(flight))
         self._pump()
 
     def _share(self, key: tuple[str, str, bytes], waiter: Waiter) -> bool:
@@ -180,29 +174,24 @@ class Queries:
         return True
 
     def _estimate_s(self, flight: Flight) -> float:
-        return flight.plan.cost_s * self._scale.get(flight.path, 1.0)
+        return self._queue.estimate_s(flight.path, flight.plan.cost_s)
 
     def _pump(self) -> None:
         if self._pump_timer or not (self._queue or self._retries):
             return
         self._keep_sweeping()
-        now, launched = self._loop.time(), False
-        if now < self._resume_at - 0.001:
-            self._pump_timer = self._loop.call_later(self._resume_at - now, self._resume)
+        queue, now, launched = self._queue, self._loop.time(), False
+        if now < queue.resume_at - 0.001:
+            self._pump_timer = self._loop.call_later(queue.resume_at - now, self._resume)
             return
-        window_s = min(max(self._picture.vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
-        while self._picture.mark and self._flying_s < window_s:
+        while self._picture.mark and queue.has_room:
             if self._retries:
                 flight = self._retries.popleft()
                 if flight not in self._flights:
                     continue
-            elif self._queue and len(self._flights) < FLIGHTS_MAX:
-                flight = self._queue.take()
-                waiter = flight.waiters[0]
-                if waiter.deadline < now:
-                    self._fail([waiter], Overloaded(_TOO_LATE, 1.0))
-                    continue
-                if waiter.caller.gone or self._share(flight.key, waiter):
+            elif len(self._flights) < FLIGHTS_MAX and (next_up := queue.take()):
+                flight = next_up
+                if not self._still_wanted(flight, now):
                     continue
             else:
                 break
@@ -213,6 +202,19 @@ class Queries:
         # In a large tree a round of messages costs more than the queries in it, so let a few gather.
         if launched and self._nodes * _ROUND_S_PER_NODE > _ROUND_S_MIN:
             self.pause(min(self._nodes * _ROUND_S_PER_NODE, _ROUND_S_MAX))
+
+    def _still_wanted(self, flight: Flight, now: float) -> bool:
+        waiter = flight.waiters[0]
+        if waiter.caller.gone or self._share(flight.key, waiter):
+            return False
+        try:
+            if waiter.deadline < now:
+                raise Overloaded(_TOO_LATE, 1.0)
+            self._queue.check_greed(waiter.caller)
+        except Overloaded as error:
+            self._fail([waiter], error)
+            return False
+        return True
 
     def _still_fresh(self, flight: Flight) -> bool:
         """A new attempt may have begun since these queries came, and be behind what their clients have seen."""
@@ -242,8 +244,7 @@ class Queries:
             if not flight.waiters[0].path:
                 self._joinable[flight.key] = flight
         plan, cost_s = flight.plan, self._estimate_s(flight)
-        flight.cost_s = min(max(cost_s, 5e-5), WINDOW_S / 2)
-        self._flying_s += flight.cost_s
+        flight.cost_s = self._queue.occupy(flight.caller, cost_s)
         flight.launched_at = self._loop.time()
         timeout_s = max(waiter.deadline for waiter in flight.waiters) - self._loop.time()
         ask = tree.Ask(
@@ -268,9 +269,7 @@ class Queries:
             return
         self._free_window(flight)
         if tally.cost_s and not flight.rounds:
-            scale, found = self._scale.get(flight.path, 1.0), tally.cost_s / max(flight.plan.cost_s, 1e-6)
-            self._timed[flight.path] += 1
-            self._scale[flight.path] = scale + (found - scale) / min(self._timed[flight.path], 16)
+            self._queue.learn(flight.path, flight.plan.cost_s, tally.cost_s)
         if tally.error:
             self._land(flight)
             self._fail(flight.waiters, BadRequest(tally.error))
@@ -345,7 +344,8 @@ class Queries:
         self._retries.append(flight)
 
     def _free_window(self, flight: Flight) -> None:
-        self._flying_s, flight.cost_s = max(self._flying_s - flight.cost_s, 0.0), 0.0
+        self._queue.vacate(flight.caller, flight.cost_s)
+        flight.cost_s = 0.0
 
     def _land(self, flight: Flight) -> None:
         self._free_window(flight)
@@ -396,8 +396,8 @@ class Queries:
         if overdue := [waiter for waiter in flight.waiters if waiter.deadline < now]:
             self._finish_in_part(flight, overdue)
         elif not tally or tally.more == More.EXPECTED:
-            # By now it is waiting for a node that is frozen or cut off, not for CPU, and shouldn't hold others up.
-            if tally and now > flight.launched_at + _BUSY_S + 3 * tally.ask.cost_s:
+            # If it is waiting for a node that is frozen or cut off, not for CPU, it shouldn't hold others up.
+            if tally and now > flight.launched_at + _BUSY_S + 3 * tally.ask.cost_s and tally.stranded(now - _BUSY_S):
                 self._free_window(flight)
         elif flight.epoch != picture.epoch or (tally.lost and flight.tries < _TRIES_MAX) or tally.expires_at < now:
             self._retry(flight)

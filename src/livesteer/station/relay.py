@@ -25,11 +25,12 @@ _LINGER_S = 0.08
 
 
 class Errand:
-    __slots__ = ("area_sent", "asked_at", "gateway", "id", "ranks_sent")
+    __slots__ = ("area_sent", "asked_at", "gateway", "id", "ranks_sent", "told")
 
     def __init__(self, gateway: Link, id: int, asked_at: float) -> None:
         self.gateway, self.id, self.asked_at = gateway, id, asked_at
         self.ranks_sent = self.area_sent = 0
+        self.told = False
 
 
 class Relay:
@@ -39,7 +40,7 @@ class Relay:
         self._errands: dict[Tally, Errand] = {}
         self._outbox: dict[Link, list[tree.Part]] = {}
         self._resume_at = 0.0
-        self._lingering = False
+        self._lingering = self._tight = False
 
     def ask(self, gateway: Link, asks: list[tree.Ask]) -> None:
         now = self._loop.time()
@@ -51,6 +52,7 @@ class Relay:
         self._keep_lingering()
 
     def take(self, child: Child, message: tree.Parts) -> None:
+        self._tight |= message.rest_s > 0
         if message.pause_s:
             self._resume_at = max(self._resume_at, self._loop.time() + message.pause_s)
         self._fanout.take(child, message)
@@ -81,7 +83,7 @@ class Relay:
             tally.error,
             tally.cost_s,
         )
-        errand.ranks_sent, errand.area_sent = tally.ranks, tally.area
+        errand.ranks_sent, errand.area_sent, errand.told = tally.ranks, tally.area, True
         if more == More.NOTHING:
             self._fanout.close(tally)
             self._errands.pop(tally, None)
@@ -91,13 +93,14 @@ class Relay:
 
     def _flush(self) -> None:
         outbox, self._outbox = self._outbox, {}
+        tight, self._tight = self._tight, False
         pause_s = max(self._resume_at - self._loop.time(), 0.0)
         for gateway, parts in outbox.items():
             first = size = 0
             for end, part in enumerate(parts, 1):
                 size += sum(map(len, part.partials))
                 if size > 1 << 20 or end == len(parts):
-                    gateway.send(tree.Parts(parts[first:end], pause_s))
+                    gateway.send(tree.Parts(parts[first:end], pause_s, tight=tight))
                     first, size = end, 0
 
     def _keep_lingering(self) -> None:
@@ -112,6 +115,6 @@ class Relay:
         for tally, errand in list(self._errands.items()):
             if errand.asked_at > overdue:
                 break
-            if tally.ranks != errand.ranks_sent:
+            if tally.ranks != errand.ranks_sent or not errand.told:
                 self._send(errand, tally)
         self._keep_lingering()

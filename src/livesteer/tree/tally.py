@@ -26,6 +26,7 @@ class Tally:
         "expires_at",
         "found",
         "late",
+        "lingering",
         "lost",
         "on_news",
         "partials",
@@ -36,6 +37,7 @@ class Tally:
         self.ask, self.expires_at, self.on_news = ask, expires_at, on_news
         self.expected: set[Child] = set()
         self.late: set[Child] = set()  # silent, or waiting for a child that is
+        self.lingering: tuple[Child, ...] = ()
         self.partials: list[Raw] = []
         self.ranks = self.area = 0
         self.found = self.lost = False
@@ -53,8 +55,14 @@ class Tally:
             return More.NOTHING
         return More.EXPECTED if self.expected else More.FROM_SILENT if self.late else More.NOTHING
 
+    def stranded(self, since: float) -> bool:
+        """Whether every child still expected has been quiet since then, or has said that it is waiting itself."""
+        return all(child in self.lingering or child.link.heard_at < since for child in self.expected)
+
     def add(self, child: Child, part: Part) -> None:
-        if part.more != More.EXPECTED:
+        if part.more == More.EXPECTED:
+            self.lingering += (child,)
+        else:
             self.expected.discard(child)
             if part.more == More.NOTHING:
                 self.late.discard(child)

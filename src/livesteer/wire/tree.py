@@ -127,6 +127,7 @@ class Parts(Message):
     parts: list[Part]
     pause_s: float = 0.0  # how long the budget needs before more work is sent
     rest_s: float = 0.0  # how long this child would like to be left, so that its next batch is larger
+    tight: bool = False  # some agent is short of budget
 
 
 class Want(Message):
