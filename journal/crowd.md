@@ -51,7 +51,7 @@ Steps came at 0.4 to 11 a second, and the part of each figure that is spent on f
   skipped 82% of the stations that it could have asked. With scattered ownership it could skip none.
 - Bytes grow with patches because answers do: a finer mesh has more distinct cells in a window, and longer layouts.
 - An agent grows by about 0.7 kB for each patch of its own node. At that rate it passes 150 MB near 100,000 patches a
-  node; the brief's nodes have 2,000 to 16,000.
+  node; the full size's nodes have 2,000 to 16,000.
 - Clients cost the gateway about 6 kB each, and the tree nothing.
 - **Rosters grew faster than the job needs.** 8 MB of registry traffic reached the gateway in 7 idle seconds, against
   26 kB a frame. A roster carried every declaration, and was sent whole whenever one node's stall flag changed, which a

@@ -38,7 +38,7 @@ trial showed 4,559 against 2,971 bytes a frame, where bytes a step were 767 and 
 
 The first two rows are from `python -m bench flood --ranks 8 --patches 3900 --patch-size 32 --work 3`. Only they have
 enough queries for a p99, and they move 585 patches, not 300,000. In the last row each agent has 500,000 patches, 30
-times the brief's largest node, and is overloaded even when steady: 0.8% of queries were refused then, and 2.9% after an
+times the full size's largest node, and is overloaded even when steady: 0.8% of queries were refused then, and 2.9% after an
 upheaval. No checked answer was wrong in any run.
 
 ## Registering each patch instead

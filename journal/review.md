@@ -62,3 +62,10 @@ node's name, which is taken as typed.
 
 With no long pause, 30 bursts left nothing in doubt. With the first two narrowed, `python -m faults storm resumes
 resumes-lone resumes-stormy end-and-resume --seed 700` made 243 faults, with no violation in 62,600 replayed replies.
+
+## Three more fixes
+
+- A native message that does not decode, or is too large, now gets a `Failure` with the cause before the link closes.
+- Delaying one answer in that burst put 256 commands in doubt, although every copy of 255 had been turned away: only the
+  oldest could be refused by the client. The others are now refused too, and their numbers filled with voids. One remains.
+- `cluster.json` accepted a budget of 5, a heartbeat of 0, and an address with no port. Each is now refused by name.

@@ -254,6 +254,27 @@ async def test_a_burst_that_meets_lasting_overload_is_refused_and_not_resent_who
     assert one.gateway.counters["Submit"] < 1200 and await logged(one) == []
 
 
+async def test_commands_turned_away_behind_one_in_doubt_are_refused_and_never_apply(one):
+    held = []
+
+    def intercept(request, respond):
+        if taken := isinstance(request, api.Submit):
+            held.append((request, respond)) if request.seq == 1 else respond(api.Failure.of(request.id, busy))
+        return taken
+
+    busy, one.gateway.intercept = Overloaded("busy", 0.01), intercept
+    async with connect(one) as run:
+        acks = [run["water"].add("level", float(n), timeout=1) for n in range(20)]
+        first, *others = await asyncio.gather(*acks, return_exceptions=True)
+        assert {type(answer) for answer in others} == {Overloaded}
+        one.gateway.intercept = lambda request, respond: False
+        for request, respond in held:
+            respond(api.Failure.of(request.id, Unavailable("lost")))
+        assert await first.ticket.settle() == 1
+        await run["water"].add("level", 99.0)
+    assert await logged(one) == [0, 99]
+
+
 async def test_a_command_turned_away_at_the_door_never_applies_and_its_successors_do(one):
     refuse_submits(one.gateway, Overloaded("busy", 99.0), lambda request: request.args["value"] == 1)
     async with connect(one) as run:

@@ -199,12 +199,10 @@ def test_damaged_bytes_on_a_native_link(target):
     def send(data):
         with target.native(target.watcher) as stream:
             stream.sendall(link.LENGTH.pack(len(data)) + data)
-            try:
-                answer = receive(stream)
-            except ConnectionError:
-                assert "a message is malformed" in target.cluster.output("gateway0")
-            else:
-                assert not isinstance(answer, api.Ack)
+            answer = receive(stream)
+        assert not isinstance(answer, api.Ack)
+        if isinstance(answer, api.Failure):
+            check_error(answer.code, answer.message)
 
     send()
 

@@ -239,10 +239,13 @@ class Pipeline:
             if self._overload and self._window < api.PIPELINE_MAX and self._session.gateways.link:
                 return self._settle(order, Overloaded(f"{unsent}: {self._overload}", self._overload.retry_after))
             self._settle(order, Unavailable(f"{unsent}: {error}"))
-        elif order is self._flight[0] and not order.live_copies:
-            self._refuse_oldest(error)
-        else:
+        elif order.live_copies:
             order.acked.set_exception(_doubt(order, str(error)))
+        elif order is self._flight[0]:
+            self._refuse_oldest(error)
+        else:  # Every copy was turned away, but its number must still be filled.
+            order.submit.void, order.setback = True, error
+            order.acked.set_exception(error)
 
     def _refuse_oldest(self, error: SteeringError) -> None:
         self._settle(self._flight[0], error)

@@ -97,6 +97,7 @@ class Native(Conversation):
     def __init__(self, front: Front, door: Door) -> None:
         super().__init__(front, door)
         self.link = Link(_DECODER, self._on_message, lambda link: None, accepted=True)
+        self.link.farewell = lambda reason: api.Failure.of(0, BadRequest(reason))
 
     def send(self, response: Any) -> None:
         self.link.send(response)

@@ -3,18 +3,22 @@
 from __future__ import annotations
 
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from livesteer.model.errors import UsageError
 
 FILE_NAME = "cluster.json"
 
+Address = Annotated[str, Meta(pattern=r"^\S+:[0-9]{1,5}$")]  # HOST:PORT
+Seconds = Annotated[float, Meta(gt=0)]
+
 
 class GatewayPlace(Struct, frozen=True, forbid_unknown_fields=True):
-    public: str  # HOST:PORT for clients
-    tree: str  # HOST:PORT for stations, and for rank 0 when a run resumes or ends
+    public: Address  # for clients
+    tree: Address  # for stations, and for rank 0 when a run resumes or ends
 
 
 class LogPlace(Struct, frozen=True, forbid_unknown_fields=True):
@@ -34,13 +38,13 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     run_id: str
     secret: str  # admits a process to the links inside the cluster
     gateways: list[GatewayPlace]
-    stations: list[str]  # HOST:PORT
+    stations: list[Address]
     nodes: list[str]  # names; neighbours in the list share a station
     log: LogPlace = LogPlace()
-    budget: float = 0.05  # the share of step time that steering may add
+    budget: Annotated[float, Meta(gt=0, le=1)] = 0.05  # the share of step time that steering may add
     shared_cores: bool | None = None  # whether agents take CPU from ranks; None works it out from affinities
-    heartbeat_s: float = 0.2
-    silence_s: float = 0.7
+    heartbeat_s: Seconds = 0.2
+    silence_s: Seconds = 0.7
     shm_dir: str = "/dev/shm"
 
     def home_station(self, node: str) -> int:

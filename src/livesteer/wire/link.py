@@ -60,6 +60,7 @@ class Link(asyncio.BufferedProtocol):
         self.on_message = on_message
         self.on_close = on_close
         self.bytes_max = GREETING_BYTES_MAX if accepted else MESSAGE_BYTES_MAX
+        self.farewell: Callable[[str], Any] | None = None  # makes the message that tells a peer why it is dropped
         self.closed = False
         self.message_bytes = 0  # of the message being handled
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
@@ -122,7 +123,7 @@ class Link(asyncio.BufferedProtocol):
             try:
                 message = self._decode(rest[4 : 4 + size])
             except codec.DECODE_ERRORS as error:
-                return self._drop(f"a message is malformed: {error}")
+                return self._drop(f"a message is malformed: {error}"[:300])
             rest = rest[4 + size :]
             self.received_messages += 1
             self.message_bytes = size
@@ -155,7 +156,9 @@ class Link(asyncio.BufferedProtocol):
 
     def _drop(self, reason: str) -> None:
         logger.warning("dropping a link: %s", reason)
-        self.close()
+        if self.farewell:
+            self.send(self.farewell(reason))
+        self.close(flush=bool(self.farewell))
 
 
 async def dial(
