@@ -29,8 +29,10 @@ def run(cluster):
         yield run
 
 
-@pytest.mark.parametrize("page", ["client.md", "http.md"])
-@pytest.mark.parametrize("language", ["python", "sh"])
+@pytest.mark.parametrize(
+    ("page", "language"),
+    [("../README.md", "python"), *((page, it) for page in ("client.md", "http.md") for it in ("python", "sh"))],
+)
 def test_the_examples_run_as_written(cluster, page, language):
     blocks = re.findall(rf"^```{language}\n(.*?)^```", (DOCS / page).read_text(), re.MULTILINE | re.DOTALL)
     program = [sys.executable, "-c"] if language == "python" else ["bash", "-eo", "pipefail", "-c"]
