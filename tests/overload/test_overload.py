@@ -74,8 +74,9 @@ async def patient_probe(cluster: LocalCluster, x: float) -> None:
 
 def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: LocalCluster) -> None:
     async def scenario() -> list[livesteer.Overloaded]:
-        async with runaway(cluster) as seen:
-            await seen.refused(200)
+        async with runaway(cluster) as seen, asyncio.timeout(PATIENCE_S):
+            while sum("share" in str(it) for it in seen.refusals) < 200:  # the port's own refusals prove no admission
+                await seen.refused(1)
         return seen.refusals
 
     refusals = asyncio.run(scenario())
