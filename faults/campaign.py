@@ -40,6 +40,8 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "end-agents-down": (1, partial(scenarios.ending, kind="down", role="agent"), 1),
     "end-log-frozen": (3, partial(scenarios.ending, kind="freeze", role="log"), 1),
     "targets": (3, partial(scenarios.singly, only=("down", "freeze"), rounds=3), 0),
+    "minutes": (3, partial(scenarios.minutes, roles=("gateway", "station")), 0),
+    "calm": (3, partial(scenarios.minutes, roles=(), length_s=15.0), 0),
 }
 
 
@@ -67,9 +69,11 @@ def run_trial(name: str, scenario: Scenario, setting: Setting, folder: Path) -> 
         counts = Counter({"faults": len(trial.faults), "replies replayed": verdict.replayed})
         counts["whole replies that no log can vouch for"] = verdict.unvouched
         counts.update(f"queries {read.status}" for read in trial.reads)
+        counts["of the queries, updates of a subscription"] = sum(read.watched for read in trial.reads)
         counts.update(f"commands {sent.status}" for sent in trial.sent)
         result.violations, result.counts = verdict.violations, dict(counts) | recovery.commands_met(trial)
         result.costs, result.timings = list(recovery.costs(trial, steps, setting.gateways)), trial.timings
+        result.timings |= recovery.spans(trial, steps)
         result.timings["mean step"] = [float((steps.time[-1] - steps.time[0]) / len(steps.time))]
     for disk in [] if result.violations else [*folder.glob("old-log*"), *folder.glob("run/runs/*/log[0-9]")]:
         shutil.rmtree(disk)  # each is over 100 MB

@@ -141,10 +141,13 @@ class Verdict:
 
 
 def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt, verdict: Verdict) -> None:
-    """Every whole reply against a replay of the log, and `inflow` and `age` against what clients sent."""
+    """Every whole reply against a replay of the log, and `inflow` and `age` against what clients sent.
+
+    Gathers and incomplete replies too must name the commands that the log has up to their step.
+    """
     script, usable, unsaved = read_script(attempt.log), [], []
     last = number == len(trial.attempts)
-    for read in (read for read in trial.reads if read.status == "ok" and read.attempt == number):
+    for read in (read for read in trial.reads if read.step >= 0 and read.attempt == number):
         expected = bisect_right(script.steps, read.step)
         # Closing applies more commands at the last step, which has then been shown both without and with them.
         closing = read.step == attempt.steps and bisect_right(script.steps, read.step - 1) <= read.index
@@ -154,6 +157,7 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
             unsaved.append(read)
         else:
             verdict.violations.append(f"{_describe(read)} claims {read.index} commands; the log says {expected}")
+    usable, unsaved = ([read for read in reads if read.status == "ok"] for reads in (usable, unsaved))
     logged = [
         msgspec.structs.replace(entry, step=step, status="skipped" if entry.index in script.skipped else "applied")
         for entry, step in zip(trial.history, script.steps, strict=False)

@@ -61,10 +61,12 @@ def _report(results: list[Result]) -> None:
 @click.argument("names", nargs=-1, type=click.Choice(list(TRIALS)), metavar="[TRIAL]...")
 @click.option("--seed", type=click.IntRange(0), help="Of the first trial; the others count up. Default: a new one.")
 @click.option("--lanes", type=click.IntRange(1), default=4, show_default=True, help="Clusters side by side.")
-@click.option("--rate", type=click.FloatRange(1), default=400.0, show_default=True, help="Queries a second, each.")
-@click.option("--peak", is_flag=True, help="Peak load: 2,000 queries a second from 200 clients. Use one lane.")
+@click.option("--rate", type=click.FloatRange(1), help="Queries a second in each lane. Default: 400, or 2,000 at peak.")
+@click.option("--peak", is_flag=True, help="Peak load, from 200 clients. Use one lane.")
 @click.option("--out", type=click.Path(path_type=Path), help="A new folder for records and logs. Default: temporary.")
-def main(names: tuple[str, ...], seed: int | None, lanes: int, rate: float, peak: bool, out: Path | None) -> None:
+def main(
+    names: tuple[str, ...], seed: int | None, lanes: int, rate: float | None, peak: bool, out: Path | None
+) -> None:
     """Inject seeded faults into local clusters under load, and check every reply and command.
 
     A lane needs about two cores. The exit status is 1 if any promise was broken; the records are then kept.
@@ -81,7 +83,7 @@ def main(names: tuple[str, ...], seed: int | None, lanes: int, rate: float, peak
 
     def play(name: str, seed: int) -> Result:
         gateways, scenario, _ = TRIALS[name]
-        crowd = Crowd(seed, 2000.0, 200, processes=6) if peak else Crowd(seed, rate)
+        crowd = Crowd(seed, rate or 2000.0, 200, processes=6) if peak else Crowd(seed, rate or 400.0)
         setting = Setting(crowd, gateways, core=free.get())
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
             result = process.submit(run_trial, name, scenario, setting, folder / f"{name}-{seed}").result()

@@ -3,16 +3,18 @@
 Most clients send the benchmark's standard load, half of them about witness fields. A few more are writers. They
 pipeline commands, some with deadlines so short that any fault leaves them in doubt; they settle or withdraw those,
 and read back what they wrote. So every fault meets commands at each stage of their way. The last client gathers a
-field, and scatters arrays that are too large for the log.
+field, scatters arrays that are too large for the log, and keeps a subscription.
 """
 
 from __future__ import annotations
 
 import asyncio
 import gc
+import math
 import sys
 import time
 from collections.abc import Awaitable, Coroutine
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -37,6 +39,7 @@ PATIENT_S = 90.0
 WRITER_DEADLINES_S = (0.1, 0.4, PATIENT_S, PATIENT_S)
 WITHDRAWN_SHARE = 0.3
 SCATTERED_SHAPE = (150, 150)
+WATCHED_EVERY = 8
 
 
 class Crowd(Struct, frozen=True):
@@ -84,13 +87,18 @@ class Client:
         task.add_done_callback(lambda done: done.exception() or self._tasks.discard(done))
 
     async def _ask(self, question: Question, due: float) -> None:
-        read, reply = Read(self._number, question, due, time.time()), None
-        self.reads.append(read)
+        await self._record(Read(self._number, question, due, time.time()), ask(self._run["water"], question, QUERY_S))
+
+    async def _record(self, read: Read, asking: Awaitable[Any]) -> None:
+        question = read.question
         try:
-            reply = await ask(self._run["water"], question, QUERY_S)
+            reply = await asking
         except livesteer.SteeringError as error:
             read.status, read.error, reply = error.code, str(error)[:300], getattr(error, "reply", None)
+            if isinstance(error, livesteer.Overloaded) and not 0 < error.retry_after < math.inf:
+                read.flaw = f"it says to retry after {error.retry_after}"
         read.done = time.time()
+        self.reads.append(read)
         if reply is not None:
             read.attempt, read.step, read.index, read.missing = reply.attempt, reply.step, reply.index, reply.missing
             if reply.complete:
@@ -137,6 +145,22 @@ class Client:
 
 class BulkClient(Client):
     async def keep_sending(self) -> None:
+        await asyncio.gather(self._keep_moving(), self._keep_watching())
+
+    async def _keep_watching(self) -> None:
+        box = self._grid.box([0.1 + 1e-7, 0.2 + 2e-7, 0.9 - 3e-7, 0.8 - 5e-7])
+        question = Question("window", "age", box, (12, 18))
+        options = {"region": box, "shape": question.shape, "every": WATCHED_EVERY, "timeout": QUERY_S}
+        while True:
+            updates = self._run["water"].subscribe("window", "age", **options)
+            with suppress(StopAsyncIteration):
+                while True:
+                    read = Read(self._number, question, time.time(), time.time(), watched=True)
+                    await self._record(read, anext(updates))
+                    await asyncio.sleep(0.0 if read.status == "ok" else 0.05)
+            await asyncio.sleep(ROUND_S / 4)  # the run has ended, and may resume
+
+    async def _keep_moving(self) -> None:
         while True:
             box = self._grid.box([self._random.uniform(0.1, 0.3), 0.4, 0.5, 0.6])
             self._spawn(self._order(Order("scatter", box, box[0]), time.time()))

@@ -13,7 +13,8 @@ class Read(Asked, tag="read"):
     """A query. Its status is "ok", "gathered", "incomplete" or an error's code."""
 
     missing: list[Gap] = []  # noqa: RUF012
-    flaw: str = ""  # what is wrong with the pieces of a gather or an incomplete reply, which are not kept
+    flaw: str = ""  # what is wrong with a refusal, or with the pieces of a gather or an incomplete reply
+    watched: bool = False  # an update of a subscription, which waits for its step
 
 
 class Sent(Ordered, tag="sent"):
@@ -51,4 +52,5 @@ class Trial(Struct):
     history: list[Logged] = []  # as a gateway gave it at the very end
     skipped: list[int] = []
     violations: list[str] = []  # seen by the scenario itself
+    spans: list[tuple[str, float, float]] = []  # (what, begin, end), over which waits are summed up
     timings: dict[str, list[float]] = {}  # seconds, measured by the scenario itself

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec import Struct
 
-from bench.waits import Steps
+from bench.waits import Steps, spread
 from faults.record import Fault, Trial
 
 AFTER_S = 0.5  # healing can disturb service too
@@ -40,11 +40,24 @@ def _longest(fault: Fault, requests: list[tuple[float, float, bool]]) -> float:
     return max(waits, default=0.0)
 
 
+def _queries(trial: Trial, steps: Steps) -> list[tuple[float, float, bool]]:
+    """Gathers, subscriptions and large arrays are checked, but are no part of the standard load, and are not timed."""
+    reads = [it for it in trial.reads if it.question.kind != "gather" and not it.watched]
+    return [(it.due, it.done, it.status == "ok" and not steps.stale(it.step, it.sent)) for it in reads]
+
+
+def spans(trial: Trial, steps: Steps) -> dict[str, list[float]]:
+    """The spread of the waits of the queries that were due in each span."""
+    queries, figures = _queries(trial, steps), {}
+    for what, begin, end in trial.spans:
+        waits = [done - due if served else math.inf for due, done, served in queries if begin <= due < end]
+        figures |= {f"{what}, {end - begin:.0f} s: query {name}": [value] for name, value in spread(waits).items()}
+    return figures
+
+
 def costs(trial: Trial, steps: Steps, gateways: int) -> Iterator[Cost]:
-    """Gathers and large arrays are checked, but are no part of the standard load, and are not timed."""
-    reads = [it for it in trial.reads if it.question.kind != "gather"]
+    queries = _queries(trial, steps)
     sent = [it for it in trial.sent if it.order.kind != "scatter"]
-    queries = [(it.due, it.done, it.status == "ok" and not steps.stale(it.step, it.sent)) for it in reads]
     acks = [(it.due, it.acked, True) for it in sent if it.acked]
     applied = [(it.due, it.confirmed, True) for it in sent if it.confirmed]
     lengths, ends = np.diff(steps.time), steps.time[1:]

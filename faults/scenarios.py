@@ -66,6 +66,20 @@ def singly(stage: Stage, roles: tuple[str, ...] = (), only: tuple[str, ...] = ()
         time.sleep(CALM_S)
 
 
+def minutes(stage: Stage, roles: tuple[str, ...], length_s: float = 60.0, kills: int = 3) -> None:
+    """A span for each role, in which its busiest process is killed a few times. With no role, one calm span."""
+    time.sleep(1.0)
+    for role in roles or ("",):
+        began = time.time()
+        for turn in range(kills if role else 0):
+            time.sleep(max(began + (turn + 0.5) * length_s / kills - time.time(), 0.0))
+            with inflicted(stage, "down", role, _victim(stage, role), alone=True):
+                time.sleep(HOLD_S.get(role, HOLD_S_USUAL))
+            stage.wait(stage.ailment)
+        time.sleep(max(began + length_s - time.time(), 0.0))
+        stage.trial.spans.append((f"{kills} {role} kills" if role else "calm", began, time.time()))
+
+
 def storm(stage: Stage, faults: int) -> None:
     """Waves of three to seven overlapping faults, with no wait for recovery between them.
 
