@@ -63,9 +63,16 @@ def _report(results: list[Result]) -> None:
 @click.option("--lanes", type=click.IntRange(1), default=4, show_default=True, help="Clusters side by side.")
 @click.option("--rate", type=click.FloatRange(1), help="Queries a second in each lane. Default: 400, or 2,000 at peak.")
 @click.option("--peak", is_flag=True, help="Peak load, from 200 clients. Use one lane.")
+@click.option("--shared-cores", is_flag=True, help="Hold agents to the budget, so that faults meet its refusals.")
 @click.option("--out", type=click.Path(path_type=Path), help="A new folder for records and logs. Default: temporary.")
 def main(
-    names: tuple[str, ...], seed: int | None, lanes: int, rate: float | None, peak: bool, out: Path | None
+    names: tuple[str, ...],
+    seed: int | None,
+    lanes: int,
+    rate: float | None,
+    peak: bool,
+    shared_cores: bool,
+    out: Path | None,
 ) -> None:
     """Inject seeded faults into local clusters under load, and check every reply and command.
 
@@ -84,7 +91,7 @@ def main(
     def play(name: str, seed: int) -> Result:
         gateways, scenario, _ = TRIALS[name]
         crowd = Crowd(seed, rate or 2000.0, 200, processes=6) if peak else Crowd(seed, rate or 400.0)
-        setting = Setting(crowd, gateways, core=free.get())
+        setting = Setting(crowd, gateways, core=free.get(), shared_cores=shared_cores)
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
             result = process.submit(run_trial, name, scenario, setting, folder / f"{name}-{seed}").result()
         free.put(setting.core)

@@ -44,6 +44,7 @@ class Setting:
     nodes: int = 4
     work: float = 10.0
     core: int | None = None  # that all ranks share
+    shared_cores: bool = False  # the budget then turns much of the load away from so small a run
 
     @property
     def problem(self) -> dict[str, Any]:
@@ -200,7 +201,7 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -
             gateways=setting.gateways,
             saltmarsh=["--witness", *(word for name, value in options.items() for word in (flag(name), str(value)))],
             pins=Pins(ranks=[] if setting.core is None else [setting.core]),
-            settings={"shared_cores": False},  # or the budget would turn most of the load away from so small a run
+            settings={"shared_cores": setting.shared_cores},
             route=network.route,
         )
         stage = Stage(folder, setting, network, stack.enter_context(cluster))
