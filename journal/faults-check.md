@@ -44,11 +44,57 @@ Two more became stated limits: a resumed run that ends before it
 has caught up, and commands that wait while shared memory is full. The second was seen on a real, filled tmpfs, where
 the run went on to the replay's checksum.
 
-`python -m faults storm --peak --seed 600 --lanes 1` still fails on the shared machine. With the dead log fixed, and 8
+`python -m faults storm --peak --seed 600 --lanes 1` still failed on the shared machine. With the dead log fixed, and 8
 cores at a load average near 57, 2,000 queries a second was far past capacity: 15,331 of 181,000 were answered whole, all
 rightly. Rank 0 then got no answer to its seal within 4 s, and 128 commands acked afterwards were reported as
 `not_applied`. That keeps the promise, but the checker expects an end with no fault to apply everything, and it was left
-so. Whether the gateways or the harness's proxy were the slow part is not known. Recovery at peak load is not measured.
+so. Whether the gateways or the harness's proxy were the slow part is not known.
+
+## The second check
+
+After the last fixes, and a rewrite of admission, another model that had written none of the code repeated the check.
+
+| Run | Commit | Result |
+|---|---|---|
+| The storm above, unchanged | 4297cdc | 142 faults, no violation; 94,627 of 97,939 queries whole. The load average was under 10, not 57, so this doesn't show that the rewrite cured it |
+| The campaign, seed 165475 | 47425ab | 1,084 faults, no violation |
+| 10,000 simulator seeds | 47425ab | **23 failed**, on a false refusal; see [simulator.md](simulator.md) |
+| Two storms with `--shared-cores`, seed 700247 | 47425ab, with the fix for that | 282 faults, no violation. The budget refused 86% of the queries |
+
+Reading the manual against the harness showed four promises that were cheap to check and weren't: a subscription's
+updates, the commands that a gather or a partial reply claims to show, a refusal's time to retry, and any fault while
+agents are held to the budget. All four held. What is still left out is listed in docs/guarantees.md.
+
+### Peak load
+
+The harness called 2,000 queries a second its peak. With no fault, for 15 s, its cluster served every query at 2,000,
+4,000, 6,000 and 8,000 a second, with a p99 of 6, 7, 15 and 36 ms. No higher rate was tried; the proxy already took 89% of
+a core at 6,000. So half of capacity is at least 4,000, and recovery was measured there. At 2,000, the minutes with three
+gateway and three station kills had a p99 of 10 and 16 ms, and longest waits of 126 and 159 ms.
+
+`targets --peak --rate 4000 --seed 712` ran twice, with no violation in either. The manual has the second run, on 16 cores.
+The first had 8 cores, beside the campaign and the simulator, at a load average of 35. There, all three station freezes
+and one gateway freeze led to refusals. So did a gateway kill, a station kill and two faults of the leader, but each of
+those followed an agent's fault whose backlog had not drained. With that few cores, the 250 ms is not shown.
+
+Two misses were found, and are stated rather than fixed:
+
+- **A large array makes a frozen gateway hold up every command.** In four of six freezes, a scatter acked during the freeze
+  applied only after the thaw, and so did every command behind it. An agent picks the gateway to fetch
+  from by its node's name, and gives it 10 s. The earlier three freezes showed no such wait. A short first wait, as long
+  as `silence_s`, should cure it, and is not tried.
+- **Light clients are again refused while a child is silent,** now only at peak load, and are told that they ask too much.
+  The likely cause is that a query keeps its place in the window for 0.1 s before it counts as stranded, so a gateway
+  launches about 1,000 such queries a second, and a client whose oldest query has queued for 0.25 s is refused.
+
+### Two tests that their authors changed
+
+- **5fc16b1** let the overload test accept the port's refusal of a slow reader. That refusal is right, so the old test was
+  too narrow. But the new one was weaker: with admission's refusals removed and the port made to refuse, it passed, with
+  none of 231 refusals from admission. Since fc387e6 it needs 200 from admission, and fails on that planted bug.
+- **5dda1b9** stopped requiring that witness fields alone judge every answer. The old test was wrong: an empty answer for
+  a region that may hold no cell's centre can be judged only by a replay. The new one lets the witnesses skip a fifth, for
+  any reason, but requires that the replay checks all. No answer goes unchecked.
 
 ## Wrong guesses
 

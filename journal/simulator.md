@@ -58,6 +58,11 @@ Seeds 0 to 9,999 take about 7 minutes on 8 cores of a busy EPYC machine: 58,000 
 hours of virtual time. At commit 1dd0026 two failed, both on the refusal above. At 0d9542d, with that fixed and the relay paced,
 none did.
 
+After admission was rewritten, 23 failed at 47425ab, the first being 1484; pytest's 100 seeds had passed. No answer was wrong.
+A client with one query was told that it asked more than its share. Greed was measured against the other clients, with a floor
+of 4 ms of CPU, so beside an idle client almost any use was greedy. In the five seeds that were traced, it had used 4 to 15 ms,
+nothing was queued, and overhead was at most 1.3%. With a floor of 1% of a core, all 10,000 pass, with the checks unchanged.
+
 | Branch | Seeds that reached it |
 |---|---|
 | A query retried; a partial reply | 6,691; 4,903 |
