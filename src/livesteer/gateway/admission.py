@@ -25,6 +25,7 @@ _SLOT_S_MIN = 2e-4  # whatever a query costs a node, it costs the gateway about 
 _COSTLY_S = 0.004  # on shared cores a caller flies one such query at a time, or its burst would be everybody's debt
 _PILED_UP_S, _CROWDED_S, _CROWD = 0.25, 0.5, 64
 _TIGHT_S, _RECENT_S, _GREEDY_TIMES = 1.0, 5.0, 5
+_MODEST_S = 0.01 * _RECENT_S  # a caller under 1% of a core is not greedy, however idle the others are
 _TOO_MUCH = "this client asks more than its share of what steering may cost"
 _Item = TypeVar("_Item")
 
@@ -72,7 +73,7 @@ class Admission(Generic[_Item]):
         if len(self._used_s) > 1 and (now := self._clock()) < self._tight_until:
             own_s = self._used_s.get(caller, 0.0)
             others_s = self._used_total_s - own_s
-            if own_s > max(_GREEDY_TIMES * others_s / (len(self._used_s) - 1), others_s / 4, _COSTLY_S):
+            if own_s > max(_GREEDY_TIMES * others_s / (len(self._used_s) - 1), others_s / 4, _MODEST_S):
                 raise Overloaded(_TOO_MUCH, self._tight_until - now)
 
     def put(self, caller: Caller, item: _Item, cost_s: float) -> None:

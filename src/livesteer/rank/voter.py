@@ -40,7 +40,7 @@ class Voter:
         self.declared = self.any_declared = False  # something that the ranks have not compared yet
         self._ledger, self._comm, self._writer = ledger, comm, writer
         self._votes = np.zeros(_OWN + Ballot.WIDTH)
-        self._cast_at = monotonic()
+        self._cast_at = self._began_at = monotonic()
         self._cast_published = 0
         self._agent_cpu_s = writer.mailbox.floats[mailbox.AGENT_CPU_S] if writer else 0.0
         self._agent_frames_s = writer.mailbox.floats[mailbox.AGENT_FRAMES_S] if writer else 0.0
@@ -86,7 +86,7 @@ class Voter:
             self._votes,  # type: ignore[arg-type]
             0,
             value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
-            self._cast_at - now,
+            self._began_at - now,
             -cost_s,
             -commands_s - self._relay_s,
             -frames_s,
@@ -108,6 +108,8 @@ class Voter:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
         votes, budget, now = self._votes.tolist(), self.budget, monotonic()
         slack_s, self._wait_s = self._wait_s - votes[_WAIT], now - self._cast_at if waited else 0.0
+        # Ranks leave a reduction together. Timed from their own casts, whoever was early last time would inflate it.
+        self._began_at = max(now - votes[_WAIT], self._cast_at) if waited else self._cast_at
         if votes[_FIRST] != -votes[_LAST]:
             first, last = int(votes[_FIRST] // _HABITS), int(-votes[_LAST] // _HABITS)
             raise UsageError(
