@@ -42,3 +42,20 @@ The load generator's own lateness is in the waits: 0.4 ms at the median and 1.5 
 Figures don't carry between machines. `--work` for a 25 ms step was about 1.3 on this one, and over 2 on another with
 the same kind of processor, where one round gave a p50 of 2.7 ms and a p99 of 10.1 ms. So compare two commits in turn on
 one machine.
+
+## Against it: commit fc387e6
+
+Three runs of each, in turn, on one idle machine: `python -m bench desk --step-ms 25 --rounds 1 --no-overhead`.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| dc2d7c2 | 2.7, 2.5, 3.1 | 10.4, 7.3, 9.1 |
+| fc387e6 | 3.2, 2.8, 2.3 | 8.9, 6.9, 6.3 |
+
+The ranges overlap, so at standard load the gain is small at best. It shows at capacity: see `speed-tree.md`.
+
+In the same runs a 3 GB gather ran at 1.9 to 2.4 GB/s, and steps grew by 33, 11 and 16% while it streamed. An agent with a
+core of its own isn't paced, and this solver is bound by memory; the gateway and the client shared that memory too. We
+have not separated the three. A rank's extra memory with lent frames, from one run of 2 ranks with 1,950 patches each, was
+8.6 copies of a field. Three are the third buffer of the alternating fields. We take the rest to be the spare copies of the
+two static fields and buffers that regrids leave idle, but have not counted them.
