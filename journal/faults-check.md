@@ -111,3 +111,11 @@ Two misses were found, and are stated rather than fixed:
 Power loss, cuts between etcd's members, two disks lost at once, and MPI ranks under storms. Step time under faults is
 compared only with the half second before each, on a shared machine. That would show a rank waiting for a failover, but
 not a few percent.
+
+## The third check
+
+At 70d133b, which changed the budget's timing and the floor for refusing a greedy client, a model that had written none of
+the code ran the campaign (seed 558212930, 1,086 faults) and 10,000 simulator seeds (57,997 faults) once each, and neither
+found a violation. The harness doesn't fail on waits: some queries went unserved around a station that couldn't receive
+and a lone gateway killed after an apply, and a frozen gateway held a command for 1.6 s before it applied. Neither run
+measures the 5% budget on real machines.
