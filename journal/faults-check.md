@@ -116,6 +116,6 @@ not a few percent.
 
 At 70d133b, which changed the budget's timing and the floor for refusing a greedy client, a model that had written none of
 the code ran the campaign (seed 558212930, 1,086 faults) and 10,000 simulator seeds (57,997 faults) once each, and neither
-found a violation. The harness doesn't fail on waits: some queries went unserved around a station that couldn't receive
-and a lone gateway killed after an apply, and a frozen gateway held a command for 1.6 s before it applied. Neither run
+found a violation. The harness doesn't fail on waits: a query failed or was partial or stale with a station that couldn't receive
+and with a lone gateway killed after an apply, and a frozen gateway held a command for 1.6 s before it applied. Neither run
 measures the 5% budget on real machines.
