@@ -226,7 +226,6 @@ class Agent:
         assert link
         figures = details.process_figures() | {
             "shared_cores": self.meter.shared,
-            "slack_s": min((reader.floats[control.SLACK_S] for reader in self.frames.readers), default=0.0),
             "answered": self.answerer.answered,
             "frames_lost": self.answerer.lost,
             "dials": self._uplink.dials,

@@ -9,7 +9,7 @@ from time import monotonic, process_time
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
-from livesteer.model.budget import CHARGED_LEAST, FRAME_INTERVAL_S, burst_s
+from livesteer.model.budget import FRAME_INTERVAL_S, burst_s
 
 _PAUSE_S_MAX = 30.0
 _REST_S_MAX = 0.05
@@ -61,8 +61,7 @@ class Meter:
         if not floats[control.SHARE] or readers[0].ints[control.ENDED]:
             return 0.0
         unseen_s = self._box.floats[mailbox.AGENT_CPU_S] - floats[control.AGENT_CPU_SEEN_S]
-        slack_s = min([reader.floats[control.SLACK_S] for reader in readers])
-        debt_s = max(unseen_s - slack_s, unseen_s * CHARGED_LEAST) + reserve_s - floats[control.CREDIT_S]
+        debt_s = unseen_s + reserve_s - floats[control.CREDIT_S]
         since_s = monotonic() - floats[control.COUNTED_AT]
         return min(max(debt_s / floats[control.SHARE] - since_s, 0.0), _PAUSE_S_MAX)
 

@@ -23,7 +23,7 @@ FATES = (*get_args(Fate), "failed elsewhere")
 # Integer words.
 SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)
 # Float words.
-CREDIT_S, COUNTED_AT, AGENT_CPU_SEEN_S, STEP_S, OVERHEAD, SHARE, SLACK_S = range(16, 23)
+CREDIT_S, COUNTED_AT, AGENT_CPU_SEEN_S, STEP_S, OVERHEAD, SHARE = range(16, 22)
 
 _OUTCOME = np.dtype([("hash", "<i8"), ("step", "<i8"), ("pieces", "<i4"), ("fate", "<i4")])
 _SIZES = [256, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]

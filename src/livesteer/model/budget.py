@@ -2,6 +2,7 @@
 
 Every input comes from a ballot, so all ranks keep the same accounts and make the same choices. Each step waits
 for its slowest rank, so the cost that counts is the greatest anywhere, less what that rank would have spent waiting.
+The time of an agent on the ranks' cores counts in full.
 An account may go into debt for work that can't be split; nothing more is then spent until steps have paid it back.
 Commands and frames have accounts of their own, and agents on shared cores get what the two leave of the total, so no
 kind of work can starve another.

@@ -22,7 +22,7 @@ from livesteer.rank.ledger import Ledger
 _VALUE, _ELAPSED, _COST, _COMMANDS, _FRAMES, _BEYOND_WAIT, _WAIT, _ACTIVITY, _BUDGET, _FIRST, _LAST, _DECLARED = range(
     12
 )
-_BLOCKED, _OWN = _DECLARED + 1, _DECLARED + 2
+_BLOCKED, _AGENT, _OWN = range(_DECLARED + 1, _DECLARED + 4)
 _VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
 _HABITS = 1 << 16
 _RELAY_SHARE = 0.4  # of the budget
@@ -47,6 +47,7 @@ class Voter:
         self._relay_s = self._cost_s = self._wait_s = 0.0
         self._since_relay_s = math.inf
         self._costs = (0.0, 0.0, 0.0, 0.0, 0.0)
+        self._agents_s = 0.0
         self._worked = 0
         self._request: Any = None
         self._calls_left = 0
@@ -81,7 +82,7 @@ class Voter:
             self._agent_frames_s += reporting_s
             frames_s, agent_s = frames_s + reporting_s, agent_s - reporting_s
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
-        cost_s = self.ballots_s + commands_s + frames_s + agent_s + self._relay_s
+        cost_s = self.ballots_s + commands_s + frames_s + self._relay_s
         _VOTES.pack_into(
             self._votes,  # type: ignore[arg-type]
             0,
@@ -98,6 +99,7 @@ class Voter:
             -(step * _HABITS + self.habits),
             -self.declared,
             -self.blocked_s,
+            -agent_s,
             *self.ballot.cast(),
         )
         self._cast_at, self._cast_published, self._cost_s = now, self.published, cost_s
@@ -107,7 +109,7 @@ class Voter:
     def count(self, waited: bool = True) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
         votes, budget, now = self._votes.tolist(), self.budget, monotonic()
-        slack_s, self._wait_s = self._wait_s - votes[_WAIT], now - self._cast_at if waited else 0.0
+        self._wait_s = now - self._cast_at if waited else 0.0
         # Ranks leave a reduction together. Timed from their own casts, whoever was early last time would inflate it.
         self._began_at = max(now - votes[_WAIT], self._cast_at) if waited else self._cast_at
         if votes[_FIRST] != -votes[_LAST]:
@@ -123,7 +125,9 @@ class Voter:
         elapsed_s, cost_s, commands_s, frames_s, activity = self._costs
         self._costs = (-votes[_ELAPSED], -votes[_COST], -votes[_COMMANDS], -votes[_FRAMES], -votes[_ACTIVITY])
         felt = min(max((votes[_WAIT] - votes[_BEYOND_WAIT]) / cost_s, CHARGED_LEAST), 1.0) if cost_s else 1.0
-        budget.settle(elapsed_s, cost_s * felt, commands_s * felt, frames_s * felt, activity)
+        # An agent takes its core at any moment, also just before an exchange that others wait for: no slack hides it.
+        agents_s, self._agents_s = self._agents_s, -votes[_AGENT]
+        budget.settle(elapsed_s, cost_s * felt + agents_s, commands_s * felt, frames_s * felt, activity)
         budget.pass_time(-votes[_ELAPSED])
         # The least wait in a reduction is what a collective takes, so it says how often a relay can be afforded.
         self._since_relay_s -= votes[_ELAPSED]
@@ -137,10 +141,9 @@ class Voter:
             ints[control.PROVED], ints[control.HELD_ANYWHERE] = self._cast_published, self.ballot.highest
             ints[control.VOTING], ints[control.FORKED] = 0, self.ballot.forked
             ints[control.BALLOTS] += 1
-            floats[control.SLACK_S] += (slack_s - floats[control.SLACK_S]) / 4
             # The step just ended is settled at the next ballot; until then assume that as much of it was felt.
             floats[control.CREDIT_S] = budget.total.after(
-                budget, -votes[_ELAPSED], -(votes[_COST] - votes[_COMMANDS]) * felt
+                budget, -votes[_ELAPSED], -(votes[_COST] - votes[_COMMANDS]) * felt + self._agents_s
             )
             floats[control.COUNTED_AT], floats[control.AGENT_CPU_SEEN_S] = self._cast_at, self._agent_cpu_s
             floats[control.STEP_S], floats[control.OVERHEAD], floats[control.SHARE] = (
