@@ -119,3 +119,7 @@ the code ran the campaign (seed 558212930, 1,086 faults) and 10,000 simulator se
 found a violation. The harness doesn't fail on waits: a query failed or was partial or stale with a station that couldn't receive
 and with a lone gateway killed after an apply, and a frozen gateway held a command for 1.6 s before it applied. Neither run
 measures the 5% budget on real machines.
+
+At ffee693, which charges an agent's time in full, a model that had written none of the code ran the campaign (seed
+625373382, 1,087 faults in 21 trials) and 3,000 simulator seeds (17,370 faults) once each, and neither found a violation.
+Neither run measures the 5% budget on real machines.
