@@ -38,6 +38,26 @@ An idle agent took 1.3% of its core, mostly in waking about 30 times a second. A
    1.1 s steps, those machines served 100 queries a second whole (p99 113 ms), and about 270 of 400.
 5. **Count the agents' reports against frames,** and cap fixed costs on their mean: see `overload.md`.
 
+## The discount was wrong for agents
+
+The run on 1,000 machines grew steps by 12% with no commands, while the budget counted 3–4%. We first mended its clock,
+which let uneven steps earn a third too much. Then we alternated bare and steered runs on 58 one-core machines, 246
+ranks, at 400 queries a second and no commands:
+
+| Budget | Bare, ms | Steered, ms | Added | Counted | Served |
+|---|---|---|---|---|---|
+| Clock mended (70d133b) | 238, 242, 249 | 272, 279, 282 | 14, 15, 13% | 4.1% | 99% or more |
+| Agents charged in full (ffee693) | 425, 443 | 470, 471 | 10, 6% | 3.8% | 42–44% |
+
+Four percent charged at a quarter is sixteen, close to the fourteen that we measured. So change 1 above seems to hide
+nothing of an agent's time: it takes the core at any moment, and neighbours wait for that node's ghosts. An agent's time
+now counts in full, and only the ranks' own boundary work is discounted. The two rows ran on different machines, the second
+set with a much slower straggler, so the comparison is not clean.
+
+It is still over 5%, and it costs more than half of the queries. We chose it because the promise comes before capacity.
+The network's own work on the node is the likeliest remainder. The cure that we would try next is to measure the step
+itself, with queries held back for a few steps now and then, and to scale the budget by what that shows.
+
 ## Options that we rejected without building them
 
 - **Pausing the agent** when its credit is spent. A frame lives for 40 to 80 ms at fast steps, less than the pause, so

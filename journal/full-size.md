@@ -77,7 +77,7 @@ Meanwhile `livesteer status` reported 2.4–4.3%. Four things make up the differ
    accounts earn their share of that. Where ranks finish unevenly, those maxima add up to more than the clock does:
    status gave an idle step as 630–690 ms, and a loaded one as 740–880. So steering is granted a quarter to a third
    more than it should be, and its reported share is too low by as much. Timing from the end of one reduction to the
-   end of the next should cure it. This was found after the run. The change is made, but has not run on these machines.
+   end of the next should cure it. This was found after the run. The change is made, and `budget.md` has its trial on 64 machines.
 2. **Network work outside the agent is not charged.** At 400/s the five busiest agents took 5.7% of their cores, and the
    median one 1.9%. On the busiest machines, tunnels and interrupts took about 1.5 points more than when idle.
 3. **Commands cause solver work.** A tenth of them refine, which forces a regrid in a step that had none. That is not
