@@ -12,7 +12,7 @@ import numpy as np
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
-from livesteer.model.budget import CHARGED_LEAST, FRAME_INTERVAL_S, Budget
+from livesteer.model.budget import CHARGED_LEAST, FRAME_INTERVAL_S, IDLE, WATCHED, WORKING, Budget
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
 from livesteer.rank.ballot import Ballot
@@ -64,7 +64,7 @@ class Voter:
     def cast(self, value: float, step: int) -> np.ndarray:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
         now, ledger = monotonic(), self._ledger
-        commands_s, frames_s, agent_s, activity, budget = self._commands_s, self._frames_s, 0.0, 0, math.inf
+        commands_s, frames_s, agent_s, activity, budget = self._commands_s, self._frames_s, 0.0, IDLE, math.inf
         if writer := self._writer:
             box = writer.mailbox
             ints, floats = box.ints, box.floats
@@ -72,7 +72,10 @@ class Voter:
                 self._take_staged(box)
             agent_cpu_s, worked = floats[mailbox.AGENT_CPU_S], ints[mailbox.WORKED]
             agent_s, self._agent_cpu_s = agent_cpu_s - self._agent_cpu_s, agent_cpu_s
-            activity, self._worked = 2 if worked != self._worked else floats[mailbox.WATCHED_UNTIL] > now, worked
+            if worked != self._worked:
+                activity, self._worked = WORKING, worked
+            elif floats[mailbox.WATCHED_UNTIL] > now:
+                activity = WATCHED
             budget = floats[mailbox.BUDGET] or budget
             if cores := floats[mailbox.CROWDED_CORES]:
                 commands_s = max(commands_s, (floats[mailbox.COMMANDS_S] - self._node_commands_s) / cores)
