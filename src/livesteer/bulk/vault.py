@@ -26,7 +26,7 @@ import numpy as np
 
 from livesteer import commands
 from livesteer.bulk import blobs, wire
-from livesteer.log.sqlite import sync_folder
+from livesteer.log.disk import sync_folder
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable, UsageError
 from livesteer.model.spec import ObjectSpec

@@ -20,7 +20,7 @@ import numpy as np
 
 from livesteer.bulk import wire
 from livesteer.bulk.gathered import FORMAT, Gathered, Sink, describe
-from livesteer.log.sqlite import sync_folder as sync  # it syncs a file too
+from livesteer.log.disk import sync_folder as sync  # it syncs a file too
 from livesteer.model.errors import BadRequest, UsageError
 
 FILE_BYTES = 16 << 20

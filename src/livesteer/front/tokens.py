@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from livesteer.log.sqlite import sync_folder
+from livesteer.log.disk import sync_folder
 from livesteer.model.errors import BadRequest, Unauthorized
 
 FOLDER_NAME = "tokens"

@@ -20,7 +20,7 @@ from urllib.parse import urlsplit
 import psutil
 
 from livesteer.log import certificates, wal
-from livesteer.log.sqlite import sync_folder
+from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable, UsageError
 

@@ -10,8 +10,9 @@ import tempfile
 from pathlib import Path
 
 from livesteer.log.command_log import CommandLog
+from livesteer.log.disk import sync_folder
 from livesteer.log.records import Damaged, decode_record, first_link, tag_of
-from livesteer.log.sqlite import SqliteStore, sync_folder
+from livesteer.log.sqlite import SqliteStore
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.errors import Unavailable, UsageError

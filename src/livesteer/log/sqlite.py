@@ -11,6 +11,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from livesteer.log.disk import sync_folder
 from livesteer.log.records import Damaged, tag_of
 from livesteer.log.store import READ_RECORDS_MAX, Store, page
 from livesteer.model.errors import Unavailable
@@ -22,15 +23,6 @@ _TABLES = (
     "records (position INTEGER PRIMARY KEY, record BLOB NOT NULL)",
     "snapshots (position INTEGER PRIMARY KEY, snapshot BLOB NOT NULL)",
 )
-
-
-def sync_folder(folder: Path) -> None:
-    """Makes the names in a folder survive a power loss."""
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class SqliteStore(Store):

@@ -8,6 +8,7 @@ from pathlib import Path
 from time import monotonic, sleep
 from typing import Any
 
+from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Outcome, Progress, Script
 from livesteer.model.errors import Unavailable, UsageError
@@ -46,9 +47,7 @@ class Office:
             os.close(os.open(self.folder / f"started-{self.cluster.run_id}", os.O_CREAT | os.O_EXCL, 0o600))
         except FileExistsError:
             return False
-        folder = os.open(self.folder, os.O_RDONLY)
-        os.fsync(folder)
-        os.close(folder)
+        sync_folder(self.folder)
         return True
 
     def _fetch(self, after: int, last: int | None, timeout_s: float) -> Script:
