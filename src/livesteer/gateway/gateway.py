@@ -109,8 +109,10 @@ class Gateway:
     def reported(self, child: Child) -> None:
         before, shown = self.picture.vitals, self.picture.mark
         self.picture.take_reports()
-        self.queries.picture_changed()
         after = self.picture.vitals
+        if after.rest_s and self.picture.mark != shown:
+            self.queries.pause(after.rest_s)
+        self.queries.picture_changed()
         if after.progress != before.progress or not shown:
             self.recorder.poke()
 

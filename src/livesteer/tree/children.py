@@ -129,6 +129,7 @@ class Children:
             any(it.shared for it in heard),
             newest.step_s,
             newest.overhead,
+            newest.rest_s,
         )
 
     def _accept(self) -> Link:

@@ -72,6 +72,7 @@ class Vitals(Struct, frozen=True, array_like=True):
     shared: bool = False  # some agent takes CPU from ranks
     step_s: float = 0.0
     overhead: float = 0.0
+    rest_s: float = 0.0  # the ranks are timing the step after this frame with no queries, so send none for this long
 
     @property
     def progress(self) -> tuple[int, int, bool, bool]:
