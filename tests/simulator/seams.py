@@ -1,6 +1,7 @@
 """Everything that the simulator replaces in the product, and the marks that show which branches a run reached.
 
-Replaced: clocks, sleep, rank 0's blocking socket and its nonce, CPU affinity, and bulk data, which uses threads.
+Replaced: clocks, sleep, rank 0's blocking socket and its nonce, and CPU affinity.
+Left out: bulk data, which uses threads.
 """
 
 from __future__ import annotations
@@ -34,17 +35,6 @@ if TYPE_CHECKING:
 _SIMULATED = ("agent", "client", "frames", "front", "gateway", "log", "model", "rank", "station", "tree", "wire")
 _CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
 _EPOCH = 1.7e9
-
-
-class NoBulk:
-    def __init__(self, agent: Any) -> None:
-        pass
-
-    async def start(self) -> str:
-        return ""
-
-    def __getattr__(self, name: str) -> Callable[..., None]:
-        return lambda *args: None
 
 
 @cache
@@ -103,8 +93,6 @@ def installed(world: World) -> Iterator[None]:
         patch("livesteer.wire.link.exchange", exchange),
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
-        patch("livesteer.bulk.agent.AgentBulk", NoBulk),
-        patch("livesteer.bulk.service.install", lambda front: None),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *_descriptors(world),
         *_marks(world),

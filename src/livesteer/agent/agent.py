@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import zlib
+from collections.abc import Callable
 from time import monotonic, perf_counter
-from typing import Any
+from typing import Any, Protocol
 
 import psutil
 
@@ -19,6 +20,7 @@ from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
 from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Entry
 from livesteer.tree import details, outcomes
 from livesteer.tree.pulse import Pulse
 from livesteer.tree.uplink import Uplink
@@ -31,9 +33,20 @@ _WAITING_MAX = 4096
 _STALL_S, _STALL_STEPS = 1.0, 3
 
 
+class Bulk(Protocol):
+    """Serves gathers and fetches large arrays, beside an agent. `start` returns the address that it listens on."""
+
+    async def start(self) -> str: ...
+    def staged(self, entries: list[Entry]) -> None: ...
+    async def close(self) -> None: ...
+
+
 class Agent:
-    def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
+    def __init__(
+        self, cluster: Cluster, node: str, listen: str | None = None, make_bulk: Callable[[Agent], Bulk] | None = None
+    ) -> None:
         self.cluster, self.node, self.listen = cluster, node, listen
+        self._make_bulk = make_bulk
         self._home = cluster.home_station(node)
         self._waiting: list[tree.Ask] = []
         self._roster: tree.Roster | None = None
@@ -47,8 +60,6 @@ class Agent:
         self.bulk_address = ""
 
     async def start(self) -> None:
-        from livesteer.bulk.agent import AgentBulk  # which builds on this package
-
         cluster, self._loop = self.cluster, asyncio.get_running_loop()
         sweep(cluster.shm_dir, cluster.run_id)
         self.folder = NodeFolder(cluster.node_dir(self.node))
@@ -58,8 +69,9 @@ class Agent:
         self._stager = Stager(self._box)
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services.update({outcomes.PATH: self.answerer.outcomes, details.PATH: self._details})
-        self.bulk = AgentBulk(self)
-        self.bulk_address = await self.bulk.start()
+        self._bulk = self._make_bulk(self) if self._make_bulk else None
+        if self._bulk:
+            self.bulk_address = await self._bulk.start()
         # A lost station's nodes spread over all the others, so that none of them gets twice its load.
         others = [address for number, address in enumerate(cluster.stations) if number != self._home]
         others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
@@ -71,7 +83,8 @@ class Agent:
         self._pulse.cancel()
         self._uplink.close()
         self._loop.remove_reader(self.folder.doorbell)
-        await self.bulk.close()
+        if self._bulk:
+            await self._bulk.close()
         self._box.close()
         self.folder.leave()
 
@@ -171,7 +184,8 @@ class Agent:
 
     def _take_entries(self, message: tree.Entries) -> None:
         self._stager.stage(message.entries)
-        self.bulk.staged(message.entries)
+        if self._bulk:
+            self._bulk.staged(message.entries)
         if message.after == self._wanted:
             self._wanted = None
         # Ranks look once a step, so in a storm of commands there is no point in waking much more often.

@@ -10,9 +10,9 @@ import ipaddress
 import logging
 import socket
 from functools import partial
-from typing import TYPE_CHECKING
 
-from livesteer.bulk import pin, wire
+from livesteer.agent import Agent
+from livesteer.bulk import offers, wire
 from livesteer.bulk.depot import Depot
 from livesteer.bulk.holds import Hold, Holds
 from livesteer.bulk.pacing import Pacer
@@ -21,9 +21,6 @@ from livesteer.model.cluster import split_address
 from livesteer.model.entries import Entry
 from livesteer.model.errors import BadRequest, Unauthorized
 from livesteer.wire import link
-
-if TYPE_CHECKING:
-    from livesteer.agent import Agent
 
 STREAMS_MAX = 64
 PORTS = range(8900, 9156)  # off loopback, a firewall needs to know them
@@ -38,7 +35,7 @@ class AgentBulk:
         self.holds = Holds(agent.node, agent.frames, agent.meter)
         self._depot = Depot(agent, self._pacer)
         self._crew = Crew(STREAMS_MAX)
-        agent.answerer.services.update({pin.PIN: self.holds.pin, pin.KEEP: self.holds.keep})
+        agent.answerer.services.update({offers.PIN: self.holds.pin, offers.KEEP: self.holds.keep})
 
     async def start(self) -> str:
         """Listen on the interface that leads to the gateways, and return the address."""

@@ -15,17 +15,15 @@ import threading
 import time
 import zlib
 from functools import partial
-from typing import TYPE_CHECKING, BinaryIO
+from typing import BinaryIO
 
+from livesteer.agent import Agent
 from livesteer.bulk import blobs, wire
 from livesteer.bulk.pacing import Pacer
 from livesteer.bulk.port import Work
 from livesteer.frames import control
 from livesteer.model.entries import Blob, Entry
 from livesteer.model.errors import SteeringError, Unavailable
-
-if TYPE_CHECKING:
-    from livesteer.agent import Agent
 
 _TICK_S = 0.1
 _LINGER_S = 2.0  # after its ranks hold a blob, a node still serves it to those who come late

@@ -11,7 +11,7 @@ from typing import Any
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
 from livesteer.bulk.cargo import Cargo, MeshCargo, PointsCargo, stored_inputs
-from livesteer.bulk.pin import Offer
+from livesteer.bulk.offers import Offer
 from livesteer.frames.fence import fence
 from livesteer.frames.reader import FrameLost
 from livesteer.wire import tree

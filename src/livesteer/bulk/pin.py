@@ -8,52 +8,20 @@ from __future__ import annotations
 
 import asyncio
 import secrets
-from typing import TYPE_CHECKING, Any, ClassVar
+from typing import Any
 
 import msgspec
-from msgspec import Struct
 
 from livesteer.bulk import wire
+from livesteer.bulk.offers import KEEP, PIN, Offer, Pin
+from livesteer.gateway import Caller, Gateway
+from livesteer.gateway.recorder import ask_nodes
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.params import check
-from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import Plan, View
-from livesteer.views.common import FIELD, REGION, plan_region
 from livesteer.wire import api, tree
 
-if TYPE_CHECKING:
-    from livesteer.gateway import Caller, Gateway
-
-PIN, KEEP = "livesteer.bulk.pin:Pin", "livesteer.bulk.pin:Keep"
 _CHUNK_BYTES_MIN = 1 << 12
-_PIN_S = 1e-3
 _KEEP_S = 1.0
-
-
-class Offer(Struct, frozen=True, array_like=True):
-    """A node's answer: its lot, or else the steps at which it has the field pinned already."""
-
-    lot: wire.Lot | None
-    pinned: list[tree.Mark] = []
-
-
-class Keep(View):
-    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
-        return [offer for partial in partials for offer in partial]
-
-
-class Pin(Keep):
-    params: ClassVar = {"field": FIELD, "region": REGION}
-
-    def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        if spec.kind == "parameters":
-            raise BadRequest(f"{spec.name} has no fields to gather; ask for its values")
-        checked = args | check(spec, self.params, {name: args[name] for name in self.params})
-        if spec.kind == "points":
-            return Plan(checked, cost_s=_PIN_S)
-        plan = plan_region(spec, checked, nodes, _PIN_S)
-        # Covers describe the newest step, so they say nothing about who holds an earlier one.
-        return Plan(plan.args, None if args["join"] else plan.cover, None, plan.cost_s)
 
 
 async def pin(gateway: Gateway, caller: Caller, request: wire.Pin) -> wire.Manifest:
@@ -84,8 +52,6 @@ async def pin(gateway: Gateway, caller: Caller, request: wire.Pin) -> wire.Manif
 
 
 async def keep(gateway: Gateway, request: wire.Keep) -> None:
-    from livesteer.gateway.recorder import ask_nodes
-
     if not gateway.picture.heard:
         raise Unavailable("this gateway can reach none of the run's nodes")
     await ask_nodes(gateway.fanout, request.attempt, KEEP, msgspec.structs.asdict(request), _KEEP_S)

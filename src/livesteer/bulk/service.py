@@ -12,17 +12,16 @@ from collections import defaultdict
 from collections.abc import Coroutine
 from concurrent import futures
 from functools import partial
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, TypeVar
 
 from livesteer.bulk import pin, wire
 from livesteer.bulk.port import Caller, Crew, Work, dismiss, give_way
+from livesteer.bulk.tar import TarRoute
 from livesteer.bulk.vault import Vault
+from livesteer.front.server import Front
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import codec
 from livesteer.wire.link import Link
-
-if TYPE_CHECKING:
-    from livesteer.front import Front
 
 STREAMS_MAX, INNER_MAX = 512, 32
 _PIPE_BYTES = 1 << 20
@@ -32,15 +31,10 @@ _SEEDS, _FANOUT, _SWARM_S = 2, 2, 60.0  # the nodes that a gateway serves itself
 Result = TypeVar("Result")
 
 
-def install(front: Front) -> Service | None:
-    """A stand-in for a gateway has no nodes, so it gets no bulk service."""
-    return Service(front) if hasattr(front.gateway, "picture") else None
-
-
 class Service:
-    def __init__(self, front: Front) -> None:
-        from livesteer.bulk.tar import TarRoute
+    """Adds itself to a front that has yet to start, and to its gateway."""
 
+    def __init__(self, front: Front) -> None:
         self._front, self.gateway = front, front.gateway
         self._loop = asyncio.get_running_loop()
         # Apart, so that gathers can't crowd out the arrays that commands are waiting for.
@@ -54,7 +48,7 @@ class Service:
         self.gateway.commands.vouch = self._vault.vouch
         self.gateway.on_bulk = self._admit_inner
 
-    async def close(self) -> None:
+    def close(self) -> None:
         self._crew.close()
         self._inner.close()
         self._vault.close()

@@ -20,19 +20,17 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from livesteer import commands
 from livesteer.bulk import blobs, wire
+from livesteer.gateway import Gateway
 from livesteer.log.disk import sync_folder
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable, UsageError
 from livesteer.model.spec import ObjectSpec
-
-if TYPE_CHECKING:
-    from livesteer.gateway import Gateway
 
 QUOTA_VARIABLE, QUOTA_GB = "LIVESTEER_BLOBS_GB", 32.0
 FREE_BYTES_MIN = 256 << 20  # left for the log, which may share the disk

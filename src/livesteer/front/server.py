@@ -50,15 +50,11 @@ class Front:
             shutdown_timeout=0.5,
             auto_decompress=False,
         )
-        self._bulk: Any = None
         self._server: asyncio.Server | None = None
 
     async def start(self) -> None:
         loop = asyncio.get_running_loop()
         self.doors = Doors(self.folder, self.limits, self._choose)
-        from livesteer.bulk.service import install  # which imports this package
-
-        self._bulk = install(self)
         await self._runner.setup()
         host, port = split_address(self.address)
         secure: dict[str, Any] = {"ssl": self.tls, "ssl_handshake_timeout": self.limits.login_s} if self.tls else {}
@@ -74,9 +70,6 @@ class Front:
             self._sweeper.cancel()
             for door in list(self.doors.open.values()):
                 door.drop()
-        if self._bulk is not None:
-            bulk, self._bulk = self._bulk, None
-            await bulk.close()
         await self._runner.cleanup()
 
     def door(self, transport: asyncio.BaseTransport | None) -> Door:

@@ -126,8 +126,9 @@ def _bound(role: Role, advertised: str) -> str:
 
 async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
     from livesteer.agent import Agent
+    from livesteer.bulk.agent import AgentBulk
 
-    await _start(Agent(cluster, cluster.nodes[role.index], role.listen), stack)
+    await _start(Agent(cluster, cluster.nodes[role.index], role.listen, AgentBulk), stack)
     return f"serving node {role.node}"
 
 
@@ -139,6 +140,7 @@ async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
 
 
 async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
+    from livesteer.bulk.service import Service
     from livesteer.front import Front
     from livesteer.gateway import Gateway
     from livesteer.log import open_log
@@ -149,7 +151,9 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     gateway = Gateway(cluster, role.index, log, data, role.listen)
     await _start(gateway, stack)
     address = _bound(role, cluster.gateways[role.index].public)
-    await _start(Front(gateway, Path(role.folder), address, tls), stack)
+    front = Front(gateway, Path(role.folder), address, tls)
+    stack.callback(Service(front).close)
+    await _start(front, stack)
     return f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}"
 
 
