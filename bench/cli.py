@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 import dataclasses
-import tempfile
+import json
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import click
-from msgspec.structs import replace
 
 from bench import desk as benchmark
 from bench import report
@@ -19,13 +18,12 @@ from bench.crowd import crowd
 from bench.crowd_plot import crowd_plot
 from bench.flood import flood
 from bench.load import run_load
-from bench.overload import overload
 from bench.peers.inband import inband_system
 from bench.peers.sst import sst_system
 from bench.record import read_record
 from bench.setting import Setting, calibrate
 from bench.soak import soak
-from bench.twin import twin_round
+from bench.turns import LOADS, Plan, local_rows
 from bench.waits import Steps, Waits
 from bench.workload import MIXES, STORM_RATE, Load
 from livesteer import SteeringError
@@ -50,7 +48,7 @@ def main() -> None:
     """Load, checks and benchmarks for Livesteer."""
 
 
-for _command in (crowd, crowd_plot, flood, overload, soak):
+for _command in (crowd, crowd_plot, flood, soak):
     main.add_command(_command)
 
 
@@ -88,7 +86,18 @@ setting_options = options(
     click.option("--patch-size", type=COUNT, default=32),
     click.option("--regrid-every", type=COUNT, default=4),
     click.option("--upheaval-every", type=click.IntRange(0), default=0, help="Steps between upheavals; 0 for none."),
-    click.option("--duration", "duration_s", type=POSITIVE, help="Seconds of load a round: 5, or 16 steps if longer."),
+)
+duration_option = click.option(
+    "--duration", "duration_s", type=POSITIVE, help="Seconds of load a round: 5, or 16 steps if longer."
+)
+turn_options = options(
+    click.option("--turns", type=click.IntRange(2), default=Plan.turns, help="Steered turns measured, for each load."),
+    click.option("--lead-in", type=COUNT, default=Plan.lead_in, help="Steered turns before those, also loaded."),
+    click.option("--turn", "turn_s", type=POSITIVE, help="Seconds in a turn: 3, or 8 regrid cycles if longer."),
+    click.option("--settle", "settle_s", type=POSITIVE, default=Plan.settle_s, help="Seconds dropped after a switch."),
+    click.option("--rate", type=POSITIVE, default=Plan.rate, help="Queries a second of the standard load."),
+    click.option("--overload-rate", type=POSITIVE, default=Plan.overload_rate, help="Of tenfold and gathers."),
+    click.option("--refine", is_flag=True, help="Send refine commands too, whose work in the solver then counts."),
 )
 overhead_option = click.option("--overhead/--no-overhead", default=True, help="Time a bare and a replayed run too.")
 wait_options = options(
@@ -108,14 +117,19 @@ def _load(given: dict[str, Any], **defaults: Any) -> Load:
     return Load(**defaults | _take(Load, given))
 
 
-def _conditions(given: dict[str, Any]) -> tuple[Setting, Load]:
+def _setting(given: dict[str, Any], seed: int) -> Setting:
     setting = Setting(**_take(Setting, given))
-    load = _load(given, duration_s=max(5.0, 0.016 * given["step_ms"]), processes=len(setting.cores()["load"]))
     if given["work"] is None:
-        setting = dataclasses.replace(setting, work=calibrate(setting, given["step_ms"], load.seed))
+        setting = dataclasses.replace(setting, work=calibrate(setting, given["step_ms"], seed))
         if setting.work == 1:
             click.echo("Steps can't be made faster by --work; for that, lower --patches or --patch-size.", err=True)
-    return setting, load
+    return setting
+
+
+def _conditions(given: dict[str, Any]) -> tuple[Setting, Load]:
+    processes = len(Setting(**_take(Setting, given)).cores()["load"])
+    load = _load(given, duration_s=max(5.0, 0.016 * given["step_ms"]), processes=processes)
+    return _setting(given, load.seed), load
 
 
 def _conclude(verdicts: list[Verdict], summary: dict[str, Any], **figures: float) -> None:
@@ -178,6 +192,7 @@ def check(
 @click.option("--keep", type=FOLDER, help="Keep each round's record and logs in this folder.")
 @overhead_option
 @setting_options
+@duration_option
 @load_options
 def desk(rounds: int, capacity: bool, overhead: bool, keep: Path | None, **given: Any) -> None:
     """Start the Desk size on pinned cores, load it, check every answer, and report waits and overhead."""
@@ -212,6 +227,7 @@ def desk(rounds: int, capacity: bool, overhead: bool, keep: Path | None, **given
 @click.option("--plot", type=click.Path(dir_okay=False, path_type=Path), default="compare.png")
 @overhead_option
 @setting_options
+@duration_option
 @load_options
 def compare(names: list[str], rates: list[float], rounds: int, plot: Path, overhead: bool, **given: Any) -> None:
     """Run Livesteer and its peers on the same Saltmarsh, loads and cores. Checks answers, and plots the results."""
@@ -230,21 +246,29 @@ def compare(names: list[str], rates: list[float], rounds: int, plot: Path, overh
 
 
 @main.command()
+@click.option("--load", "names", type=click.Choice(list(LOADS)), multiple=True, default=["standard"], help="In order.")
 @click.option("--system", type=click.Choice(list(SYSTEMS)), default="livesteer")
-@click.option("--rounds", type=COUNT, default=6)
-@click.option("--turn", "turn_s", type=POSITIVE, default=0.25, help="Seconds for which each simulation runs at a time.")
+@click.option("--out", type=click.File("a"), help="Add each row to this file too, as JSON with more figures.")
+@click.option("--keep", type=FOLDER, help="Keep the step log, the records and the roles' output in this new folder.")
+@click.option("--seed", type=click.IntRange(0), help="Fresh unless given.")
+@turn_options
 @setting_options
-@load_options
-def overhead(system: str, rounds: int, **given: Any) -> None:
-    """Measure added step time against a bare twin that takes turns on the same cores, so that drift cancels."""
-    setting, load = _conditions(given)
-    results = []
-    for number in range(rounds):
-        with tempfile.TemporaryDirectory(prefix="round-") as folder:
-            results.append(twin_round(SYSTEMS[system], setting, replace(load, seed=load.seed + number), Path(folder)))
-        print(f"round {number + 1}: steered {results[-1][0]:.2f} ms, bare {results[-1][1]:.2f} ms", flush=True)
-    steered, bare, verdicts = zip(*results, strict=True)
-    added = benchmark.interval([(over / under - 1) * 100 for over, under in zip(steered, bare, strict=True)])
-    print(f"Step time added, with its 95% interval: {report.percent(added)}")
-    summary = {"added_percent": added, "step_ms": {"steered": steered, "bare": bare}, "setting": setting, "load": load}
-    _conclude(list(verdicts), summary, added_percent=added["mean"])
+def turns(names: list[str], system: str, out: Any, keep: Path | None, seed: int | None, **given: Any) -> None:
+    """Measure added step time in one run that is steered and bare by turns, under each load.
+
+    The load `control` has both kinds of turn bare, and should read 0. Waits are in ms, and rates are a second.
+    """
+    if system != "livesteer" and (lacking := {"control", "gather", "gathers"}.intersection(names)):
+        raise click.UsageError(f"the load {min(lacking)} needs --system livesteer")
+    seed = benchmark.fresh_seed() if seed is None else seed
+    setting, verdict, rows = _setting(given, seed), Verdict(), []
+    cores = setting.cores()
+    if any(set(cores["ranks"]) & set(some) for role, some in cores.items() if role != "ranks"):
+        click.echo("There are too few cores: other roles or the load share the ranks', and that will count.", err=True)
+    plan = Plan(**_take(Plan, given) | {"seed": seed, "cycle": setting.regrid_every, "peer": system != "livesteer"})
+    for row in local_rows(SYSTEMS[system], setting, plan, given["step_ms"], names, verdict, keep):
+        report.print_turns(row, heading=not rows)
+        rows.append(row)
+        if out:
+            print(json.dumps(row | {"setting": dataclasses.asdict(setting)}), file=out, flush=True)
+    _conclude([verdict], {"rows": rows, "setting": setting, "plan": plan}, added_percent=rows[-1]["added"])

@@ -8,8 +8,7 @@ Overhead comes from whole runs, in rounds. Each round has a fresh seed and three
 
 All three are timed over the same step numbers, so they hold the same regrids. `added` is steered over bare. It
 splits into `solver`, the work that the commands cause (replayed over bare), and `steering` (steered over replayed).
-Alternating blocks within one run would be quieter, but would leave out whatever agents and lent memory cost during
-the bare blocks, and would make replies stale.
+`bench.turns` is far quieter, but leaves out what idle steering processes cost, and the solver's work for commands.
 """
 
 from __future__ import annotations

@@ -10,6 +10,7 @@ the domain, and with --witness every cell must hold the number of the gather's s
 
 from __future__ import annotations
 
+import asyncio
 import json
 import math
 import os
@@ -17,8 +18,9 @@ import secrets
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, aclosing, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -28,6 +30,7 @@ import numpy as np
 import psutil
 
 import livesteer
+import livesteer.aio
 from bench.desk import interval, livesteer_system
 from bench.load import run_load
 from bench.record import Header
@@ -36,46 +39,71 @@ from bench.waits import Steps, Waits, spread
 from bench.workload import Load
 
 Span = tuple[float, float]
+RETRY_S = 0.1
+
+
+@dataclass
+class Gatherer:
+    """Gathers, each checked as it comes."""
+
+    witness: bool
+    streams: int | None = None
+    begun: int = 0
+    chunks: list[tuple[float, int]] = field(default_factory=list)  # when each came, and its bytes
+    whole: list[dict[str, float]] = field(default_factory=list)
+    failures: Counter[str] = field(default_factory=Counter)
+    faults: list[str] = field(default_factory=list)
+
+    async def once(self, water: Any) -> None:
+        began, size, tables = time.perf_counter(), 0, []
+        self.begun += 1
+        field = "age" if self.witness else "level"
+        async with aclosing(water.stream(field, streams=self.streams, progress=False)) as chunks:
+            async for chunk in chunks:
+                self.chunks.append((time.time(), chunk.value.nbytes))
+                size += chunk.value.nbytes
+                tables.append(chunk.patches)
+                if chunk.step != chunks.step or (self.witness and (chunk.value != chunk.step).any()):
+                    self.faults.append(f"a chunk from {chunk.node} is not all from step {chunks.step}")
+        seconds = time.perf_counter() - began
+        if not tiles(water.spec, np.concatenate(tables)):
+            self.faults.append(f"the patches of step {chunks.step} don't tile the domain")
+        self.whole.append({"bytes": size, "seconds": seconds, "resumed": chunks.resumed})
+
+    async def until(self, water: Any, end: float) -> None:
+        """Back to back. The one that is under way at this Unix time is given up."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(end - time.time()):
+                while True:
+                    try:
+                        await self.once(water)
+                    except livesteer.SteeringError as error:
+                        self.failures[f"gather {error.code}: {str(error)[:60]}"] += 1
+                        await asyncio.sleep(RETRY_S)
 
 
 @dataclass
 class Trial:
     connection: Path
-    witness: bool
-    streams: int | None
+    gatherer: Gatherer
     span_s: float
     rounds: int
     quiet: list[Span] = field(default_factory=list)
     busy: list[Span] = field(default_factory=list)
-    gathers: list[dict[str, float]] = field(default_factory=list)
-    faults: list[str] = field(default_factory=list)
 
-    def alternate(self, until: float = float("inf")) -> None:
+    async def alternate(self, until: float = float("inf")) -> None:
         """Stops early if the load would end before another round does."""
-        with livesteer.connect(self.connection, timeout=30) as run:
+        async with livesteer.aio.connect(self.connection, timeout=30) as run:
             for _ in range(self.rounds):
                 begin = time.time()
-                time.sleep(self.span_s)
+                await asyncio.sleep(self.span_s)
                 middle = time.time()
                 while time.time() < middle + self.span_s:
-                    self.gather(run["water"])
+                    await self.gatherer.once(run["water"])
                 self.quiet.append((begin, middle))
                 self.busy.append((middle, time.time()))
                 if time.time() + 2 * self.span_s > until:
                     break
-
-    def gather(self, water: Any) -> None:
-        began, size, tables = time.perf_counter(), 0, []
-        chunks = water.stream("age" if self.witness else "level", streams=self.streams, progress=False)
-        for chunk in chunks:
-            size += chunk.value.nbytes
-            tables.append(chunk.patches)
-            if chunk.step != chunks.step or (self.witness and (chunk.value != chunk.step).any()):
-                self.faults.append(f"a chunk from {chunk.node} is not all from step {chunks.step}")
-        seconds = time.perf_counter() - began
-        if not tiles(water.spec, np.concatenate(tables)):
-            self.faults.append(f"the patches of step {chunks.step} don't tile the domain")
-        self.gathers.append({"bytes": size, "seconds": seconds, "resumed": chunks.resumed})
 
 
 def tiles(spec: Any, patches: np.ndarray) -> bool:
@@ -120,15 +148,15 @@ def step_ms(steps: Steps, span: Span, cycle: int) -> float:
 
 
 def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str, Any]:
-    rates = [it["bytes"] / it["seconds"] / 1e9 for it in trial.gathers]
+    rates = [it["bytes"] / it["seconds"] / 1e9 for it in trial.gatherer.whole]
     spans = {"quiet": trial.quiet, "gathering": trial.busy}
     times = {name: [step_ms(steps, span, cycle) for span in some] for name, some in spans.items()}
     added = [(busy / quiet - 1) * 100 for quiet, busy in zip(*times.values(), strict=True) if busy + quiet > 0]
     return {
         "gathers": len(rates),
-        "gb": round(trial.gathers[-1]["bytes"] / 1e9, 3),
+        "gb": round(trial.gatherer.whole[-1]["bytes"] / 1e9, 3),
         "gb_per_s": {name: round(float(how(rates)), 3) for name, how in (("least", min), ("median", np.median))},
-        "streams_resumed": sum(it["resumed"] for it in trial.gathers),
+        "streams_resumed": sum(it["resumed"] for it in trial.gatherer.whole),
         "step_ms": {name: [round(ms, 2) for ms in some] for name, some in times.items()},
         "step_added_percent": interval(added) if added else None,
         "other_clients": {
@@ -136,7 +164,7 @@ def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str,
             for name, some in spans.items()
         },
         "failures": dict(waits.failures.most_common(4)),
-        "faults": trial.faults[:8],
+        "faults": trial.gatherer.faults[:8],
     }
 
 
@@ -183,12 +211,14 @@ def main(connection: Path | None, step_log: Path | None, gb: float, one_field: b
             connection, pids, spare = served.connection, served.pids, setting.cores()["load"]
             cores = spare[:2]
             os.sched_setaffinity(0, spare[2:] or spare)
-        trial = Trial(connection, options["witness"], options["streams"], options["span_s"], options["rounds"])
+        trial = Trial(
+            connection, Gatherer(options["witness"], options["streams"]), options["span_s"], options["rounds"]
+        )
 
         def meanwhile(header: Header) -> None:
             begin, end = header.measured
             time.sleep(max(begin - time.time(), 0))
-            trial.alternate(end)
+            asyncio.run(trial.alternate(end))
 
         with peak_memory(pids) as peaks:
             record = run_load(connection, load, folder / "load", cores, meanwhile)
@@ -203,7 +233,7 @@ def main(connection: Path | None, step_log: Path | None, gb: float, one_field: b
         "cpu_s": cpu_s,
     }
     click.echo(json.dumps(result))
-    if trial.faults:
+    if trial.gatherer.faults:
         raise click.ClickException("a gather was wrong")
 
 

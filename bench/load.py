@@ -64,7 +64,8 @@ class Sender:
         self.in_flight: set[asyncio.Task[None]] = set()
         timed = [(at, client, what) for client in clients for at, what in Schedule(load, grid, client).requests()]
         self.timed = sorted(timed, key=lambda item: item[0])
-        measured = [type(what) for at, client, what in timed if at >= load.warm_up_s and client != load.runaway]
+        begin = load.clock(load.warm_up_s)
+        measured = [type(what) for at, client, what in timed if at >= begin and client != load.runaway]
         writer.add(Planned(measured.count(Question), measured.count(Order)))
         writer.flush()
 
@@ -191,6 +192,8 @@ def run_load(
         if connected:
             connected()
         header.start = time.time() + 0.05
+        if load.turn_s:
+            header.start += -header.start % (2 * load.turn_s)
         writer.add(header)
         writer.flush()
         for pipe in pipes:

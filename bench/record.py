@@ -27,8 +27,8 @@ class Header(Struct, array_like=True, tag=0):
 
     @property
     def measured(self) -> tuple[float, float]:
-        begin = self.start + self.load.warm_up_s
-        return begin, begin + self.load.duration_s
+        load = self.load
+        return self.start + load.clock(load.warm_up_s), self.start + load.clock(load.warm_up_s + load.duration_s)
 
 
 class Planned(Struct, array_like=True, tag=1):

@@ -15,6 +15,8 @@ from rich.table import Table
 from rich.text import Text
 
 WAIT_COLUMNS = ("count", "failed", "p50_ms", "p90_ms", "p99_ms", "max_ms")
+TURN_COLUMNS = ("load", "bare_ms", "added", "within", "shown", "offered", "served", "stale", "served_p99")
+TURN_COLUMNS += ("refusal_p99", "ack_p99", "applied_p99", "applied", "gather_gb_s")
 
 
 def print_table(heads: Iterable[str], rows: Iterable[Iterable[Any]]) -> None:
@@ -70,6 +72,13 @@ def print_series(series: dict[str, list[dict[str, Any]]]) -> None:
         for one in summaries
     ]
     print_table(heads, rows)
+
+
+def print_turns(row: dict[str, Any], heading: bool) -> None:
+    """One line, as soon as it is known."""
+    cells = ["-" if row.get(name) is None else row[name] for name in TURN_COLUMNS]
+    for line in [TURN_COLUMNS] * heading + [cells]:
+        print(*(f"{cell!s:>{max(len(name), 8)}}" for name, cell in zip(TURN_COLUMNS, line, strict=True)), flush=True)
 
 
 def print_last_lines(summary: dict[str, Any], **figures: float) -> None:

@@ -41,7 +41,8 @@ class Setting:
     def cores(self) -> dict[str, list[int]]:
         """Dealt out in order. On a machine that has too few, they wrap around and are shared."""
         usable = sorted(os.sched_getaffinity(0))
-        counts = {"ranks": self.ranks, "agents": self.nodes, "stations": 1, "gateways": self.gateways}
+        agents = self.nodes if self.placement == "spare" else 0
+        counts = {"ranks": self.ranks, "agents": agents, "stations": 1, "gateways": self.gateways}
         counts["load"] = max(2, min(8, len(usable) - sum(counts.values())))
         dealt, taken = {}, 0
         for role, count in counts.items():

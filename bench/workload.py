@@ -41,7 +41,15 @@ class Load(Struct, frozen=True):
     witness: bool = False  # sample only fields whose values can be foreseen with no replay
     timeout_s: float = 5.0
     processes: int = 4
-    turn_s: float = 0.0  # if set, the load pauses for this long after each such span of sending
+    turn_s: float = 0.0  # if set, it is sent only in Saltmarsh's steered turns, and its seconds count only those
+    rest_s: float = 0.0  # the end of each such turn, in which nothing is sent
+    refine: bool = True  # whether some commands refine, which causes work in the solver
+
+    def clock(self, sending_s: float) -> float:
+        """The seconds from the start at which the load has been sending for this long."""
+        if not self.turn_s:
+            return sending_s
+        return sending_s + sending_s // (self.turn_s - self.rest_s) * (self.turn_s + self.rest_s)
 
     @property
     def runaway(self) -> int | None:
@@ -111,9 +119,7 @@ class Schedule:
         timed: list[tuple[float, Question | Order]] = [(at, self._question()) for at in self._bursts(rate)]
         if not self.floods:  # in pairs on average, so that one client has several commands in flight
             timed += [(at, self._order()) for at in self._bursts(load.command_rate / load.clients, mean=2)]
-        if load.turn_s:
-            timed = [(at + at // load.turn_s * load.turn_s, what) for at, what in timed]
-        return sorted(timed, key=lambda pair: pair[0])
+        return sorted(((load.clock(at), what) for at, what in timed), key=lambda pair: pair[0])
 
     def _bursts(self, rate: float, mean: int = BURST_MEAN) -> list[float]:
         span = self.load.warm_up_s + self.load.duration_s
@@ -174,6 +180,8 @@ class Schedule:
 
     def _order(self) -> Order:
         kind = self._pick(STORM_SHARES if self.load.mix == "storm" else COMMAND_SHARES)
+        if kind == "refine" and not self.load.refine:
+            return self._order()
         if kind == "refine":
             box = self._box(0.01, 0.02)
             return Order(kind, box, box[0])

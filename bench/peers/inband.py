@@ -91,6 +91,8 @@ class Rank:
     def __call__(self, boundary: Any) -> bool:
         if self.marsh is None:
             self.begin(boundary)
+        if boundary.bare_turn:
+            return False
         comm, channel = boundary.comm, self._channel
         work = [_WORK.decode(body) for body in messages(comm.broadcast(channel and channel.poll(), 0))]
         self.marsh.update(boundary)

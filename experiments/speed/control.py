@@ -1,4 +1,4 @@
-"""What `bench overhead` reads when there is no steering: two bare twins, and arithmetic loops on other cores.
+"""What `twin.py` reads when there is no steering: two bare twins, and arithmetic loops on other cores.
 
     python -m experiments.speed.control WORK ROUNDS
 
@@ -18,7 +18,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from bench.setting import Setting
-from bench.twin import Runner, _bare_twin
+from experiments.speed.twin import Runner, _bare_twin
 
 BUSY = {"agents": 0.4, "stations": 0.6, "gateways": 0.9, "load": 0.3}
 CASES = {"nothing": (), "agents": ("agents",), "the rest": ("stations", "gateways", "load")}

@@ -26,9 +26,9 @@ from bench.check import check
 from bench.cli import SYSTEMS
 from bench.load import run_load
 from bench.setting import Setting
-from bench.twin import twin_round
 from bench.waits import Steps
 from bench.workload import Load
+from experiments.speed.twin import twin_round
 
 OWN = {"system": "livesteer", "variant": "", "rate": 400.0, "commands": 4.0, "mix": "standard", "seconds": 5.0}
 OWN |= {"cell": 32, "twin": 0, "turn": 0.25, "senders": 4, "rounds": 1}

@@ -9,6 +9,7 @@ from saltmarsh.errors import SaltmarshError
 
 PATCH_SIZE_MAX = 64
 GAUGES_MAX = 4096
+TURN_S_MAX = 86_400.0
 RING_STEPS = 256  # that a gauge remembers
 DRY_M = 0.02  # shallower water doesn't count as flooding
 
@@ -75,6 +76,7 @@ class Options:
     step_log: str | Path | None = None
     warm_up: int = 0
     alternate: int = 0
+    turn: float | None = None
     nodes: int = 0
     pin: tuple[int, ...] = ()
     pid_file: str | Path | None = None
@@ -99,6 +101,9 @@ class Options:
             (self.alternate and not self.steering, "--alternate turns steering on and off: leave out --no-steering"),
             (self.alternate and self.replay, "--alternate would skip logged commands: leave it out of a --replay"),
             (self.alternate % self.regrid_every, "--alternate must be a multiple of --regrid-every, for a fair mean"),
+            (not 0 <= (self.turn or 0) <= TURN_S_MAX, f"--turn must be between 0 and {TURN_S_MAX:g} seconds"),
+            (self.turn is not None and self.alternate, "--turn and --alternate both switch steering: choose one"),
+            (self.turn is not None and (self.replay or self.resume), "--turn would skip logged commands: leave it out"),
             (not local or local[-1] >= self.ranks, "--first-rank and --local-ranks must stay within --ranks"),
             (len(local) < self.ranks and not self.coordinator, "ranks on other machines need --coordinator HOST:PORT"),
             (self.base_port + len(local) > 65536, "--base-port leaves no room for a port for each local rank"),

@@ -20,6 +20,7 @@ from saltmarsh.options import Options
 from saltmarsh.patches import Memory
 from saltmarsh.quadtree import DOMAIN
 from saltmarsh.regrid import Counts
+from saltmarsh.turns import Timetable, Turn
 
 if TYPE_CHECKING:
     from saltmarsh.steered import Steered
@@ -34,9 +35,10 @@ class Boundary:
 
     domain = DOMAIN
 
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: Model, turn: Turn = Turn.STEERED) -> None:
         patches = model.patches
         self.model = model
+        self.bare_turn = turn is not Turn.STEERED
         self.step, self.time, self.comm = model.step, model.time, model.comm
         self.cells = model.grid.cells
         self.revision, self.level, self.row = patches.revision, patches.level, patches.row
@@ -113,8 +115,9 @@ class Simulation:
         self._resumed = saved is not None
         if self._steered:
             self._steered.declare(self.model)
-        self._active = self._steered  # None while --alternate has steering off
-        self._own_memory = Memory()
+        self._active = self._steered  # None while steering is off
+        self._turn = self._next_turn = Turn.STEERED
+        self._memories = {Turn.STEERED: self.model.patches.memory, Turn.BARE: Memory(), Turn.CONTROL: Memory()}
 
     def run(self) -> Summary:
         options, model = self._options, self.model
@@ -128,14 +131,16 @@ class Simulation:
             clock = _Clock(options.warm_up, log)
             while going and not 0 < options.steps <= model.step:
                 if options.alternate and model.step % options.alternate == 0:
-                    self._switch(model.step // options.alternate % 2 == 0)
+                    self._next_turn = Turn.BARE if model.step // options.alternate % 2 else Turn.STEERED
+                if self._next_turn is not self._turn:
+                    self._switch(self._next_turn)
                     clock.restart()
                 model.advance()
                 going = self._boundary()
                 clock.tick(model, self._active is not None)
         if self._steered:
             if not self._active:
-                self._switch(True)
+                self._switch(Turn.STEERED)
                 self._boundary()
             self._steered.close()
         self._save()
@@ -152,7 +157,10 @@ class Simulation:
         options, model = self._options, self.model
         stopping = self._hook_is_done or self._interrupted() or time.monotonic() > self._deadline
         dt = STOP if stopping else model.stable_dt()
-        model.dt = self._active.agree(dt) if self._active else model.least(dt)
+        vote = float(self._turn_due() or dt)
+        model.dt = self._active.agree(vote) if self._active else model.least(vote)
+        if model.dt < STOP:
+            self._next_turn, model.dt = Turn(int(model.dt)), model.least(dt)
         going = model.dt != STOP
         if not going:
             model.dt = model.least(model.stable_dt())
@@ -160,23 +168,30 @@ class Simulation:
             self._active.apply_and_publish()
         else:
             model.gauges.record(model.step)
-        if self._hook and self._hook(Boundary(model)):
+        if self._hook and self._hook(Boundary(model, self._turn)):
             self._hook_is_done = True
         if model.step and model.step % options.checkpoint_every == 0:
             self._save()
         return going
 
+    def _turn_due(self) -> Turn | None:
+        """The turn that rank 0 wants next, if this one is over."""
+        options, model = self._options, self.model
+        if options.turn is None or model.comm.rank or model.step % options.regrid_every:
+            return None
+        turn = (self._steered.timetable if self._steered else Timetable(options.turn)).turn_at(time.time())
+        return None if turn is self._turn else turn
+
     def _save(self) -> None:
         if directory := self._options.checkpoint_dir:
             checkpoint.save(Path(directory), self.model, self._steered.checkpoint() if self._steered else None)
 
-    def _switch(self, on: bool) -> None:
+    def _switch(self, turn: Turn) -> None:
         """Turn steering on or off. Off means ordinary memory too, as in a bare run."""
-        assert self._steered is not None
-        if on != (self._active is not None):
-            self.model.patches.change_memory(self._steered.memory if on else self._own_memory)
-            self._active = self._steered if on else None
-            self.model.comm.barrier()
+        self.model.patches.change_memory(self._memories[turn])
+        self._turn = self._next_turn = turn
+        self._active = self._steered if turn is Turn.STEERED else None
+        self.model.comm.barrier()
 
     def _summary(self, clock: _Clock) -> Summary:
         model = self.model
@@ -196,6 +211,6 @@ class Simulation:
             **asdict(Counts(*counts)),
             "volume": float(volume[0]),
         }
-        if self._options.alternate:
+        if self._options.alternate or (self._options.turn is not None and self._steered):
             summary |= {"steered_step_ms": clock.mean_ms(True), "bare_step_ms": clock.mean_ms(False)}
         return summary

@@ -14,10 +14,11 @@ from saltmarsh.coast import REGIONS
 from saltmarsh.comm import Communicator
 from saltmarsh.errors import SaltmarshError
 from saltmarsh.model import Model
-from saltmarsh.options import RING_STEPS, Options
+from saltmarsh.options import RING_STEPS, TURN_S_MAX, Options
 from saltmarsh.patches import STATIC, Memory
 from saltmarsh.quadtree import DOMAIN, FINEST, LEVELS
 from saltmarsh.stencil import VELOCITY_MAX
+from saltmarsh.turns import FOR_EVER, Timetable
 
 CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
 
@@ -106,10 +107,25 @@ class Steered:
             for name, (unit, low, high, doc) in _BREACH.items()
         }
         self._breach = steering.parameters("breach", effects=(), **params)
+        if model.options.turn is not None:
+            self._declare_turns(float(model.options.turn))
         self._declare_water_commands(model)
         self._declare_gauge_commands(model)
         steering.react("regrid", self._refine)
         self._show()
+
+    def _declare_turns(self, seconds: float) -> None:
+        self._turns = self._steering.parameters(
+            "turns",
+            seconds=Param(seconds, "s", low=0.0, high=TURN_S_MAX, doc="The length of a turn; 0 for no turns."),
+            until=Param(FOR_EVER, "s", low=0.0, doc="The Unix time from which steering stays on."),
+            control=Param(False, doc="Make the steered turns bare too, until then."),
+        )
+
+    @property
+    def timetable(self) -> Timetable:
+        """Only with --turn."""
+        return Timetable(*(self._turns[name] for name in Timetable._fields))
 
     def _declare_water_commands(self, model: Model) -> None:
         @self._water.command(effects=("regrid", "dt"))

@@ -48,7 +48,21 @@ def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_clu
     assert bench("check", record, "--", *replay, "--patches=256", status=1)[1]["wrong"] != "0"
 
 
-def test_overhead_times_a_steered_run_and_its_twin():
-    summary, _ = bench("overhead", *SMALL, *LIGHT, "--rate=60", "--clients=4")
-    assert [len(times) for times in summary["step_ms"].values()] == [1, 1]
-    assert summary["added_percent"]["mean"] > -100
+TURNS = ["turns", *SMALL[:-1], "--turns=2", "--turn=1", "--settle=0.1", "--rate=60"]
+
+
+def test_turns_gives_a_row_for_each_load(tmp_path):
+    summary, figures = bench(*TURNS, "--load=control", "--load=gather", "--keep", tmp_path / "kept")
+    control, gather = summary["rows"]
+    assert control["offered"] == 0 < gather["offered"]
+    assert len(control["turns_percent"]) == len(gather["turns_percent"]) == 2
+    assert figures["wrong"] == "0"
+    steps = [line.split() for line in (tmp_path / "kept" / "steps").read_text().splitlines()]
+    for row, expected in ((control, {"0"}), (gather, {"1"})):
+        assert {step[3] for step in steps for begin, end in row["spans"] if begin < float(step[1]) <= end} == expected
+
+
+def test_turns_measures_a_peer_too():
+    summary, figures = bench(*TURNS, "--system=in-band")
+    assert summary["rows"][0]["offered"] > 0
+    assert figures["wrong"] == "0"

@@ -1,7 +1,10 @@
 """The result is the same to the bit however the work is shared out."""
 
+import itertools
 import sys
+from unittest import mock
 
+import numpy as np
 import pytest
 
 from saltmarsh import launch, run
@@ -57,6 +60,24 @@ def test_alternating_gives_the_same_result_and_both_means(alone):
     summary = launch(small(ranks=2, steering=True, alternate=10))
     assert result(summary) == alone
     assert min(summary["steered_step_ms"], summary["bare_step_ms"]) > 0
+
+
+@pytest.mark.parametrize("steering", [True, False])
+def test_turns_switch_all_ranks_at_the_end_of_a_cycle_and_give_the_same_result(alone, steering):
+    seen = []
+
+    def watch(boundary):
+        bare = np.array([float(boundary.bare_turn)])
+        boundary.comm.sum(bare)
+        assert bare[0] in (0, 3)
+        if seen and seen[-1] != boundary.bare_turn:
+            assert (boundary.step - 1) % boundary.model.options.regrid_every == 0
+        seen.append(boundary.bare_turn)
+        assert boundary.step < 60 or len(set(seen)) == 2
+
+    clock = itertools.count()  # each rank's own, and only the one that decides reads it at the ends of cycles
+    with mock.patch("saltmarsh.simulation.time.time", lambda: next(clock)):
+        assert result(launch(small(ranks=3, steering=steering, turn=2.0), watch)) == alone
 
 
 def test_the_checksum_sees_the_seed_and_a_single_bit(alone):

@@ -23,7 +23,7 @@ from saltmarsh.options import Options, flag
 WAIT_S = 1800
 LINE_BYTES_MAX = 8 << 20
 _SHARED = ("ranks", "steps", "placement", "move_fraction", "upheaval_every", "upheaval_fraction", "upheaval_regrids")
-_SHARED_MODES = ("steering", "resume", "alternate", "checkpoint_every")
+_SHARED_MODES = ("steering", "resume", "alternate", "turn", "checkpoint_every")
 
 
 def link_token(options: Options) -> bytes:
