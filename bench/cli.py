@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import json
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -23,10 +24,15 @@ from bench.peers.sst import sst_system
 from bench.record import read_record
 from bench.setting import Setting, calibrate
 from bench.soak import soak
+from bench.stage.machine import Stage
+from bench.stage.part import play_part
+from bench.stage.phases import PHASES
 from bench.turns import LOADS, Plan, local_rows
 from bench.waits import Steps, Waits
 from bench.workload import MIXES, STORM_RATE, Load
 from livesteer import SteeringError
+from livesteer.launch.hosts import expand_hosts
+from livesteer.model.cluster import load_cluster
 
 SYSTEMS = {"livesteer": benchmark.livesteer_system, "in-band": inband_system, "sst": sst_system}
 COUNT = click.IntRange(1, 100_000)
@@ -73,19 +79,22 @@ load_options = options(
     click.option("--timeout", "timeout_s", type=POSITIVE, default=5.0, help="Seconds after which a query is lost."),
     click.option("--seed", type=click.IntRange(0), help="Fresh unless given."),
 )
-setting_options = options(
-    click.option("--step-ms", type=POSITIVE, default=25.0, help="The bare step time to calibrate --work to."),
-    click.option("--work", type=click.FloatRange(1, 1e6), help="Saltmarsh's --work, in place of calibrating."),
+solver_options = options(
     click.option("--placement", type=click.Choice(["spare", "shared"]), default="spare", help="Agents' cores."),
     click.option("--ownership", type=click.Choice(["curve", "scattered"]), default="curve"),
     click.option("--frames", type=click.Choice(["lent", "copied"]), default="lent"),
-    click.option("--gateways", type=COUNT, default=1),
-    click.option("--nodes", type=COUNT, default=4),
     click.option("--ranks-per-node", type=COUNT, default=4),
-    click.option("--patches", type=click.IntRange(32), default=7800),
-    click.option("--patch-size", type=COUNT, default=32),
     click.option("--regrid-every", type=COUNT, default=4),
     click.option("--upheaval-every", type=click.IntRange(0), default=0, help="Steps between upheavals; 0 for none."),
+)
+setting_options = options(
+    click.option("--step-ms", type=POSITIVE, default=25.0, help="The bare step time to calibrate --work to."),
+    click.option("--work", type=click.FloatRange(1, 1e6), help="Saltmarsh's --work, in place of calibrating."),
+    click.option("--gateways", type=COUNT, default=1),
+    click.option("--nodes", type=COUNT, default=4),
+    click.option("--patches", type=click.IntRange(32), default=7800),
+    click.option("--patch-size", type=COUNT, default=32),
+    solver_options,
 )
 duration_option = click.option(
     "--duration", "duration_s", type=POSITIVE, help="Seconds of load a round: 5, or 16 steps if longer."
@@ -272,3 +281,42 @@ def turns(names: list[str], system: str, out: Any, keep: Path | None, seed: int 
         if out:
             print(json.dumps(row | {"setting": dataclasses.asdict(setting)}), file=out, flush=True)
     _conclude([verdict], {"rows": rows, "setting": setting, "plan": plan}, added_percent=rows[-1]["added"])
+
+
+@main.command()
+@click.option("--dir", "run", type=FOLDER, required=True, help="From `livesteer init`. Only read, so it can be reused.")
+@click.option("--hosts", required=True, help="All machines, such as 'c[001-128],login1'. The last sends the load.")
+@click.option("--index", type=click.IntRange(0), required=True, help="This machine's place in --hosts, from 0.")
+@click.option("--out", type=FOLDER, required=True, help="For this machine's logs, and the client's results.")
+@click.option("--data", type=FOLDER, required=True, help="A local disk, for the command log and the loads' records.")
+@click.option("--phase", "names", type=click.Choice(PHASES), multiple=True, default=["standard", "waits"])
+@click.option("--duration", "duration_s", type=POSITIVE, default=30.0, help="Seconds of a phase that takes no turns.")
+@click.option("--ranks", type=COUNT, help="In all, in place of --ranks-per-node.")
+@click.option("--patches-per-rank", type=COUNT, default=488)
+@click.option("--patch-size", type=COUNT, default=36)
+@click.option("--work", type=click.FloatRange(1, 1e6), default=1.0, help="Saltmarsh's, to set the step time.")
+@click.option("--port", type=click.IntRange(1, 65_000), default=7100, help="It takes this port and a few after it.")
+@click.option("--seed", type=click.IntRange(0), help="Of the loads. Fresh unless given.")
+@solver_options
+@turn_options
+def stage(
+    run: Path, hosts: str, index: int, out: Path, data: Path, names: list[str], seed: int | None, **given: Any
+) -> None:
+    """Run on separate machines. Start this on each, with the same options but for --index, within ten minutes.
+
+    Each starts the roles that the run's folder gives its host. The last runs the phases, checks the replies, saves
+    results.jsonl as it goes and prints a table. Then all end. A phase is a load of `turns`, or one of waits,
+    upheavals and whole-gather, which keep steering on. Clocks must agree within about 50 ms.
+    """
+    cluster, machines, setting = load_cluster(run), expand_hosts(hosts, distinct=True), Setting(**_take(Setting, given))
+    if index >= len(machines):
+        raise click.UsageError(f"--index must be under {len(machines)}, the number of --hosts")
+    ranks = given["ranks"] or setting.ranks_per_node * len(cluster.nodes)
+    solver = setting.solver(0, patches=ranks * given["patches_per_rank"])
+    whole = Stage(cluster, machines, ranks, setting.placement, given["port"], solver)
+    own = {"seed": benchmark.fresh_seed() if seed is None else seed, "cycle": setting.regrid_every, "witness": True}
+    plan = Plan(**_take(Plan, given) | own, processes=max(1, min(8, len(os.sched_getaffinity(0)) - 1)))
+    if client := play_part(whole, index, run, data, out, plan, given["duration_s"], names):
+        report.print_stage(client.rows)
+        summary = {"ranks": ranks, "nodes": len(cluster.nodes), "plan": client.plan, "check": client.verdict.summary()}
+        _conclude([client.verdict], summary, phases=len(client.rows))

@@ -56,6 +56,7 @@ def added_time(turns: list[Kept | None]) -> dict[str, Any]:
     figure = interval(percents)
     return {
         "bare_ms": round(float(bare.mean()), 2),
+        "steered_ms": round(float(times[:, 1].mean()), 2),
         "added": figure["mean"],
         "within": round((figure["within"] or 0.0) * SHARED_TURN_FACTOR, 2),
         "turns_lost": len(turns) // 2 - len(trios),

@@ -70,16 +70,19 @@ class Gatherer:
             self.faults.append(f"the patches of step {chunks.step} don't tile the domain")
         self.whole.append({"bytes": size, "seconds": seconds, "resumed": chunks.resumed})
 
+    async def attempt(self, water: Any) -> None:
+        try:
+            await self.once(water)
+        except livesteer.SteeringError as error:
+            self.failures[f"gather {error.code}: {str(error)[:60]}"] += 1
+            await asyncio.sleep(RETRY_S)
+
     async def until(self, water: Any, end: float) -> None:
         """Back to back. The one that is under way at this Unix time is given up."""
         with suppress(TimeoutError):
             async with asyncio.timeout(end - time.time()):
                 while True:
-                    try:
-                        await self.once(water)
-                    except livesteer.SteeringError as error:
-                        self.failures[f"gather {error.code}: {str(error)[:60]}"] += 1
-                        await asyncio.sleep(RETRY_S)
+                    await self.attempt(water)
 
 
 @dataclass

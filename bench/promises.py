@@ -142,18 +142,20 @@ def _inflows(record: Record, answered: list[Asked]) -> Iterator[tuple[Asked, np.
     """Each query of `inflow`, with that field at its step, by block of the lattice.
 
     Values and regions come from what clients sent, and only their order and steps from the log. Anyone else's write
-    to `inflow` makes the whole field unknown (NaN), until the load's own `set` commands cover it again.
+    to `inflow` makes the whole field unknown (NaN), until `set` commands cover it again: the load's own, or one
+    that zeroes it all.
     """
     lattice = Lattice(record.header.grid)
     sent = {entries[0].index: ordered.order for ordered, entries in entries_of(record) if entries}
     pending = [entry for entry in reversed(record.logged) if entry.status == "applied"]
     inflow = np.zeros(lattice.shape)
+    clearing = {"field": "inflow", "value": 0.0, "region": list(record.header.grid.domain)}
     for asked in sorted((asked for asked in answered if asked.question.field == "inflow"), key=lambda a: a.step):
         while pending and pending[-1].step <= asked.step:
             entry = pending.pop()
             order = sent.get(entry.index)
             if order is None and entry.object == "water" and entry.args.get("field") == "inflow":
-                inflow[:] = np.nan
+                inflow[:] = 0 if entry.name == "set" and entry.args == clearing else np.nan
             elif order is not None and order.kind in ("add", "set"):
                 (i0, i1), (j0, j1) = (np.searchsorted(lattice.edges[axis], order.box[axis::2]) for axis in (0, 1))
                 inflow[j0:j1, i0:i1] = order.mark + (inflow[j0:j1, i0:i1] if order.kind == "add" else 0)

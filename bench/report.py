@@ -15,8 +15,8 @@ from rich.table import Table
 from rich.text import Text
 
 WAIT_COLUMNS = ("count", "failed", "p50_ms", "p90_ms", "p99_ms", "max_ms")
-TURN_COLUMNS = ("load", "bare_ms", "added", "within", "shown", "offered", "served", "stale", "served_p99")
-TURN_COLUMNS += ("refusal_p99", "ack_p99", "applied_p99", "applied", "gather_gb_s")
+TURN_COLUMNS = ("load", "bare_ms", "steered_ms", "added", "within", "shown", "offered", "served", "stale", "p99")
+TURN_COLUMNS += ("served_p99", "refusal_p99", "ack_p99", "applied_p99", "applied", "gather_gb_s")
 
 
 def print_table(heads: Iterable[str], rows: Iterable[Iterable[Any]]) -> None:
@@ -79,6 +79,24 @@ def print_turns(row: dict[str, Any], heading: bool) -> None:
     cells = ["-" if row.get(name) is None else row[name] for name in TURN_COLUMNS]
     for line in [TURN_COLUMNS] * heading + [cells]:
         print(*(f"{cell!s:>{max(len(name), 8)}}" for name, cell in zip(TURN_COLUMNS, line, strict=True)), flush=True)
+
+
+def print_stage(rows: list[dict[str, Any]]) -> None:
+    """What `print_turns` has left out."""
+    lines = []
+    for row in rows:
+        steered, bare = (row["cpu_percent"].get(kind, {}) for kind in ("steered", "bare"))
+        for name, figures in steered.items():
+            idle = bare.get(name, dict.fromkeys(figures, "-"))
+            lines.append([row["load"], name, *figures.values(), *idle.values(), row["memory_mb"].get(name, "-")])
+    print_table(["load", "CPU, % of a core", "median", "most", "bare median", "bare most", "most MB"], lines)
+    for row in rows:
+        if after := row.get("waits", {}).get("waits", {}).get("after upheaval"):
+            print(f"{row['load']}: in the second after an upheaval, the p99 was {after['p99_ms']:.1f} ms")
+        for gather in row.get("gathers", ()):
+            print(f"{row['load']}: {gather['bytes'] / 1e9:.2f} GB in {gather['seconds']:.1f} s")
+        for cause, count in row["failures"].items():
+            print(f"{row['load']}: failed {count} times: {cause}")
 
 
 def print_last_lines(summary: dict[str, Any], **figures: float) -> None:

@@ -115,7 +115,7 @@ def _p99_ms(waits: list[float]) -> float | None:
     return round(percentile(waits, 0.99) * 1e3, 1) if waits else None
 
 
-def _service(record: Record, steps: Steps, kept: list[Kept], gatherer: Gatherer) -> dict[str, Any]:
+def service(record: Record, steps: Steps, kept: list[Kept], gatherer: Gatherer) -> dict[str, Any]:
     """Of what was due in the kept spans. Served means whole and fresh. A runaway counts only among the refusals."""
 
     def inside(at: float | None) -> bool:
@@ -131,6 +131,8 @@ def _service(record: Record, steps: Steps, kept: list[Kept], gatherer: Gatherer)
         "offered": round(len(queries) / seconds, 1),
         "served": round(len(served) / seconds, 1),
         "stale": waits.failures["stale"],
+        "p50": round(percentile(queries, 0.5) * 1e3, 1) if queries else None,
+        "p99": _p99_ms(queries),
         "served_p99": _p99_ms(served),
         "refusal_p99": _p99_ms([it.done - it.sent for it in asked if it.status == "overloaded"]),
         "late_send_p99": _p99_ms(waits.by_kind["late send"]),
@@ -153,7 +155,7 @@ def take_turns(
     steered, bare = ([turn for turn in some if turn] for some in (turns[1::2], turns[::2]))
     row = {"load": name, "seed": plan.seed, "turn_s": plan.turn_s} | added_time(turns)
     row["shown"] = round(statistics.fmean(conductor.shown) * 100, 1) if conductor.shown else None
-    row |= _service(record, steps, steered, conductor.gatherer)
+    row |= service(record, steps, steered, conductor.gatherer)
     row |= {"spans": [(it.begin, it.end) for it in steered], "bare_spans": [(it.begin, it.end) for it in bare]}
     verdict = check(record)
     verdict.faults += conductor.gatherer.faults
