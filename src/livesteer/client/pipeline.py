@@ -6,6 +6,7 @@ whichever gateways the copies pass through, and this file only has to see that e
 - An Ack or a final Failure settles a command.
 - After any other Failure, or a move to another gateway, the unsettled commands are sent again from the oldest.
 - Overloaded cuts the number of commands in flight, and acks raise it again, so a refused burst isn't resent whole.
+  For a while after it, a command that is near its deadline is refused here, since a gateway may keep it waiting.
 - A command whose deadline passes is in doubt. Its caller gets Unavailable with the ticket, it is still sent until it
   is settled, and no new command is sent before then.
 - If every copy of the oldest command was turned away at the door, none can reach the log, so it may be refused here.
@@ -22,7 +23,7 @@ from collections.abc import Callable, Coroutine
 from itertools import islice
 from typing import TYPE_CHECKING, Any
 
-from livesteer.model.entries import Blob
+from livesteer.model.entries import WAIT_FOR_TURN_S, Blob
 from livesteer.model.errors import Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api
 from livesteer.wire.link import Link
@@ -34,7 +35,8 @@ WAITING_MAX = 65536
 WAITING_BYTES_MAX = 1 << 30
 FLIGHT_BYTES_MAX = 8 << 20
 OVERDUE_S = 1.0
-ANSWER_S = 0.15  # under overload, a command with less time left is refused, not sent and left in doubt
+# Under overload, a command with less time left is refused, not sent and left in doubt.
+ANSWER_S = WAIT_FOR_TURN_S + 0.15
 FORGOTTEN = "forgotten"  # the code of a Failure from a log that no longer knows this client
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
 
@@ -71,7 +73,7 @@ class Pipeline:
         self._progress_at = 0.0
         self._window = api.PIPELINE_MAX
         self._overload: Overloaded | None = None  # the last that cut the window
-        self._calm_at = 0.0  # a command that is due before this has no time to outlast it
+        self._calm_at = 0.0  # when it asked to be tried again
 
     @property
     def busy(self) -> bool:
@@ -109,10 +111,11 @@ class Pipeline:
         link, flight = self._session.gateways.link, self._flight
         while self._waiting:
             order = self._waiting[0]
-            if self._overload and order.deadline < self._calm_at and self._window < api.PIPELINE_MAX:
+            if self._overload and self._is_too_late(order):
                 self._expire(order, self._overload)
             if not order.acked.done():
                 blocked = self._retry_at is not None or (flight and flight[0].acked.done())
+                blocked = blocked or (flight and flight[-1].link is None and not flight[-1].settled.is_set())
                 blocked = blocked or self._session.gateways.welcome is self._outdated
                 full = len(flight) >= self._window or self._flight_bytes > FLIGHT_BYTES_MAX
                 if link is None or blocked or full or (order.upload and not order.upload.done()):
@@ -133,8 +136,13 @@ class Pipeline:
             return
         self._retry_at, self._progress_at = None, self._session.loop.time()
         for order in list(islice(self._flight, self._window)):
-            if order.link is not link and not order.settled.is_set():
-                self._send(order, link)
+            if order.link is link or order.settled.is_set():
+                continue
+            if self._overload and not order.live_copies and self._is_too_late(order):
+                if order is self._flight[0]:
+                    self._refuse_oldest(order.setback or self._overload)
+                break
+            self._send(order, link)
         self.pump()
 
     def receive(self, link: Link, response: Any) -> None:
@@ -189,6 +197,12 @@ class Pipeline:
             else:
                 self._settle(order, type(error)(str(error)))
 
+    def _is_too_late(self, order: Order) -> bool:
+        """Whether a gateway that was overloaded just now may not answer by the command's deadline."""
+        now = self._session.loop.time()
+        lately = self._window < api.PIPELINE_MAX and now < self._calm_at + OVERDUE_S
+        return lately and order.deadline < max(now, self._calm_at) + ANSWER_S
+
     def _launch(self, order: Order, link: Link) -> None:
         session, submit = self._session, order.submit
         if not self._name:
@@ -218,7 +232,7 @@ class Pipeline:
             order.setback = error
         if isinstance(error, Overloaded):
             self._window, self._overload = 1, error
-            self._calm_at = self._session.loop.time() + min(error.retry_after, OVERDUE_S) + ANSWER_S
+            self._calm_at = self._session.loop.time() + min(error.retry_after, OVERDUE_S)
         if order is not self._flight[0]:
             return
         now, wait_s = self._session.loop.time(), max(self._retry_s, getattr(error, "retry_after", 0.0))

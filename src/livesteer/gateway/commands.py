@@ -1,4 +1,4 @@
-"""Checks commands and hands them to the log, in the order in which they came. An ack is the log's answer."""
+"""Checks commands and hands them to the log, each caller's in order. An ack is the log's answer."""
 
 from __future__ import annotations
 
@@ -14,6 +14,7 @@ from livesteer import commands
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.turnstile import Entrant, Turnstile
 from livesteer.log import Refusal, Refused, Submission
 from livesteer.model.entries import ENTRY_BYTES_MAX, Blob, Command
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
@@ -24,9 +25,6 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 CLIENT_ID_MAX = 128
-UNSAVED_ALLOWED = 64  # beyond this, a caller may queue only as many as have lately been applied for it
-_ALLOWED_IN_A_STORM = 2
-_LATELY_S, _LATELY_STEPS = 0.5, 3
 
 
 class Commands:
@@ -34,8 +32,8 @@ class Commands:
         # Raises unless the blob is safely stored and fits the command.
         self.vouch: Callable[[ObjectSpec, str, dict, Blob], None] = _no_blobs
         self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
-        self._loop = asyncio.get_running_loop()
-        self._committing = 0
+        self._turnstile = Turnstile(log, picture)
+        recorder.on_poke = self._turnstile.log_changed
         self._refresh: asyncio.Future[None] | None = None
 
     def submit(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
@@ -45,7 +43,6 @@ class Commands:
         if not 0 < len(request.client) <= CLIENT_ID_MAX or not 0 < request.seq < 2**53 or request.born < 0:
             raise BadRequest(f"a command needs a client id of up to {CLIENT_ID_MAX} characters, and a number from 1")
         self._check_log(request)
-        self._check_share(caller)
         body, refusal = None, None
         try:
             if request.void:
@@ -54,12 +51,25 @@ class Commands:
         except (BadRequest, Overloaded) as error:
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
         content = (request.object, request.command, request.args, request.incarnation, request.blob)
-        digest = blake2b(codec.encode(content), digest_size=16).digest()
+        encoded = codec.encode(content)
+        digest, size = blake2b(encoded, digest_size=16).digest(), len(encoded) + len(body or b"")
         client = f"{len(caller.user)}:{caller.user}:{request.client}"
-        logged = self._log.submit(Submission(client, request.born, request.seq, digest, body, refusal))
-        caller.committing += 1
-        self._committing += 1
-        logged.add_done_callback(partial(self._answer, caller, request.id, respond))
+        submission = Submission(client, request.born, request.seq, digest, body, refusal)
+
+        def refuse(error: SteeringError) -> None:
+            respond(api.Failure.of(request.id, error))
+
+        def enter() -> asyncio.Future[int] | None:
+            try:
+                self._check_log(request)
+            except Unavailable as error:
+                refuse(error)
+                return None
+            logged = self._log.submit(submission)
+            logged.add_done_callback(partial(self._answer, request.id, respond))
+            return logged
+
+        self._turnstile.offer(caller, Entrant(enter, refuse, size))
 
     def _check_log(self, request: api.Submit) -> None:
         """A log that is behind the tree or a client would give an index out twice."""
@@ -73,20 +83,6 @@ class Commands:
                 self._refresh = asyncio.ensure_future(log.refresh())
                 self._refresh.add_done_callback(lambda done: done.cancelled() or done.exception())
             raise Unavailable(f"this gateway's log ends at command {log.head}, and the run is further on")
-
-    def _check_share(self, caller: Caller) -> None:
-        """Commands apply in log order, so one caller's backlog would be everybody's wait."""
-        now, unsaved, saved_at = self._loop.time(), caller.unsaved, caller.saved_at
-        while unsaved and unsaved[0] <= self._log.saved:
-            unsaved.popleft()
-            saved_at.append(now)
-        step_s = self._picture.vitals.step_s
-        while saved_at and saved_at[0] < now - max(_LATELY_S, _LATELY_STEPS * step_s):
-            saved_at.popleft()
-        backlog = self._log.head + self._committing - self._log.saved
-        allowed = UNSAVED_ALLOWED if backlog < 2 * UNSAVED_ALLOWED else _ALLOWED_IN_A_STORM
-        if len(unsaved) + caller.committing >= allowed + len(saved_at) and not self._log.sealed:
-            raise Overloaded("many of this client's commands are still waiting to apply", max(step_s, 0.02))
 
     def _body(self, caller: Caller, request: api.Submit) -> bytes:
         if self._log.sealed:
@@ -108,13 +104,11 @@ class Commands:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
         return body
 
-    def _answer(self, caller: Caller, id: int, respond: Respond, logged: asyncio.Future[int]) -> None:
-        caller.committing -= 1
-        self._committing -= 1
+    def _answer(self, id: int, respond: Respond, logged: asyncio.Future[int]) -> None:
         error = Unavailable("the gateway is closing") if logged.cancelled() else logged.exception()
         self._counters["commands_refused" if error else "commands_acked"] += 1
         if error is None:
-            caller.unsaved.append(logged.result())
+            self._recorder.adopt(logged.result())
             respond(api.Ack(id, logged.result()))
         elif isinstance(error, Refused):
             respond(api.Failure(id, error.code, error.message, error.retry_after_s, final=True))

@@ -29,7 +29,7 @@ if TYPE_CHECKING:
 
 AWAITING_MAX = 65536
 _BATCH_MAX = 2048
-_DEFER_S, _RETRY_S = 0.1, 0.02
+_DEFER_S_MIN, _DEFER_S_MAX, _RETRY_S = 0.1, 0.25, 0.02
 logger = logging.getLogger(__name__)
 
 
@@ -56,12 +56,15 @@ async def ask_nodes(fanout: Fanout, attempt: int, path: str, args: dict[str, Any
 class Recorder:
     def __init__(self, log: CommandLog, picture: Picture, fanout: Fanout, patience_s: float, alone: bool) -> None:
         self.broken = ""  # why the log can't be trusted
+        self.on_poke: Callable[[], None] = lambda: None
         self._log, self._picture, self._fanout = log, picture, fanout
         self._patience_s, self._alone = patience_s, alone
         self._loop = asyncio.get_running_loop()
-        self._wake, self._wanted = asyncio.Event(), asyncio.Event()
+        self._wake = asyncio.Event()
         self._changed: asyncio.Future[None] = self._loop.create_future()
         self._by_index: dict[int, asyncio.Future[None]] = {}  # of entries in the log that are not saved yet
+        self._own: set[int] = set()  # those of them that were acked here
+        self._deferred = (0, 0.0)  # an applied index, and until when it is left to another gateway
         self._awaiting = self._told = 0
         self._task = self._loop.create_task(self._work())
 
@@ -82,6 +85,13 @@ class Recorder:
             self._told = saved
             for index in [index for index in self._by_index if over or index <= saved]:
                 self._by_index.pop(index).set_result(None)
+            self._own = {index for index in self._own if index > saved}
+        self.on_poke()
+
+    def adopt(self, index: int) -> None:
+        """This gateway has acked the entry."""
+        if index > self._log.saved:
+            self._own.add(index)
 
     def close(self) -> None:
         self._task.cancel()
@@ -91,7 +101,6 @@ class Recorder:
         if self._awaiting >= AWAITING_MAX:
             raise Overloaded("too many requests are waiting on this gateway", 1.0)
         self._awaiting += 1
-        self._wanted.set()
         try:
             while not condition():
                 if index is not None and index not in self._by_index:
@@ -143,16 +152,25 @@ class Recorder:
         await self._check_against_tree()
         if self.broken or attempt != log.attempt:
             return True
-        if vitals.applied > log.saved and not self._alone and not self._awaiting:
-            self._wanted.clear()
-            with contextlib.suppress(TimeoutError):  # a gateway whose client is waiting will save it sooner
-                await asyncio.wait_for(self._wanted.wait(), _DEFER_S)
         if vitals.applied > log.saved:
+            if not self._is_my_turn(vitals):
+                return True
             await self._save(attempt, log.saved, min(vitals.applied, log.saved + _BATCH_MAX))
             return log.saved >= vitals.applied
         if vitals.ended and not log.sealed:
             await log.seal(attempt)
         return True
+
+    def _is_my_turn(self, vitals: tree.Vitals) -> bool:
+        """Asking wakes every agent, so the others give the gateway that acked a batch's last entry time to do it."""
+        if self._alone or vitals.ended or vitals.applied in self._own:
+            return True
+        now = self._loop.time()
+        if self._deferred[0] <= self._log.saved:
+            defer_s = min(max(vitals.step_s / 2, _DEFER_S_MIN), _DEFER_S_MAX)
+            self._deferred = (vitals.applied, now + defer_s - 0.002)
+            self._loop.call_later(defer_s, self._wake.set)
+        return now >= self._deferred[1]
 
     async def _check_against_tree(self) -> None:
         log, attempt, vitals = self._log, self._picture.attempt, self._picture.vitals

@@ -14,6 +14,7 @@ from msgspec import Struct
 
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet; ranks remember twice as many outcomes
+WAIT_FOR_TURN_S = 0.25  # the longest that a gateway keeps a command out of the log before it refuses it
 
 
 class Blob(Struct, frozen=True):

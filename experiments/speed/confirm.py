@@ -1,0 +1,88 @@
+"""How long commands take to be confirmed, on a small local cluster: `python -m experiments.speed.confirm --help`.
+
+Forty clients send the benchmark's commands, and one more sets a parameter every 0.3 s. The nodes take the last cores,
+one each, so several ranks can share one. With `--uneven`, the first node has two, and reaches each ballot early.
+"""
+
+from __future__ import annotations
+
+import math
+import os
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import click
+import numpy as np
+import psutil
+
+from bench.load import run_load
+from bench.overload import Bystander, _repeating
+from bench.record import Header
+from bench.waits import Steps
+from bench.workload import Load
+from livesteer.launch import LocalCluster, Pins
+
+
+def _spread(waits: list[float]) -> str:
+    return "/".join(f"{it * 1e3:.0f}" for it in np.percentile(waits or [math.nan], [50, 90, 99], method="higher"))
+
+
+@click.command()
+@click.option("--nodes", default=3)
+@click.option("--ranks-per-node", default=4)
+@click.option("--work", default=8.0)
+@click.option("--gateways", default=1)
+@click.option("--shared/--spare", default=True, help="Whether agents run on their ranks' cores.")
+@click.option("--uneven", is_flag=True)
+@click.option("--mix", type=click.Choice(["standard", "storm"]), default="standard")
+@click.option("--command-rate", default=4.0)
+@click.option("--rate", default=20.0, help="Queries a second.")
+@click.option("--duration", default=30.0)
+@click.option("--seed", default=1)
+def main(
+    nodes: int, ranks_per_node: int, work: float, gateways: int, shared: bool, uneven: bool, **load: float
+) -> None:
+    usable, ranks = sorted(os.sched_getaffinity(0)), nodes * ranks_per_node
+    taken = usable[-nodes - uneven :]
+    cores = np.repeat(taken[-nodes:], ranks_per_node).tolist()
+    cores[:ranks_per_node:2] = [taken[0]] * len(cores[:ranks_per_node:2])
+    os.sched_setaffinity(0, set(usable) - set(taken))
+    given = Load(duration_s=load.pop("duration"), processes=2, **load)
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = Path(scratch)
+        options = f"--patches {488 * ranks} --work {work} --step-log {folder / 'steps'}".split()
+        pins = Pins(ranks=cores, agents="ranks" if shared else ())
+        size = {"nodes": nodes, "ranks": ranks, "gateways": gateways, "settings": {"shared_cores": shared}}
+        with (
+            LocalCluster(folder, saltmarsh=options, pins=pins, keep_checkpoints=False, **size) as cluster,
+            cluster.connect() as run,
+        ):
+            bystander, agent, used = Bystander(run), psutil.Process(cluster.pid("agent1")), []
+
+            def meanwhile(header: Header) -> None:
+                with _repeating(bystander.command if given.mix == "storm" else lambda: None, 0.3):
+                    for moment in header.measured:
+                        time.sleep(max(moment - time.time(), 0.0))
+                        used.append([agent.num_ctx_switches().voluntary, sum(agent.cpu_times()[:2])])
+                run.set_budget(1.0)  # to clear the backlog
+
+            record = run_load(cluster.connection, given, folder / "load", meanwhile=meanwhile)
+        steps, (begin, end) = Steps.read(folder / "steps"), record.header.measured
+    ordered = [it for it in record.ordered if begin <= it.due < end]
+    confirmed = [it for it in record.ordered if it.confirmed and begin <= it.confirmed < end]
+    wakes, cpu_s = np.diff(used, axis=0)[0] / (end - begin)
+    print(f"step {steps.mean_ms(*steps.between(begin, end)):.0f} ms; {dict(Counter(it.status for it in ordered))}")
+    print(f"confirmed {len(confirmed) / (end - begin):.0f}/s; an agent woke {wakes:.1f}/s, for {cpu_s:.2%} of a core")
+    print("p50/p90/p99, ms: ack", _spread([it.acked - it.due for it in ordered if it.acked]), end="; ")
+    print("confirmed", _spread([it.confirmed - it.due for it in confirmed]), end="; ")
+    print("after its step", _spread([it.confirmed - np.interp(it.step, steps.step, steps.time) for it in confirmed]))
+    boundaries = [it.step - int(np.interp(it.acked, steps.time, steps.step)) for it in confirmed]
+    print("boundaries from ack to applying:", dict(sorted(Counter(boundaries).most_common(8))))
+    if bystander.acks:
+        print("the bystander: ack", _spread(bystander.acks), "confirmed", _spread(bystander.applied))
+
+
+if __name__ == "__main__":
+    main()

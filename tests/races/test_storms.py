@@ -1,0 +1,96 @@
+"""More commands than the ranks can apply, on virtual time."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from livesteer.gateway.turnstile import CALM_OPEN
+from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
+from livesteer.model.errors import Overloaded
+from tests.races.support import acked, outcome
+from tests.races.test_commands import Heavy
+from tests.simulator.checks import logged
+from tests.simulator.toy import Knobbed
+
+COST_S = 2e-4  # the budget pays for about six a step
+
+
+def storm(user, depth, timeout_s=60.0):
+    """Keep `depth` commands unanswered. Returns the counts of how they ended, and a function that stops."""
+    ends, going = Counter(), [True]
+
+    async def press():
+        while going:
+            try:
+                await user.run["row"].toil(cpu_s=COST_S, timeout=timeout_s)
+                ends["acked"] += 1
+            except Overloaded:
+                ends["refused"] += 1
+                await asyncio.sleep(0.05)
+
+    tasks = [user.ready().process.create_task(press()) for _ in range(depth)]
+
+    def stop():
+        going.clear()
+        user.world.until(lambda: all(task.done() for task in tasks), "the storm has not ended", 60)
+        for task in tasks:
+            task.result()
+
+    return ends, stop
+
+
+@pytest.mark.parametrize("gateways", [1, 3])
+def test_a_storm_delays_a_modest_client_by_only_a_few_steps(boot, gateways):
+    world = boot(toy=Heavy, gateways=gateways)
+    modest = world.user("ann").ready()
+    storms = [storm(world.user(f"stormer{n}", (n % gateways,)), depth=3 + 5 * n) for n in range(6)]
+    world.run(3)
+    before = [ends["acked"] for ends, _ in storms]
+    for _ in range(10):
+        step, sent = world.job.step, modest.send()
+        assert outcome(world, sent).step <= step + 5
+        assert sent.acked_at - sent.began < world.shape.step_s / 2
+        world.run(0.2)
+    served = [ends["acked"] - count for (ends, _), count in zip(storms, before, strict=True)]
+    assert min(served) > max(served) / (1.5 if gateways == 1 else 3) > 10
+    for _, stop in storms:
+        stop()
+
+
+def test_stormers_with_short_deadlines_are_refused_and_not_left_in_doubt(boot):
+    world = boot(toy=Heavy)
+    storms = [storm(world.user(f"stormer{n}"), depth=60, timeout_s=1.0) for n in range(4)]
+    world.run(5)
+    for _, stop in storms:
+        stop()
+    ends = sum((ends for ends, _ in storms), Counter())
+    assert ends["refused"] > 100 and ends["acked"] == len(logged(world)) > 300
+
+
+def test_a_pipeline_longer_than_the_logs_backlog_applies_whole_and_in_order(boot):
+    world = boot(toy=Knobbed, step_s=1.0, nodes=1, ranks=1, stations=1)
+    count = 3 * BACKLOG_MAX
+
+    async def send_all(run):
+        tickets = await asyncio.gather(*[run["knobs"].set(gain=number, timeout=50) for number in range(count)])
+        return tickets, await tickets[-1].wait(5)
+
+    tickets, last = world.user("ann").call(send_all)
+    assert [it.index for it in tickets] == list(range(1, count + 1)) and last.status == "applied"
+
+
+def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot):
+    world = boot()
+    pressing, modest = world.user("ann").ready(), world.user("bob").ready()
+    thaw = world.freeze("rank0")
+    flood = [pressing.send(timeout_s=1.5) for _ in range(CALM_OPEN + 20)]
+    world.run(2)
+    assert [bool(it.index) for it in flood] == [True] * CALM_OPEN + [False] * 20
+    assert all(isinstance(it.error, Overloaded) for it in flood[CALM_OPEN:])
+    sent = acked(world, modest.send())
+    assert sent.acked_at - sent.began < WAIT_FOR_TURN_S / 10
+    thaw()
+    outcome(world, sent)
