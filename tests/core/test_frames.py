@@ -64,7 +64,7 @@ def keep_every_step(monkeypatch):
 
 
 def field(frame, name):
-    return frame.parts(KEY)[0].fields[name]
+    return frame.pieces(KEY).parts[0].fields[name]
 
 
 def test_a_kept_frame_never_changes_and_an_overwritten_one_says_so(tmp_path):
@@ -205,5 +205,5 @@ def test_a_static_field_is_scanned_again_only_after_it_changes(tmp_path, monkeyp
         frame = scene.advance()
         partial, _ = view.answer(frame.pieces(KEY), args)
         assert view.finish(spec, [partial], args, True)["plain"] == scene.water["bed"].sum()
-        assert frame.frames[0].touched
+        assert len(frame.reads)
     assert scans == [1, 3, 6, 9, 12]

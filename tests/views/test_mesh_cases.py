@@ -99,7 +99,7 @@ def test_a_sum_that_overflows_says_so():
 def test_a_maximum_reads_only_patches_that_could_win(monkeypatch):
     spec, [part] = plain(128, 4, 1)
     read, measure = [], reductions._Scan._measure
-    monkeypatch.setattr(reductions._Scan, "_measure", lambda scan, chosen: (read.extend(chosen), measure(scan, chosen)))
+    monkeypatch.setattr(reductions._Scan, "_measure", lambda scan, chosen: read.extend(chosen) or measure(scan, chosen))
     for values, position in [(part.fields["level"], [127.5, 127.5]), (part.fields["level"] * 0, [0.5, 0.5])]:
         bounded = replace(part, fields={"level": values}, bounds={"level": (None, values.max((1, 2)))})
         assert ask(on_nodes(spec, [bounded], 1), "max", field="level")["position"] == position

@@ -36,9 +36,10 @@ class Answerer:
 
     def pin(self, asks: list[tree.Ask]) -> None:
         """Keep the frames of questions that have been too slow for one before."""
-        lease_s = max(_PIN_S_MIN, _PIN_COSTS * sum(ask.cost_s for ask in asks))
+        lease_s = 0.0
         for ask in asks:
             if ask.pin and (frame := self._frames.frame(ask.attempt, ask.serial)):
+                lease_s = lease_s or max(_PIN_S_MIN, _PIN_COSTS * sum([it.cost_s for it in asks]))
                 frame.pin(ask.key, min(lease_s, ask.timeout_s))
 
     def answer(self, ask: tree.Ask) -> None:
@@ -61,10 +62,10 @@ class Answerer:
             else:
                 raise FrameLost
             if partial is not None:
-                data = codec.encode(partial)
+                data = partial if type(partial) is Raw else Raw(codec.encode(partial))
                 if len(data) > PARTIAL_BYTES_MAX:
                     raise ValueError(f"its answer of {len(data)} bytes is over the limit of {PARTIAL_BYTES_MAX}")
-                part.partials = [Raw(data)]
+                part.partials = [data]
         except FrameLost:
             part.lost = True
         except Exception as error:

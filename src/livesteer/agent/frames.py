@@ -10,13 +10,11 @@ from pathlib import Path
 from time import monotonic
 from typing import Any
 
+from livesteer.agent.pieces import read_pieces
 from livesteer.frames import control
 from livesteer.frames.control import Ref
-from livesteer.frames.fence import fence
-from livesteer.frames.reader import LazyBounds, LazyFields, RankFrame, RankReader
+from livesteer.frames.reader import Contents, RankFrame, RankReader, Reads
 from livesteer.model import bits, cover
-from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows
-from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import codec, tree
 
@@ -28,42 +26,54 @@ _REMOVED = (
 logger = logging.getLogger(__name__)
 
 
+class Inventory:
+    """What the frames of a node share, until some rank's declarations or tables change."""
+
+    __slots__ = ("contents", "counts", "covers", "objects", "ranks", "specs")
+
+    def __init__(self, contents: list[Contents]) -> None:
+        self.contents = contents
+        self.ranks = bits.pack(bits.of([it.rank for it in contents]))
+        catalogues = dict.fromkeys([it.catalogue for it in contents])
+        self.objects = list(dict.fromkeys([spec for catalogue in catalogues for spec in catalogue]))
+        self.specs: dict[str, ObjectSpec] = {spec.key: spec for spec in map(decode_spec, self.objects)}
+        self.covers: dict[str, bytes] | None = None
+        self.counts: dict[str, int] = {}
+
+
 class NodeFrame:
     """It covers the ranks whose frames could be read, which need not be all of the node's."""
 
-    def __init__(self, serial: int, frames: list[RankFrame], latest: dict[str, Any]) -> None:
+    __slots__ = ("_latest", "_pieces", "frames", "inventory", "mark", "objects", "ranks", "reads", "specs")
+
+    def __init__(self, serial: int, frames: list[RankFrame], inventory: Inventory, latest: dict[str, Any]) -> None:
         head = frames[0].head
         self.mark = tree.Mark(serial, head.step, head.time, head.index)
-        self.frames = frames
-        self.ranks = bits.pack(bits.of(frame.reader.rank for frame in frames))
-        self.objects = list(dict.fromkeys(spec for frame in frames for spec in frame.catalogue))
-        self.specs: dict[str, ObjectSpec] = {spec.key: spec for spec in map(decode_spec, self.objects)}
+        self.frames, self.inventory, self.reads = frames, inventory, Reads()
+        self.ranks, self.objects, self.specs = inventory.ranks, inventory.objects, inventory.specs
         self._pieces: dict[str, Any] = {}
         self._latest = latest
 
-    def parts(self, key: str) -> list[Part]:
-        return [_part(frame, key) for frame in self.frames if key in frame.tables]
-
     def pieces(self, key: str) -> Any:
         """The object's pieces on this node, or None if no rank here has the object."""
-        if key not in self._pieces and key in self.specs:
-            made = make_pieces(self.specs[key], self.parts(key), self.mark.step, self.mark.time, self._latest.get(key))
-            self._pieces[key] = self._latest[key] = made
-        return self._pieces.get(key)
+        pieces = self._pieces.get(key)
+        if pieces is None and key in self.specs:
+            pieces = read_pieces(self.specs[key], self.frames, self.reads, self.mark, self._latest.get(key))
+            self._pieces[key] = self._latest[key] = pieces
+        return pieces
 
     def intact(self) -> bool:
         """Whether all that has been read from this frame so far was unchanged when it was read."""
-        fence()
-        return all(frame.reader.intact(frame.touched) for frame in self.frames)
+        return self.reads.intact()
 
     def refs(self, key: str, fields: list[str] | None = None) -> list[tuple[RankReader, Ref]]:
         return [
             (frame.reader, ref)
             for frame in self.frames
-            if key in frame.tables
-            for name, refs in frame.share(key).fields.items()
+            if key in frame.contents.tables
+            for name in frame.share(key).fields
             if fields is None or name in fields
-            for ref in refs
+            for ref in frame.refs(key, name)
         ]
 
     def pin(self, key: str, lease_s: float, fields: list[str] | None = None) -> None:
@@ -85,6 +95,7 @@ class NodeFrames:
         self._frames: dict[int, NodeFrame] = {}
         self._latest: dict[str, Any] = {}
         self._routing: dict[str, tuple[list[Any], bytes, int]] = {}
+        self._inventory = Inventory([])
 
     def scan(self) -> None:
         try:
@@ -107,7 +118,7 @@ class NodeFrames:
         """Let go of attempts before this one, even if it has no rank here. The next scan removes their files."""
         if attempt > self.attempt:
             self.attempt, self.readers, self.ranks = attempt, [], b""
-            self._frames, self._latest, self._routing = {}, {}, {}
+            self._frames, self._latest, self._routing, self._inventory = {}, {}, {}, Inventory([])
 
     def least(self, word: int) -> int:
         return min([reader.ints[word] for reader in self.readers], default=0)
@@ -122,11 +133,17 @@ class NodeFrames:
             return self._frames[serial]
         if not self._frames:
             self.scan()
-        whole = self.least(control.NEWEST) >= serial
-        frames = [frame for reader in self.readers if (frame := reader.frame(serial))]
+        whole, frames, contents = True, [], []
+        for reader in self.readers:
+            whole &= reader.ints[control.NEWEST] >= serial
+            if frame := reader.frame(serial):
+                frames.append(frame)
+                contents.append(frame.contents)
         if not frames or attempt != self.attempt:
             return None
-        made = NodeFrame(serial, frames, self._latest)
+        if contents != self._inventory.contents:
+            self._inventory = Inventory(contents)
+        made = NodeFrame(serial, frames, self._inventory, self._latest)
         if whole:
             self._frames[serial] = made
             if len(self._frames) > control.FRAME_RING:
@@ -139,9 +156,17 @@ class NodeFrames:
 
     def summary(self, frame: NodeFrame) -> tree.Summary:
         """Covers are worked out again only when a table has changed, so a quiet frame costs next to nothing."""
+        inventory = frame.inventory
+        if inventory.covers is None:
+            self._route(frame)
+            inventory.covers = {key: it[1] for key, it in self._routing.items()}
+            inventory.counts = {key: it[2] for key, it in self._routing.items()}
+        return tree.Summary(frame.mark, frame.ranks, inventory.covers, inventory.counts)
+
+    def _route(self, frame: NodeFrame) -> None:
         routing = {}
         for key in frame.specs:
-            tables = [it.tables.get(key) for it in frame.frames]
+            tables = [it.tables.get(key) for it in frame.inventory.contents]
             if key not in self._routing or self._routing[key][0] != tables:
                 try:
                     pieces = frame.pieces(key)
@@ -152,8 +177,6 @@ class NodeFrames:
         self._routing = routing
         for key in self._latest.keys() - routing.keys():
             del self._latest[key]
-        covers = {key: it[1] for key, it in routing.items()}
-        return tree.Summary(frame.mark, frame.ranks, covers, {key: it[2] for key, it in routing.items()})
 
     def _adopt(self, attempt: int, rank: int) -> None:
         path = self._folder / f"rank-{attempt}-{rank}"
@@ -162,14 +185,3 @@ class NodeFrames:
         self.readers = sorted([*self.readers, RankReader(path, rank)], key=lambda reader: reader.rank)
         self.ranks = bits.pack(bits.of(reader.rank for reader in self.readers))
         self._frames.clear()
-
-
-def _part(frame: RankFrame, key: str) -> Part:
-    rank, table = frame.reader.rank, frame.tables[key]
-    fields: Any = LazyFields(frame, key)
-    if isinstance(table, Layout):
-        bounds: Any = LazyBounds(frame, key)
-        return MeshPart(rank, table, fields, bounds)
-    if isinstance(table, Rows):
-        return PointsPart(rank, table, fields)
-    return ParametersPart(rank, frame.share(key).values)

@@ -1,27 +1,81 @@
-"""A rank's file, as the agent reads it."""
+"""A rank's file, as the agent reads it.
+
+This runs for every rank at every frame, with cold caches. So a header is decoded only as far as it is needed, and
+what it says of the catalogue and the tables is compared, still encoded, with what the last one said.
+"""
 
 from __future__ import annotations
 
+import math
 import os
 from collections.abc import Iterable, Iterator, Mapping
+from operator import getitem
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec import Raw, Struct
 
 from livesteer.frames import control
 from livesteer.frames.arena import Arena
-from livesteer.frames.control import Control, Head, Ref, Share
+from livesteer.frames.control import Control, Ref
 from livesteer.frames.fence import fence
 from livesteer.model.parts import Layout, Packed, Rows, Storage
 from livesteer.wire import codec
 
-_decode_head = codec.decoder(Head).decode
-_decode_shares = codec.decoder(dict[str, Share]).decode
+
+class EncodedHead(Struct, array_like=True, gc=False):
+    """A `control.Head`."""
+
+    step: int
+    time: float
+    index: int
+    catalogue: Raw
+    tables: Raw
+    shares: Raw
+
+
+class EncodedShare(Struct, array_like=True, gc=False):
+    """A `control.Share`."""
+
+    fields: dict[str, Raw]
+    bounds: dict[str, tuple[Raw, Raw]]
+    values: Raw
+
+
+_decode_head = codec.decoder(EncodedHead).decode
+_decode_shares = codec.decoder(dict[str, EncodedShare]).decode
+_decode_tables = codec.decoder(dict[str, tuple[Ref, ...]]).decode
+_decode_ref = codec.decoder(Ref).decode
+_decode_refs = codec.decoder(tuple[Ref, ...]).decode
+_TABLES: dict[int, Any] = {4: Layout, 3: Rows, 0: tuple}
 
 
 class FrameLost(Exception):
     """The rank has reused a buffer of this frame."""
+
+
+class Contents(Struct, frozen=True, eq=False):
+    """A rank's declarations and tables. Its frames share one of these until something in it changes."""
+
+    rank: int
+    catalogue: tuple[bytes, ...]
+    tables: dict[str, Any]
+
+
+class RankFrame(Struct, eq=False, gc=False):
+    reader: RankReader
+    head: EncodedHead
+    contents: Contents
+    shares: dict[str, EncodedShare] | None = None
+
+    def share(self, key: str) -> EncodedShare:
+        if self.shares is None:
+            self.shares = _decode_shares(self.head.shares)
+        return self.shares[key]
+
+    def refs(self, key: str, field: str) -> tuple[Ref, ...]:
+        return _decode_refs(self.share(key).fields[field])
 
 
 class RankReader:
@@ -33,113 +87,109 @@ class RankReader:
             self._memory = Arena(fd, writable=False).memory
         finally:
             os.close(fd)
+        self.address = np.frombuffer(self._memory, np.uint8, 1).ctypes.data
         self.ints, self.floats = self.control.ints, self.control.floats
-        self._copies: dict[str, tuple[Any, Any]] = {}
+        self.generations, self._ring = self.control.generations, self.control.frames
+        self._contents, self._catalogue, self._tables = Contents(rank, (), {}), Raw(), Raw()
+        self._copies: dict[str, tuple[tuple[Ref, ...], list[bytes], Any]] = {}
 
     def frame(self, serial: int) -> RankFrame | None:
-        frames, at = self.control.frames, serial % control.FRAME_RING * 5
-        if frames[at] != serial:
+        ring, at = self._ring, serial % control.FRAME_RING * 5
+        if ring[at] != serial:
             return None
         fence()
-        slot, generation, offset, length = frames[at + 1 : at + 5]
+        slot, generation, offset, length = ring[at + 1], ring[at + 2], ring[at + 3], ring[at + 4]
         fence()
-        if frames[at] != serial:
+        if ring[at] != serial:
             return None
-        try:
-            head = _decode_head(self._bytes(Ref(slot, generation, offset, "u1", (length,))))
-            return RankFrame(self, head, self._catalogue(head.catalogue), self._tables(head.tables))
-        except FrameLost:
+        data = self._memory[offset : offset + length].tobytes()
+        fence()
+        if self.generations[slot] != generation:
             return None
+        head = _decode_head(data)
+        if head.tables != self._tables or head.catalogue != self._catalogue:
+            try:
+                self._copy_contents(head)
+            except FrameLost:
+                return None
+        return RankFrame(self, head, self._contents)
 
     def array(self, ref: Ref) -> np.ndarray:
         return np.ndarray(ref.shape, ref.dtype, self._memory, ref.offset, ref.strides)
 
     def intact(self, refs: Iterable[Ref]) -> bool:
         """Call `fence` between reading the arrays and this."""
-        generations = self.control.generations
-        return all(generations[ref.slot] == ref.generation for ref in refs)
+        return all(self.generations[ref.slot] == ref.generation for ref in refs)
 
-    def _bytes(self, ref: Ref) -> bytes:
-        data = bytes(self._memory[ref.offset : ref.offset + ref.shape[0]])
-        self._confirm([ref])
+    def _copy(self, ref: Ref) -> bytes:
+        """Of an array that has no gaps."""
+        data = self._memory[ref.offset : ref.offset + math.prod(ref.shape) * int(ref.dtype[-1])].tobytes()
+        fence()
+        if self.generations[ref.slot] != ref.generation:
+            raise FrameLost
         return data
 
-    def _confirm(self, refs: Iterable[Ref]) -> None:
-        fence()
-        if not self.intact(refs):
-            raise FrameLost
-
-    def _catalogue(self, ref: Ref) -> tuple[bytes, ...]:
-        if self._copies.get("", (None,))[0] != ref:
-            self._copies = {"": (ref, tuple(codec.decode(self._bytes(ref))))}
-        return self._copies[""][1]
-
-    def _tables(self, tables: dict[str, tuple[Ref, ...]]) -> dict[str, Any]:
+    def _copy_contents(self, head: EncodedHead) -> None:
         """Private copies, so that nothing can change a table between its check and its use."""
-        for key, refs in tables.items():
-            if self._copies.get(key, (None,))[0] != refs:
-                columns = [self.array(ref).copy() for ref in refs]
-                self._confirm(refs)
-                kind: Any = {4: Layout, 3: Rows, 0: tuple}[len(columns)]
-                self._copies[key] = (refs, kind(*columns))
-        return {key: self._copies[key][1] for key in tables}
+        catalogue, known, copies, tables = self._contents.catalogue, self._copies, {}, {}
+        if head.catalogue != self._catalogue:
+            catalogue, known = tuple(codec.decode(self._copy(_decode_ref(head.catalogue)))), {}
+        for key, refs in _decode_tables(head.tables).items():
+            old_refs, old_columns, table = known.get(key, (None, None, None))
+            columns = old_columns if old_columns and refs == old_refs else list(map(self._copy, refs))
+            if columns != old_columns:
+                pairs = zip(refs, columns, strict=True)
+                table = _TABLES[len(refs)](*[np.ndarray(it.shape, it.dtype, data, 0, it.strides) for it, data in pairs])
+            copies[key], tables[key] = (refs, columns, table), table
+        self._contents, self._copies = Contents(self.rank, catalogue, tables), copies
+        self._catalogue, self._tables = head.catalogue.copy(), head.tables.copy()
 
 
-class RankFrame:
-    def __init__(self, reader: RankReader, head: Head, catalogue: tuple[bytes, ...], tables: dict[str, Any]) -> None:
-        self.reader, self.head, self.catalogue, self.tables = reader, head, catalogue, tables
-        self.touched: list[Ref] = []  # every array that has been handed out
-        self._shares: dict[str, Share] | None = None
+class Reads:
+    """The buffers of one frame that have been handed out. Only these have to be intact for an answer to stand."""
 
-    def share(self, key: str) -> Share:
-        if self._shares is None:
-            self._shares = _decode_shares(self.head.shares)
-        return self._shares[key]
+    __slots__ = ("_counters", "_generations", "_slots")
 
-
-class _Lazy(Mapping[str, Any]):
-    def __init__(self, frame: RankFrame, key: str) -> None:
-        self._frame, self._key = frame, key
-
-    def _source(self) -> dict[str, Any]:
-        raise NotImplementedError
-
-    def __getitem__(self, name: str) -> Any:
-        return self._source()[name]
-
-    def __contains__(self, name: object) -> bool:
-        return name in self._source()
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._source())
+    def __init__(self) -> None:
+        self._counters: list[Any] = []
+        self._slots: list[int] = []
+        self._generations: list[int] = []
 
     def __len__(self) -> int:
-        return len(self._source())
+        return len(self._slots)
+
+    def add(self, reader: RankReader, ref: Ref) -> None:
+        self._counters.append(reader.generations)
+        self._slots.append(ref.slot)
+        self._generations.append(ref.generation)
+
+    def intact(self) -> bool:
+        """Whether all that has been read from them so far was unchanged when it was read."""
+        fence()
+        return list(map(getitem, self._counters, self._slots)) == self._generations
 
 
-class LazyBounds(_Lazy):
-    def _source(self) -> dict[str, Any]:
-        return self._frame.share(self._key).bounds
+class LazyFields(Mapping[str, Storage]):
+    """A part's fields, mapped when first used."""
 
-
-class LazyFields(_Lazy):
-    """A part's fields, mapped when first used. Only those used have to be intact for an answer to stand."""
-
-    def __init__(self, frame: RankFrame, key: str) -> None:
-        super().__init__(frame, key)
+    def __init__(self, frame: RankFrame, key: str, reads: Reads) -> None:
+        self._frame, self._key, self._reads = frame, key, reads
         self._mapped: dict[str, Storage] = {}
-
-    def _source(self) -> dict[str, Any]:
-        return self._frame.share(self._key).fields
-
-    def version(self, name: str) -> tuple[Ref, ...] | None:
-        """Equal in two frames only if the field's values are. Asking counts as using the field."""
-        return None if self.get(name) is None else self._source()[name]
 
     def __getitem__(self, name: str) -> Storage:
         if name not in self._mapped:
-            refs, reader = self._source()[name], self._frame.reader
-            self._frame.touched.extend(refs)
+            refs, reader = self._frame.refs(self._key, name), self._frame.reader
+            for ref in refs:
+                self._reads.add(reader, ref)
             data = reader.array(refs[0])
             self._mapped[name] = Packed(data, reader.array(refs[1]).copy()) if len(refs) == 2 else data
         return self._mapped[name]
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._frame.share(self._key).fields
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._frame.share(self._key).fields)
+
+    def __len__(self) -> int:
+        return len(self._frame.share(self._key).fields)

@@ -21,7 +21,13 @@ _TYPES = {
     "Floats": types.float64[::1],
     "IntTable": types.int64[:, ::1],
     "FloatTable": types.float64[:, ::1],
+    "Box": types.UniTuple(types.float64, 6),
+    "Cells": types.UniTuple(types.int64, 6),
+    "Key": types.UniTuple(types.int64, 4),
 }
+Box = tuple[float, ...]
+Cells = tuple[int, ...]
+Key = tuple[int, ...]
 Ints = np.ndarray
 Floats = np.ndarray
 IntTable = np.ndarray

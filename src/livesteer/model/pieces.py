@@ -16,11 +16,11 @@ import numpy as np
 from livesteer.model import cover
 from livesteer.model.errors import UsageError
 from livesteer.model.grid import grid_of
-from livesteer.model.parts import MeshPart, Packed, ParametersPart, Part, PointsPart, Rows, Storage
+from livesteer.model.parts import Layout, MeshPart, Packed, ParametersPart, Part, PointsPart, Rows
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import Stack, interior, read_field, stacks
-from livesteer.model.table import ROW, Table
+from livesteer.model.table import Table
 
 __all__ = ["MeshPieces", "ParametersPieces", "Pieces", "PointsPieces", "interior", "make_pieces"]
 
@@ -37,25 +37,31 @@ def _stored(spec: ObjectSpec, part: MeshPart | PointsPart, field: str) -> Any:
 
 
 class MeshPieces:
+    """`owners` are the ranks of the parts, and `memo` is for work that queries of this step share."""
+
     def __init__(self, spec: ObjectSpec, parts: list[MeshPart], step: int, time: float, previous: Any) -> None:
-        self.spec, self.step, self.time, self.grid = spec, step, time, grid_of(spec)
-        self.parts = [part for part in parts if len(part.layout.level)]
-        self.count = sum(len(part.layout.level) for part in self.parts)
-        self.memo: dict[Any, Any] = {}  # for work that queries of this step share
-        self._layouts = [part.layout for part in self.parts]
-        self._addresses: dict[str, tuple[np.ndarray, list[Storage]]] = {}
-        table = vars(previous).get("table") if isinstance(previous, MeshPieces) else None
-        if table is not None and table.spec.key == spec.key and _same(table.layouts, self._layouts):
-            self.table = table
+        self.parts = parts = [part for part in parts if len(part.layout.level)]
+        self._lay_out(spec, [part.layout for part in parts], [part.rank for part in parts], step, time, previous)
+
+    def _lay_out(
+        self, spec: ObjectSpec, layouts: list[Layout], owners: list[int], step: int, time: float, previous: Any
+    ) -> None:
+        self.spec, self.step, self.time, self._layouts, self.owners = spec, step, time, layouts, owners
+        self.memo: dict[Any, Any] = {}
+        self._addresses: dict[str, np.ndarray] = {}
+        table: Table | None = vars(previous).get("table") if isinstance(previous, MeshPieces) else None
+        if table and (table.layouts, table.owners) == (layouts, owners) and table.spec.key == spec.key:
+            self.table, self.grid, self.count = table, table.grid, table.starts[-1]
+        else:
+            self.grid, self.count = grid_of(spec), sum([len(layout.level) for layout in layouts])
 
     @cached_property
     def table(self) -> Table:
-        return Table(self.spec, self._layouts)
+        return Table(self.spec, self._layouts, self.owners)
 
-    @cached_property
+    @property
     def ranks(self) -> np.ndarray:
-        """Of the parts."""
-        return np.array([part.rank for part in self.parts], np.int64)
+        return self.table.ranks
 
     def cover(self) -> int:
         return self.table.cover if self.count else 0
@@ -67,31 +73,31 @@ class MeshPieces:
 
     def addresses(self, field: str) -> np.ndarray:
         """A stored field, as kernels take it."""
-        known = self._addresses.get(field)
-        if known is None:
-            storages = [_stored(self.spec, part, field) for part in self.parts]
-            storages = [storage if isinstance(storage, (np.ndarray, Packed)) else list(storage) for storage in storages]
-            known = self._addresses[field] = self.table.addresses(field, storages), storages  # keeps them alive
-        return known[0]
+        where = self._addresses.get(field)
+        if where is None:
+            where = self._addresses[field] = self._find_addresses(field)
+        return where
 
-    def versions(self, field: str) -> list[Any] | None:
+    def versions(self, field: str) -> Any:
         """What stays equal from step to step while a static field does. None if that can't be told."""
         declared = self.spec.fields[field]
-        if declared.derive:
-            found = [self.versions(source) for source in declared.inputs]
-        elif declared.static and all(hasattr(part.fields, "version") for part in self.parts):
-            found = [part.fields.version(field) for part in self.parts]  # type: ignore[attr-defined]
-        else:
-            return None
+        if declared.derive is None:
+            return self._stored_version(field) if declared.static else None
+        found = list(map(self.versions, declared.inputs))
         return None if None in found else found
 
-    def bounds(self, field: str, sign: int) -> np.ndarray:
-        """For each patch, a number that no `sign * value` exceeds. It is not finite where the solver gave none."""
-        table, bounds = self.table, np.empty(self.count)
-        for part, first, end in zip(self.parts, table.starts, table.starts[1:], strict=False):
-            by_row = part.bounds.get(field, (None, None))[sign > 0]
-            bounds[first:end] = np.inf if by_row is None else by_row.take(table.patches[ROW, first:end])
-        return bounds if sign > 0 else -bounds
+    def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
+        """For each part, the solver's low (0) or high (1) bounds by row, if it gave any."""
+        return [part.bounds.get(field, (None, None))[side] for part in self.parts]
+
+    def _find_addresses(self, field: str) -> np.ndarray:
+        storages = [_stored(self.spec, part, field) for part in self.parts]
+        storages = [storage if isinstance(storage, (np.ndarray, Packed)) else list(storage) for storage in storages]
+        self.memo[field] = storages  # keeps them alive
+        return self.table.addresses(field, storages)
+
+    def _stored_version(self, field: str) -> Any:
+        return None
 
 
 class _Index:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from contextvars import copy_context
 from functools import cache, cached_property
 from itertools import pairwise
 from pkgutil import resolve_name
@@ -20,13 +21,23 @@ from livesteer.model.spec import Field, ObjectSpec
 STACK_CELLS_MAX = 1 << 17  # unless one patch has more
 
 _resolve = cache(resolve_name)
+with np.errstate(all="ignore"):
+    _QUIET = copy_context()
+_CONTEXT_IS_QUIET = np.lib.NumpyVersion(np.__version__) >= "2.0.0"
+
+
+def _quietly(function: Callable[..., Any], *inputs: np.ndarray) -> Any:
+    """With cold caches, entering `errstate` costs as much as a small function does."""
+    if _CONTEXT_IS_QUIET:
+        return _QUIET.copy().run(function, *inputs)
+    with np.errstate(all="ignore"):
+        return function(*inputs)
 
 
 def derive(field: Field, inputs: Sequence[np.ndarray]) -> np.ndarray:
     """A derived field's values. Dry cells give 0/0, which views report and NumPy need not."""
     function: Callable[..., Any] = _resolve(field.derive)
-    with np.errstate(all="ignore"):
-        values = np.asarray(function(*[np.asarray(values, np.float64) for values in inputs]), np.float64, order="C")
+    values = np.asarray(_quietly(function, *[np.asarray(it, np.float64) for it in inputs]), np.float64, order="C")
     if values.shape != inputs[0].shape:
         raise UsageError(f"{field.derive} must be elementwise, but made shape {values.shape} from {inputs[0].shape}")
     return values

@@ -13,7 +13,7 @@ import numpy as np
 from livesteer.model.cover import SIDE
 from livesteer.model.grid import COUNT
 from livesteer.model.jit import FloatTable, Ints, IntTable, helper, kernel
-from livesteer.model.table import BAD_NUMBER, EMPTY, GROUP, HI, LEVEL, LO, OUTSIDE, PART, ROW, SCALE, SIZE
+from livesteer.model.table import AREA, BAD_NUMBER, EMPTY, GROUP, HI, LEVEL, LO, OUTSIDE, PART, ROW, SCALE, SIZE
 
 
 @helper
@@ -38,11 +38,13 @@ def _fill(patches: IntTable, patch: int, columns: Ints, dim: int, scales: Ints, 
 
 @helper
 def _enclose(patches: IntTable, patch: int, groups: IntTable) -> None:
-    group, first = patch // GROUP, patch % GROUP == 0
+    group, first, area = patch // GROUP, patch % GROUP == 0, 1
     for axis in range(3):
         lo, hi = patches[LO + axis, patch], patches[HI + axis, patch]
         groups[LO + axis, group] = lo if first else min(lo, groups[LO + axis, group])
         groups[HI + axis, group] = hi if first else max(hi, groups[HI + axis, group])
+        area *= hi - lo
+    groups[AREA, group] = area if first else area + groups[AREA, group]
 
 
 @helper
@@ -64,7 +66,7 @@ def build(columns: Ints, starts: Ints, dim: int, scales: Ints, axes: FloatTable)
     for level in range(len(scales)):
         for axis in range(3):
             limits[level, axis] = int(axes[COUNT, axis]) // scales[level]
-    patches, groups = np.empty((ROW + 1, count), np.int64), np.empty((SIZE, (count + GROUP - 1) // GROUP), np.int64)
+    patches, groups = np.empty((ROW + 1, count), np.int64), np.empty((AREA + 1, (count + GROUP - 1) // GROUP), np.int64)
     tiles, parts = np.zeros(SIDE, np.int64), np.zeros((len(starts) - 1, 5), np.int64)
     for part in range(len(parts)):
         for patch in range(starts[part], starts[part + 1]):

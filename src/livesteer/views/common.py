@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable, Sequence
 from functools import cache
 from importlib import import_module
 from typing import Any
@@ -65,6 +66,19 @@ def plan_region(spec: ObjectSpec, args: dict[str, Any], nodes: int, node_s: floa
     return Plan(args, grid.cover(reach), needed, 2 * QUERY_S + node_s * min(1.0, nodes * area / grid.area))
 
 
+def sample(pieces: MeshPieces, field: str, kernel: Any, geometry: Sequence[Any], combine: Callable[..., Any]) -> Any:
+    """What a sampling kernel finds of a field.
+
+    For a derived field it is run on each input. `combine` is given the field's declaration and those results, and
+    makes of them what the kernel would have returned.
+    """
+    declared = pieces.spec.fields[field]
+    if declared.derive is None:
+        table = pieces.table
+        return kernel(table.patches, table.groups, pieces.addresses(field), *geometry)
+    return combine(declared, [sample(pieces, name, kernel, geometry, combine) for name in declared.inputs])
+
+
 def edges_of(args: dict[str, Any]) -> np.ndarray:
     return np.frombuffer(args["edges"]).reshape(-1, 5).copy() if "edges" in args else _NO_EDGES
 
@@ -74,7 +88,6 @@ def select(pieces: MeshPieces, args: dict[str, Any], edges: np.ndarray) -> tuple
     if not pieces.count or args["reach"] is None:
         return np.empty((0, 8), np.int64), 0
     table = pieces.table
-    jobs, area = load_kernels().select(
-        table.patches, table.groups, pieces.grid.axes, edges, *args["box"], *args["reach"]
-    )
+    box, reach = tuple(args["box"]), tuple(args["reach"])
+    jobs, area = load_kernels().select(table.patches, table.groups, pieces.grid.axes, edges, box, reach)
     return jobs, area if pieces.grid.areas_fit else 0

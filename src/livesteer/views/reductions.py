@@ -11,6 +11,7 @@ boxes of the finer levels, and a second leaves out the cells whose centres they 
 
 from __future__ import annotations
 
+import math
 from typing import Any, ClassVar
 
 import numpy as np
@@ -23,7 +24,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import read_field
 from livesteer.model.table import HI, LEVEL, LO, SIZE
 from livesteer.model.view import Again, Plan
-from livesteer.views.common import FIELD, QUERY_S, REGION, edges_of, load_kernels, plan_region, select
+from livesteer.views.common import FIELD, QUERY_S, REGION, edges_of, load_kernels, plan_region
 from livesteer.views.tally import Extreme, Tally, Total
 
 CHUNK_CELLS = 1 << 15  # stays in a core's cache, with a derived field's temporaries
@@ -39,51 +40,57 @@ _NO_BOXES = np.empty((0, _BOX), np.int64)
 class _Scan:
     """One query's pass over a node's cells. `sign` is 1 for a maximum, -1 for a minimum and 0 for a sum."""
 
-    def __init__(self, pieces: MeshPieces, args: dict[str, Any], jobs: np.ndarray, edges: np.ndarray, sign: int):
-        self._pieces, self._field, self._edges, self._sign = pieces, args["field"], edges, sign
-        self._kernels = compiled = load_kernels()
-        self._patches = pieces.table.patches
-        if pieces.table.cells_max > JOB_CELLS_MAX:
-            jobs = compiled.split(jobs, JOB_CELLS_MAX)
-        self._boxes = _NO_BOXES
-        if args.get("covering"):
-            self._boxes = np.frombuffer(args["covering"], np.int64).reshape(-1, _BOX).copy()
-            jobs = compiled.uncover(self._patches, jobs, self._boxes)
+    __slots__ = ("_field", "_masks", "_memo", "_pieces", "_region", "_sign", "area", "state")
+
+    def __init__(self, pieces: MeshPieces, args: dict[str, Any], sign: int) -> None:
+        self._pieces, self._field, self._sign = pieces, args["field"], sign
+        covering = args.get("covering")
+        boxes = np.frombuffer(covering, np.int64).reshape(-1, _BOX).copy() if covering else _NO_BOXES
+        self._masks = (pieces.grid.axes, edges_of(args), boxes)
+        self._region = (tuple(args["box"]), tuple(args["reach"]))
         memo = pieces.memo.get((self._field, sign))
         if memo is None:
             memo = pieces.memo[self._field, sign] = _first_memo(pieces, self._field, sign)
-        self._jobs, self._memo = jobs, memo
-        self._found = compiled.recall(jobs, memo, sign)
+        self._memo = memo
 
-    def run(self) -> Any:
-        compiled, state = self._kernels, (self._patches, self._jobs, self._found)
+    def run(self, floor: float) -> float:
+        """Read what matters of the patches that may reach a floor. An infinite one is chosen here, and returned."""
+        compiled, table = load_kernels(), self._pieces.table
+        most = JOB_CELLS_MAX if table.cells_max > JOB_CELLS_MAX else 0
+        jobs, found, floor, self.area = compiled.survey(
+            table.patches, table.groups, *self._masks, *self._region, self._memo, floor, most
+        )
+        self.state = (table.patches, jobs, found)
         for most in _BATCHES if self._sign else _BATCHES[-1:]:
-            chosen, ends = compiled.shortlist(*state, most, CHUNK_CELLS)
+            chosen = compiled.shortlist(table.patches, jobs, found, most)
             if not len(chosen):
                 break
-            start = 0
-            for end in ends.tolist():
-                self._measure(chosen[start:end])
-                start = end
-        return state
+            while len(chosen):
+                chosen = chosen[self._measure(chosen) :]
+        return floor
 
-    def _measure(self, chosen: np.ndarray) -> None:
-        pieces, compiled, patches, jobs = self._pieces, self._kernels, self._patches, self._jobs
-        values = read_field(
-            pieces.spec, self._field, lambda name: compiled.read_jobs(patches, pieces.addresses(name), jobs, chosen)
-        )
-        masks = (pieces.grid.axes, self._edges, self._boxes)
-        compiled.measure(patches, jobs, self._found, self._memo, chosen, values, self._sign, *masks)
+    def _measure(self, chosen: np.ndarray) -> int:
+        """Of a chunk of the first jobs. Returns how many those were."""
+        pieces, compiled, (patches, jobs, found) = self._pieces, load_kernels(), self.state
+
+        def read(name: str) -> np.ndarray:
+            return compiled.read_jobs(patches, pieces.addresses(name), jobs, chosen, CHUNK_CELLS)
+
+        values = read_field(pieces.spec, self._field, read)
+        return compiled.measure(patches, jobs, found, self._memo, chosen, values, self._sign, *self._masks)
 
 
 def _first_memo(pieces: MeshPieces, field: str, sign: int) -> np.ndarray:
     """The summaries of an earlier step if neither the field nor the layout has changed, or else blank ones."""
-    kept, versions = pieces.table.summaries, pieces.versions(field)
-    if (field, sign) in kept and kept[field, sign][0] == versions:
-        return kept[field, sign][1]
-    memo = load_kernels().blank_memo(pieces.bounds(field, sign) if sign else np.full(pieces.count, np.inf))
+    table, versions = pieces.table, pieces.versions(field)
+    if versions and (kept := table.summaries.get((field, sign))) and kept[0] == versions:
+        return kept[1]
+    given = pieces.bounds(field, sign > 0) if sign else [None] * len(pieces.owners)
+    counts = [0 if by_row is None else by_row.size for by_row in given]
+    bounds = np.concatenate([counts, *[it for it in given if it is not None]], axis=None, dtype=np.float64)
+    memo = load_kernels().blank_memo(table.patches, len(counts), bounds, sign)
     if versions:
-        kept[field, sign] = (versions, memo)
+        table.summaries[field, sign] = (versions, memo)
     return memo
 
 
@@ -91,7 +98,7 @@ class _OverCells(Tally):
     params: ClassVar = {"field": FIELD, "region": REGION}
     sign = 0
 
-    def body(self, pieces: MeshPieces, state: Any) -> Any:
+    def body(self, scan: _Scan, pieces: MeshPieces) -> Any:
         raise NotImplementedError
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
@@ -105,13 +112,13 @@ class _OverCells(Tally):
             boxes = _finer(pieces, args["reach"])
             return ([len(boxes), _coalesce(boxes).tobytes()] if len(boxes) else None), 0
         finer = len(_finer(pieces, args["reach"])) if "covering" in args else 0
-        edges = edges_of(args)
-        jobs, area = select(pieces, args, edges)
-        if not len(jobs):
-            return ([None, 0, None, finer] if finer else None), area
-        state = _Scan(pieces, args, jobs, edges, self.sign).run()
-        bad, *first_bad = load_kernels().first_bad(*state)
-        return [self.body(pieces, state), bad, first_bad if bad else None, finer], area
+        if not pieces.count or args["reach"] is None:
+            return None, 0
+        scan = _Scan(pieces, args, self.sign)
+        body = self.body(scan, pieces)
+        bad, *first_bad = load_kernels().first_bad(*scan.state)
+        partial = [body, bad, first_bad if bad else None, finer] if body or bad or finer else None
+        return partial, scan.area if pieces.grid.areas_fit else 0
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
         if "outline" not in args:
@@ -173,9 +180,13 @@ def _coalesce(boxes: np.ndarray) -> np.ndarray:
 class Max(Extreme, _OverCells):
     """The greatest finite value in a region, and where it is."""
 
-    def body(self, pieces: MeshPieces, state: Any) -> Any:
-        value, *place = load_kernels().best(*state)
-        return [-value, *place] if place[-1] >= 0 else None
+    def body(self, scan: _Scan, pieces: MeshPieces) -> Any:
+        floor = scan.run(math.inf)
+        value, *place = load_kernels().best(*scan.state)
+        if value < floor:  # so a patch that was left out may still win
+            scan.run(value)
+            value, *place = load_kernels().best(*scan.state)
+        return [-value, *place] if value > -math.inf else None
 
 
 class Min(Max):
@@ -187,8 +198,9 @@ class Min(Max):
 class Sum(Total, _OverCells):
     """The integral over a region: each finite value times its cell's area, or volume in 3-D."""
 
-    def body(self, pieces: MeshPieces, state: Any) -> Any:
-        count, pairs = load_kernels().total(*state, pieces.grid.axes)
+    def body(self, scan: _Scan, pieces: MeshPieces) -> Any:
+        scan.run(-math.inf)
+        count, pairs = load_kernels().total(*scan.state, pieces.grid.axes)
         return [count, *pairs.tolist()] if count else None
 
 

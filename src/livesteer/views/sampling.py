@@ -13,11 +13,10 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.grid import Grid, grid_of
 from livesteer.model.params import check
 from livesteer.model.pieces import MeshPieces
-from livesteer.model.spec import ObjectSpec, Param
-from livesteer.model.stacks import read_field
-from livesteer.model.table import LEVEL, PART
+from livesteer.model.spec import Field, ObjectSpec, Param
+from livesteer.model.stacks import derive
 from livesteer.model.view import Plan, View
-from livesteer.views.common import FIELD, QUERY_S, SAMPLE_S, load_kernels
+from livesteer.views.common import FIELD, QUERY_S, SAMPLE_S, load_kernels, sample
 
 LINE_SAMPLES_MAX = 1 << 16
 
@@ -25,9 +24,16 @@ _POINT = Param(type="point", required=True)
 _SAMPLE = np.dtype([("index", "<i4"), ("level", "<i4"), ("value", "<f8")])
 
 
-def _read(pieces: MeshPieces, field: str, cells: np.ndarray) -> np.ndarray:
-    read, patches = load_kernels().read_cells, pieces.table.patches
-    return read_field(pieces.spec, field, lambda name: read(patches, pieces.addresses(name), cells))
+def _derive_probe(field: Field, inputs: list[tuple[int, int, float]]) -> Any:
+    level, part, _ = inputs[0]
+    return level, part, level < 0 or derive(field, [np.array(found[2:]) for found in inputs]).item()
+
+
+def _derive_line(field: Field, inputs: list[bytes]) -> bytes:
+    records = np.frombuffer(inputs[0], _SAMPLE).copy()
+    if len(records):
+        records["value"] = derive(field, [np.frombuffer(found, _SAMPLE)["value"].copy() for found in inputs])
+    return records.tobytes()
 
 
 class Probe(View):
@@ -48,13 +54,8 @@ class Probe(View):
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count:
             return None, 0
-        patches = pieces.table.patches
-        cells = load_kernels().locate(patches, pieces.table.groups, *args["cell"])
-        if not len(cells):
-            return None, 0
-        patch = cells.item(0)
-        rank = pieces.parts[patches.item(PART, patch)].rank
-        return [patches.item(LEVEL, patch), rank, _read(pieces, args["field"], cells).item()], 1
+        level, part, value = sample(pieces, args["field"], load_kernels().probe, args["cell"], _derive_probe)
+        return (None, 0) if level < 0 else ([level, pieces.owners[part], value], 1)
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
         return max(partials)
@@ -76,9 +77,9 @@ class _Path:
     def __init__(self, grid: Grid, start: list[float], end: list[float], samples: int) -> None:
         self._grid, self._start, self._end, self._last = grid, start, end, samples - 1
 
-    def cell(self, axis: int, sample: int) -> int:
+    def cell(self, axis: int, number: int) -> int:
         start, end = self._start[axis], self._end[axis]
-        return self._grid.index(axis, start + (end - start) * (sample / self._last) if sample < self._last else end)
+        return self._grid.index(axis, start + (end - start) * (number / self._last) if number < self._last else end)
 
     def inside(self) -> tuple[int, int]:
         """The range of samples that are in the domain."""
@@ -88,8 +89,8 @@ class _Path:
             if low < grid.low[axis] or high > grid.high[axis]:
                 rising = self._start[axis] == low
 
-                def ahead(sample: int, axis: int = axis, count: int = count, rising: bool = rising) -> int:
-                    return self.cell(axis, sample) if rising else count - 1 - self.cell(axis, sample)
+                def ahead(number: int, axis: int = axis, count: int = count, rising: bool = rising) -> int:
+                    return self.cell(axis, number) if rising else count - 1 - self.cell(axis, number)
 
                 first, end = [bisect_left(range(end), cell, first, key=ahead) for cell in (0, count)]
         return first, end
@@ -99,8 +100,8 @@ class _Path:
         boxes, tiles = min(boxes, cover.SIDE // 2), 0
         x0, y0 = self.cell(0, first), self.cell(1, first)
         for box in range(1, boxes + 1):
-            sample = first + (end - 1 - first) * box // boxes
-            x1, y1 = self.cell(0, sample), self.cell(1, sample)
+            number = first + (end - 1 - first) * box // boxes
+            x1, y1 = self.cell(0, number), self.cell(1, number)
             tiles |= self._grid.cover((min(x0, x1), min(y0, y1), 0, max(x0, x1) + 1, max(y0, y1) + 1, 1))
             x0, y0 = x1, y1
         return tiles
@@ -126,14 +127,10 @@ class Line(View):
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count:
             return None, 0
-        table, start, end = pieces.table, (*args["start"], 0.0)[:3], (*args["end"], 0.0)[:3]
-        cells, found = load_kernels().trace(
-            table.patches, table.groups, pieces.grid.axes, args["samples"], *start, *end
-        )
-        if not len(cells):
-            return None, 0
-        found.view(np.float64)[:, 1] = _read(pieces, args["field"], cells)
-        return found.tobytes(), len(cells)
+        start, end, flat = args["start"], args["end"], (0.0,) * (3 - len(args["end"]))
+        geometry = (pieces.grid.axes, args["samples"], *start, *flat, *end, *flat)
+        records = sample(pieces, args["field"], load_kernels().trace, geometry, _derive_line)
+        return records or None, len(records) // 16
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
         return b"".join(partials)

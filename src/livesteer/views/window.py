@@ -16,22 +16,25 @@ from operator import itemgetter
 from typing import Any, ClassVar
 
 import numpy as np
+from msgspec import Raw
 
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import Grid, grid_of
 from livesteer.model.params import check
 from livesteer.model.pieces import MeshPieces
 from livesteer.model.region import Region
-from livesteer.model.spec import ObjectSpec, Param
-from livesteer.model.stacks import read_field
+from livesteer.model.spec import Field, ObjectSpec, Param
+from livesteer.model.stacks import derive
 from livesteer.model.view import Plan, View
-from livesteer.views.common import FIELD, QUERY_S, REGION, SAMPLE_S, extent, likely_nodes, load_kernels
+from livesteer.views.common import FIELD, QUERY_S, REGION, SAMPLE_S, extent, likely_nodes, load_kernels, sample
+from livesteer.wire import codec
 
 _AXES = {"z": (0, 1, 2), "y": (0, 2, 1), "x": (1, 2, 0)}  # along a row, along a column, through the plane
 _BLOCKS_MAX = 24  # a station passes on this many as they are, and joins more
 
 # A block is [level, the layer's rows, its columns, top, left, height, width, bits, values].
 _layer = itemgetter(0, 1, 2)
+_decode_in_place = codec.decoder(list[tuple[int, int, int, int, int, int, int, bytes, memoryview]]).decode
 
 
 class Window(View):
@@ -74,27 +77,21 @@ class Window(View):
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count or args["depth"] is None:
             return None, 0
-        table, grid, compiled = pieces.table, pieces.grid, load_kernels()
-        geometry = (*args["frame"], *args["shape"], *args["inside"], *args["axes"], args["depth"], pieces.spec.nested)
-        samples, heads, bits, script = compiled.cut(table.patches, table.groups, grid.axes, grid.scales, *geometry)
-        if not samples:
-            return None, 0
-        values = read_field(
-            pieces.spec,
-            args["field"],
-            lambda name: compiled.read_cut(table.patches, pieces.addresses(name), heads, script, *args["axes"]),
+        grid = pieces.grid
+        geometry = (*args["frame"], *args["shape"], *args["inside"], *args["axes"], args["depth"])
+        blocks, samples = sample(
+            pieces, args["field"], load_kernels().cut, (grid.axes, grid.scales, pieces.spec.nested, *geometry), _derive
         )
-        blocks = [[*head, bits[a:b].tobytes(), values[c:d].tobytes()] for *head, a, b, c, d in heads.tolist() if c < d]
-        return blocks, samples
+        return Raw(blocks) if samples else None, samples
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
-        blocks = [block for partial in partials for block in partial]
+        blocks = _blocks(partials)
         if len(blocks) <= _BLOCKS_MAX:
             return blocks
         return [_join(list(same)) for _, same in groupby(sorted(blocks, key=_layer), _layer)]
 
     def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> dict[str, Any]:
-        blocks = [block for partial in partials for block in partial]
+        blocks = _blocks(partials)
         result = {
             "value": None,
             "extent": args["frame"],
@@ -118,6 +115,19 @@ def unpack(spec: ObjectSpec, packed: dict[str, Any]) -> dict[str, Any]:
     if missing is not None and missing.any():
         result["mask"] = missing
     return result
+
+
+def _blocks(partials: list[Any]) -> list[Any]:
+    """A partial answer that has not crossed a link is still encoded."""
+    return [block for partial in partials for block in (codec.decode(partial) if type(partial) is Raw else partial)]
+
+
+def _derive(field: Field, inputs: list[tuple[bytes, int]]) -> tuple[bytes, int]:
+    blocks = [
+        [*alike[0][:-1], derive(field, [np.frombuffer(block[-1]).copy() for block in alike]).data]
+        for alike in zip(*[_decode_in_place(data) for data, _ in inputs], strict=True)
+    ]
+    return codec.encode(blocks), inputs[0][1]
 
 
 def _plane(spec: ObjectSpec, grid: Grid, args: dict[str, Any], middle: float) -> tuple[float, int | None]:

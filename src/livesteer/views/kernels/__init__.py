@@ -4,26 +4,25 @@ They take a node's patch table and address tables (see `livesteer.model.table`).
 is read, so no kernel takes an index from a field's values. They run on their own copies wherever they look twice.
 """
 
-from livesteer.views.kernels.samples import cut, locate, read_cells, read_cut, trace
-from livesteer.views.kernels.selection import list_patches, select, split, uncover
-from livesteer.views.kernels.summaries import best, blank_memo, first_bad, measure, read_jobs, recall, shortlist, total
+from livesteer.views.kernels.layouts import layout, list_patches
+from livesteer.views.kernels.samples import probe, trace
+from livesteer.views.kernels.selection import select
+from livesteer.views.kernels.summaries import best, blank_memo, first_bad, measure, read_jobs, shortlist, survey, total
+from livesteer.views.kernels.windows import cut
 
 __all__ = [
     "best",
     "blank_memo",
     "cut",
     "first_bad",
+    "layout",
     "list_patches",
-    "locate",
     "measure",
-    "read_cells",
-    "read_cut",
+    "probe",
     "read_jobs",
-    "recall",
     "select",
     "shortlist",
-    "split",
+    "survey",
     "total",
     "trace",
-    "uncover",
 ]

@@ -10,7 +10,7 @@ from numba import types
 from numba.extending import intrinsic
 
 from livesteer.model.jit import IntTable, helper
-from livesteer.model.table import BASE, HI, KIND, LO, PART, ROW, ROW_STRIDE
+from livesteer.model.table import BASE, GROUP, HI, KIND, LO, PART, ROW, ROW_STRIDE
 
 
 @intrinsic
@@ -42,6 +42,12 @@ def _trailing_zeros(typing_context: Any, number: Any) -> Any:
     return number(number), lambda context, builder, signature, args: builder.cttz(args[0], ir.IntType(1)(0))
 
 
+@intrinsic
+def _count_ones(typing_context: Any, number: Any) -> Any:
+    return number(number), lambda context, builder, signature, args: builder.ctpop(args[0])
+
+
+count_ones: Any = _count_ones
 load: Any = _load
 prefetch: Any = _prefetch
 trailing_zeros: Any = _trailing_zeros
@@ -72,10 +78,29 @@ def value_at(kind: int, address: int) -> Any:
 
 
 @helper
+def coarsen(cells: int, scale: int) -> int:
+    return cells // scale if scale & (scale - 1) else cells >> trailing_zeros(scale)
+
+
+@helper
 def origin(patches: IntTable, where: IntTable, patch: int) -> tuple[int, int, int]:
     """A patch's row in an address table, the address of its first cell, and its kind of number."""
     slot = patch if where.shape[0] == patches.shape[1] else patches[PART, patch]
     return slot, where[slot, BASE] + patches[ROW, patch] * where[slot, ROW_STRIDE], where[slot, KIND]
+
+
+@helper
+def members(patches: IntTable, group: int) -> Any:
+    return range(group * GROUP, min(group * GROUP + GROUP, patches.shape[1]))
+
+
+@helper
+def within(boxes: IntTable, column: int, reach: Any) -> Any:
+    """Whether a patch or a group lies inside a box of finest cells."""
+    inside = True
+    for axis in range(3):
+        inside &= (boxes[LO + axis, column] >= reach[axis]) & (boxes[HI + axis, column] <= reach[axis + 3])
+    return inside
 
 
 @helper

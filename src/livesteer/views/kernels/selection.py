@@ -10,10 +10,10 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.grid import COUNT, ORIGIN, SPACING
-from livesteer.model.jit import FloatTable, Ints, IntTable, helper, kernel
+from livesteer.model.jit import Box, Cells, Floats, FloatTable, Ints, IntTable, allocating, helper, kernel
 from livesteer.model.region import EDGE_SIGN, EDGE_SLOPE, EDGE_X0, EDGE_Y0, EDGE_Y1
-from livesteer.model.table import GROUP, HI, LEVEL, LO, PART, SCALE, SIZE
-from livesteer.views.kernels.access import meets
+from livesteer.model.table import AREA, HI, LEVEL, LO, SCALE, SIZE
+from livesteer.views.kernels.access import coarsen, meets, members, within
 
 # Columns of a job. FIRST and END are three each, counted from the patch's own first cell.
 PATCH, FIRST, END, FLAGS = 0, 1, 4, 7
@@ -90,58 +90,76 @@ def _classify(patches: IntTable, job: Ints, axes: FloatTable, edges: FloatTable,
 
 
 @helper
-def _clip(patches: IntTable, patch: int, ranges: IntTable, reach: Any, jobs: IntTable, job: int) -> int:
-    """Fill in a patch's job from its level's range of cells, and return the patch's area within reach."""
-    level, area, flags = patches[LEVEL, patch], 1, WHOLE
+def _clip(patches: IntTable, patch: int, ranges: IntTable, job: Ints) -> int:
+    """Cut a patch's job down to its level's range of cells, and return its flags."""
+    level, flags = patches[LEVEL, patch], WHOLE
     for axis in range(3):
-        low, high, size = patches[LO + axis, patch], patches[HI + axis, patch], patches[SIZE + axis, patch]
-        area *= min(high, reach[axis + 3]) - max(low, reach[axis])
-        width, first, end = cell_width(patches, patch, axis), 0, size
-        if ranges[level, axis] * width > low or ranges[level, axis + 3] * width < high:
-            first, end = max(ranges[level, axis] - low // width, 0), min(ranges[level, axis + 3] - low // width, size)
-            flags = _OUTSIDE if first >= end else min(flags, 0)
-        jobs[job, FIRST + axis], jobs[job, END + axis] = first, end
-    jobs[job, PATCH], jobs[job, FLAGS] = patch, flags
-    return area
+        low, size = coarsen(patches[LO + axis, patch], patches[SCALE, patch]), job[END + axis]
+        first, end = max(ranges[level, axis] - low, 0), min(ranges[level, axis + 3] - low, size)
+        flags = _OUTSIDE if first >= end else min(flags, WHOLE * (end - first == size))
+        job[FIRST + axis], job[END + axis] = first, end
+    return flags
 
 
-@kernel
-def select(
+@helper
+def _area(patches: IntTable, groups: IntTable, group: int, reach: Any) -> int:
+    """Of a group's patches, within reach."""
+    if within(groups, group, reach):
+        return groups[AREA, group]
+    total = 0
+    for patch in members(patches, group):
+        area = 1
+        for axis in range(3):
+            area *= max(
+                min(patches[HI + axis, patch], reach[axis + 3]) - max(patches[LO + axis, patch], reach[axis]), 0
+            )
+        total += area
+    return total
+
+
+@allocating
+def find_jobs(
     patches: IntTable,
     groups: IntTable,
     axes: FloatTable,
     edges: FloatTable,
-    x0: float,
-    y0: float,
-    z0: float,
-    x1: float,
-    y1: float,
-    z1: float,
-    i0: int,
-    j0: int,
-    k0: int,
-    i1: int,
-    j1: int,
-    k1: int,
+    box: Box,
+    reach: Cells,
+    ceilings: Floats,
+    floor: float,
 ) -> Any:
-    """Jobs for the centres in a box and perhaps a polygon, and the area of the patches inside the box's reach."""
-    box, reach, levels = (x0, y0, z0, x1, y1, z1), (i0, j0, k0, i1, j1, k1), len(axes) - SPACING
-    ranges, winding = np.empty((levels, 6), np.int64), np.empty(0, np.int64)
-    for level in range(levels):
+    """As `select`. If patches are given ceilings, those that are below the floor get no job."""
+    ranges, winding = np.empty((len(axes) - SPACING, 6), np.int64), np.empty(0, np.int64)
+    for level in range(len(ranges)):
         for side in range(6):
             ranges[level, side] = _centres_below(axes, level, side % 3, box[side])
+    finest = ranges[-1]  # a patch whose finest cells are all in the box has all its own in it
+    inner = (finest[0], finest[1], finest[2], finest[3], finest[4], finest[5])
     jobs, count, area = np.empty((patches.shape[1], FLAGS + 1), np.int64), 0, 0
     for group in range(groups.shape[1]):
-        for patch in range(group * GROUP, min(group * GROUP + GROUP, patches.shape[1]) * meets(groups, group, reach)):
-            if not meets(patches, patch, reach):
+        if not meets(groups, group, reach):
+            continue
+        area, inside = area + _area(patches, groups, group, reach), within(groups, group, inner)
+        for patch in members(patches, group):
+            if (len(ceilings) and ceilings[patch] < floor) or not (inside or meets(patches, patch, reach)):
                 continue
-            area += _clip(patches, patch, ranges, reach, jobs, count)
-            if jobs[count, FLAGS] != _OUTSIDE and len(edges):
+            for axis in range(3):
+                jobs[count, FIRST + axis], jobs[count, END + axis] = 0, patches[SIZE + axis, patch]
+            flags = WHOLE if inside else _clip(patches, patch, ranges, jobs[count])
+            jobs[count, PATCH] = patch
+            if flags != _OUTSIDE and len(edges):
                 if len(winding) < patches[SIZE + 1, patch]:
                     winding = np.empty(patches[SIZE + 1, patch], np.int64)
-                jobs[count, FLAGS] = _classify(patches, jobs[count], axes, edges, winding) or jobs[count, FLAGS]
-            count += jobs[count, FLAGS] != _OUTSIDE
+                flags = _classify(patches, jobs[count], axes, edges, winding) or flags
+            jobs[count, FLAGS] = flags
+            count += flags != _OUTSIDE
     return jobs[:count], area
+
+
+@kernel
+def select(patches: IntTable, groups: IntTable, axes: FloatTable, edges: FloatTable, box: Box, reach: Cells) -> Any:
+    """Jobs for the centres in a box and perhaps a polygon, and the area of the patches inside the box's reach."""
+    return find_jobs(patches, groups, axes, edges, box, reach, np.empty(0, np.float64), 0.0)
 
 
 @helper
@@ -156,7 +174,7 @@ def _slab(job: Ints, most: int) -> tuple[int, int]:
     return max(1, most // width), max(1, most // (width * height))
 
 
-@kernel
+@allocating
 def split(jobs: IntTable, most: int) -> IntTable:
     """Cut jobs into slabs of whole rows, with at most `most` cells if a row allows."""
     slabs, count = np.empty((0, FLAGS + 1), np.int64), 0
@@ -192,7 +210,7 @@ def _covers(patches: IntTable, patch: int, boxes: IntTable, box: int) -> Any:
     return boxes[box, _BOX_LEVEL] > patches[LEVEL, patch] and meets(patches, patch, corners)
 
 
-@kernel
+@allocating
 def uncover(patches: IntTable, jobs: IntTable, boxes: IntTable) -> IntTable:
     """Flag the jobs that finer boxes cover in part, and drop those that one box covers whole. Works in place."""
     count = 0
@@ -252,27 +270,3 @@ def mask(patches: IntTable, job: Ints, axes: FloatTable, edges: FloatTable, boxe
                 for j in range(j0, j1):
                     for i in range(i0, i1):
                         keep[(k * rows + j) * width + i] = 0
-
-
-@kernel
-def list_patches(patches: IntTable, ranks: Ints, jobs: IntTable, axes: FloatTable, edges: FloatTable) -> Any:
-    """Columns of (level, z, y, x, 1) and of (three sizes, rank), for the jobs that select a cell. Spoils `jobs`."""
-    count = 0
-    for job in range(len(jobs)):
-        selected = not jobs[job, FLAGS] & CLIPPED
-        if not selected:
-            plane = (jobs[job, END] - jobs[job, FIRST]) * (jobs[job, END + 1] - jobs[job, FIRST + 1])
-            keep = np.empty(plane, np.int64)
-            wind(patches, jobs[job], axes, edges, keep)
-            for cell in range(plane):
-                selected |= keep[cell] != 0
-        jobs[count, PATCH] = jobs[job, PATCH]
-        count += selected
-    keys, rest = np.empty((5, count), np.int64), np.empty((4, count), np.int32)
-    for n in range(count):
-        patch = jobs[n, PATCH]
-        keys[0, n], keys[4, n], rest[3, n] = patches[LEVEL, patch], 1, ranks[patches[PART, patch]]
-        for axis in range(3):
-            keys[3 - axis, n] = patches[LO + axis, patch] // patches[SCALE, patch]
-            rest[axis, n] = patches[SIZE + axis, patch]
-    return keys, rest

@@ -8,9 +8,9 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.grid import SPACING
-from livesteer.model.jit import Floats, FloatTable, Ints, IntTable, helper, kernel
-from livesteer.model.table import LEVEL, LO, STRIDE
-from livesteer.views.kernels.access import load, origin, value_at
+from livesteer.model.jit import Box, Cells, Floats, FloatTable, Ints, IntTable, allocating, helper, kernel
+from livesteer.model.table import LEVEL, LO, PART, ROW, STRIDE
+from livesteer.views.kernels.access import load, meets, members, origin, value_at, within
 from livesteer.views.kernels.selection import (
     CLIPPED,
     COVERED,
@@ -21,7 +21,10 @@ from livesteer.views.kernels.selection import (
     WHOLE,
     cell_width,
     cells_in,
+    find_jobs,
     mask,
+    split,
+    uncover,
 )
 
 # Columns of a summary, of a job or of a patch. VALUE is the sum, or the greatest sign * value, of the COUNT finite
@@ -29,29 +32,65 @@ from livesteer.views.kernels.selection import (
 # infinite if the cells must be read.
 VALUE, AT, COUNT, BAD, BAD_AT = range(5)
 _COLUMNS = 5
+# A memo has a column for each patch. Its first rows are a summary, of which only COUNT is set until the patch has been
+# read whole. The last is a number that no finite cell exceeds, or infinity if some cell may not be finite.
+_CEILING = _COLUMNS
+_LIKELIEST = 3  # groups that a search for a maximum starts with
 
 
 @kernel
-def blank_memo(bounds: Floats) -> FloatTable:
-    memo = np.zeros((len(bounds), _COLUMNS), np.float64)
-    for patch in range(len(bounds)):
-        memo[patch, VALUE], memo[patch, COUNT] = bounds[patch] if math.isfinite(bounds[patch]) else math.inf, -1
+def blank_memo(patches: IntTable, parts: int, bounds: Floats, sign: int) -> FloatTable:
+    """`bounds` has each part's count of bounds, and then all of those, by row."""
+    memo, part, first = np.empty((_CEILING + 1, patches.shape[1]), np.float64), 0, parts
+    for patch in range(patches.shape[1]):
+        while part < patches[PART, patch]:
+            part, first = part + 1, first + int(bounds[part])
+        bound = sign * bounds[first + patches[ROW, patch]] if patches[ROW, patch] < bounds[part] else math.inf
+        memo[_CEILING, patch], memo[COUNT, patch] = bound if math.isfinite(bound) else math.inf, -1
     return memo
 
 
+@allocating
+def _floor(patches: IntTable, groups: IntTable, reach: Any, ceilings: Floats) -> float:
+    """A ceiling that the patches of only a few groups reach, leaving out the infinite ones."""
+    highest = np.full(_LIKELIEST, -math.inf)
+    for group in range(groups.shape[1]):
+        inside, greatest = within(groups, group, reach), -math.inf
+        for patch in members(patches, group) if meets(groups, group, reach) else range(0):
+            if greatest < ceilings[patch] < math.inf and (inside or meets(patches, patch, reach)):
+                greatest = ceilings[patch]
+        for place in range(_LIKELIEST if greatest > highest[-1] else 0):
+            highest[place], greatest = max(highest[place], greatest), min(highest[place], greatest)
+    return highest[-1]
+
+
 @kernel
-def recall(jobs: IntTable, memo: FloatTable, sign: int) -> FloatTable:
-    """The jobs' summaries, as far as their patches' tell."""
-    found = np.empty((len(jobs), _COLUMNS), np.float64)
+def survey(
+    patches: IntTable,
+    groups: IntTable,
+    axes: FloatTable,
+    edges: FloatTable,
+    boxes: IntTable,
+    box: Box,
+    reach: Cells,
+    memo: FloatTable,
+    floor: float,
+    cells_max: int,
+) -> Any:
+    """The jobs of the patches that may reach the floor, their summaries as far as the memo tells, the floor, and the
+    area accounted for. An infinite floor asks for one that only a few patches reach. Jobs are split if `cells_max`.
+    """
+    floor = _floor(patches, groups, reach, memo[_CEILING]) if floor == math.inf else floor
+    jobs, area = find_jobs(patches, groups, axes, edges, box, reach, memo[_CEILING], floor)
+    jobs = split(jobs, cells_max) if cells_max else jobs
+    jobs = uncover(patches, jobs, boxes) if len(boxes) else jobs
+    found = np.zeros((len(jobs), _COLUMNS), np.float64)
     for job in range(len(jobs)):
         patch = jobs[job, PATCH]
-        for column in range(_COLUMNS):
-            found[job, column] = memo[patch, column]
-        if not jobs[job, FLAGS] & WHOLE:
-            found[job, COUNT], found[job, BAD] = -1, 0
-            if memo[patch, BAD] or not sign:
-                found[job, VALUE] = math.inf
-    return found
+        found[job, VALUE], found[job, COUNT] = memo[_CEILING, patch], -1
+        for column in range(_COLUMNS if jobs[job, FLAGS] & WHOLE and memo[COUNT, patch] >= 0 else 0):
+            found[job, column] = memo[column, patch]
+    return jobs, found, floor, area
 
 
 @helper
@@ -87,8 +126,8 @@ def _leader(patches: IntTable, jobs: IntTable, found: FloatTable) -> int:
 
 
 @kernel
-def shortlist(patches: IntTable, jobs: IntTable, found: FloatTable, most: int, chunk_cells: int) -> Any:
-    """The jobs to read next: all that must be, and the `most` likeliest to win. Also where their chunks end."""
+def shortlist(patches: IntTable, jobs: IntTable, found: FloatTable, most: int) -> Ints:
+    """The jobs to read next: all that must be, and the `most` likeliest to win."""
     leader, ranking = _leader(patches, jobs, found), most < len(jobs)
     chosen, likely = np.empty(len(jobs), np.int64), np.empty(most + 1 if ranking else 0, np.int64)
     count = ranked = 0
@@ -107,13 +146,7 @@ def shortlist(patches: IntTable, jobs: IntTable, found: FloatTable, most: int, c
         likely[place], ranked = job, min(ranked + 1, most)
     for place in range(ranked):
         chosen[count + place] = likely[place]
-    count += ranked
-    ends, chunks, cells = np.empty(count, np.int64), 0, 0
-    for place in range(count):
-        cells += cells_in(jobs[chosen[place]])
-        if cells >= chunk_cells or place == count - 1:
-            ends[chunks], chunks, cells = place + 1, chunks + 1, 0
-    return chosen[:count], ends[:chunks]
+    return chosen[: count + ranked]
 
 
 @helper
@@ -128,13 +161,13 @@ def _read_run(kind: int, address: int, stride: int, values: Floats, start: int, 
 
 
 @kernel
-def read_jobs(patches: IntTable, where: IntTable, jobs: IntTable, chosen: Ints) -> Floats:
-    """Some jobs' cells, end to end."""
-    cells = 0
-    for job in chosen:
-        cells += cells_in(jobs[job])
+def read_jobs(patches: IntTable, where: IntTable, jobs: IntTable, chosen: Ints, chunk_cells: int) -> Floats:
+    """The first jobs' cells, end to end: as many jobs as it takes to fill a chunk."""
+    count = cells = 0
+    while count < len(chosen) and cells < chunk_cells:
+        count, cells = count + 1, cells + cells_in(jobs[chosen[count]])
     values, at = np.empty(cells, np.float64), 0
-    for job in chosen:
+    for job in chosen[:count]:
         slot, base, kind = origin(patches, where, jobs[job, PATCH])
         along, between, planes = where[slot, STRIDE], where[slot, STRIDE + 1], where[slot, STRIDE + 2]
         base += jobs[job, FIRST] * along + jobs[job, FIRST + 1] * between
@@ -210,10 +243,11 @@ def measure(
     axes: FloatTable,
     edges: FloatTable,
     boxes: IntTable,
-) -> None:
-    """Summarise the chosen jobs from their cells, and remember those that are whole patches."""
-    keep, at = np.empty(0, np.int64), 0
-    for job in chosen:
+) -> int:
+    """Summarise the first chosen jobs from their cells, and remember those that are whole patches. Returns how many."""
+    keep, at, count = np.empty(0, np.int64), 0, 0
+    while at < len(values):
+        job, count = chosen[count], count + 1
         cells = values[at : at + cells_in(jobs[job])]
         at += len(cells)
         if jobs[job, FLAGS] & (CLIPPED | COVERED) or not _summarise_plain(cells, sign, found[job]):
@@ -221,16 +255,19 @@ def measure(
                 keep = np.empty(len(cells), np.int64)
             mask(patches, jobs[job], axes, edges, boxes, keep)
             _summarise(cells, keep, sign, found[job])
-        for column in range(_COLUMNS if jobs[job, FLAGS] & WHOLE else 0):
-            memo[jobs[job, PATCH], column] = found[job, column]
+        if jobs[job, FLAGS] & WHOLE:
+            for column in range(_COLUMNS):
+                memo[column, jobs[job, PATCH]] = found[job, column]
+            memo[_CEILING, jobs[job, PATCH]] = found[job, VALUE] if sign and not found[job, BAD] else math.inf
+    return count
 
 
 @kernel
 def best(patches: IntTable, jobs: IntTable, found: FloatTable) -> Any:
-    """The greatest value and its place, whose level is -1 if there is none."""
+    """The greatest value, which is minus infinity if there is none, and its place."""
     leader = _leader(patches, jobs, found)
     if leader < 0:
-        return 0.0, 0, 0, 0, -1
+        return -math.inf, 0, 0, 0, 0
     z, y, x, level = _place(patches, jobs, leader, found[leader, AT])
     return found[leader, VALUE], z, y, x, level
 
