@@ -162,3 +162,17 @@ def test_a_replay_says_which_array_is_missing(tmp_path):
     (tmp_path / "blobs" / blob.digest).write_bytes(rain(2))
     with pytest.raises(livesteer.UsageError, match="is damaged"):
         blobs.read_blob_beside(tmp_path / "log.sqlite", blob)
+
+
+def test_a_frozen_gateway_holds_up_no_array(start_cluster):
+    """The wait is far shorter than the patience for a source that is the only one."""
+    cluster = start_cluster(nodes=4, ranks=4, gateways=3, saltmarsh=SMALL, settings=OWN_CORES)
+    for number, name in enumerate(cluster.names("gateway")):
+        with livesteer.connect(cluster.urls[number - 1], cluster.token, timeout=TIMEOUT_S) as run:
+            water = run["water"]
+            water.add("inflow", 0.0).wait()
+            cluster.stop(name)
+            water.scatter("inflow", rain(number))
+            assert water.add("inflow", 0.0).wait(timeout=blobs.PATIENCE_S / 2).status == "applied"
+            assert_holds(water, rain(number))
+            cluster.cont(name)

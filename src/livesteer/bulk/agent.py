@@ -68,7 +68,7 @@ class AgentBulk:
             raise Unauthorized("that is not this run's secret")
         request = opening.request
         if isinstance(request, wire.Fetch):
-            return self._depot.server(request.blob)
+            return self._depot.server(request)
         if not isinstance(request, wire.Read):
             raise BadRequest(f"an agent takes no {type(request).__name__}")
         hold = self.holds.by_gather.get(request.gather)

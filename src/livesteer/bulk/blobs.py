@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import itertools
 import math
 import re
 import socket
@@ -23,6 +24,7 @@ FOLDER = "blobs"
 BLOCK_BYTES = 1 << 20
 PATIENCE_S = 10.0  # for a gateway or agent that has gone silent
 _DOWNLOAD_S = 30.0
+_RETRY_S_MIN, _RETRY_S_MAX = 0.1, 2.0
 _DTYPE = re.compile(r"[<|](b1|[iu][1248]|f[248])")
 _decode_command = codec.decoder(Command).decode
 
@@ -53,9 +55,23 @@ def blobs_in(entries: list[Entry]) -> Iterator[tuple[int, Blob]]:
             yield entry.index, blob
 
 
-def copy(stream: socket.socket, blob: Blob, write: Callable[[memoryview], object], block: int = BLOCK_BYTES) -> None:
+def turns(cluster: Cluster) -> Iterator[tuple[str, float]]:
+    """Without end: the gateway to ask for a blob next, and how long it may be silent. It sleeps between rounds.
+
+    Moving on is cheap, so the first round is impatient. All callers take the gateways in one order: a node is then
+    referred only to one that is at least as far along, and no two can wait for each other.
+    """
+    patience_s, retry_s = cluster.silence_s / 2 if len(cluster.gateways) > 1 else PATIENCE_S, _RETRY_S_MIN
+    while True:
+        for place in cluster.gateways:
+            yield place.tree, patience_s
+        time.sleep(retry_s)
+        patience_s, retry_s = max(patience_s, min(4 * patience_s, PATIENCE_S)), min(2 * retry_s, _RETRY_S_MAX)
+
+
+def copy(stream: socket.socket, blob: Blob, write: Callable[[memoryview], object]) -> None:
     """Pass a blob's bytes to `write`. They are right only if this returns."""
-    left, digest, buffer = size_of(blob), hashlib.sha256(), memoryview(bytearray(block))
+    left, digest, buffer = size_of(blob), hashlib.sha256(), memoryview(bytearray(BLOCK_BYTES))
     while left:
         part = buffer[:left]
         wire.receive_into(stream, part)
@@ -69,18 +85,16 @@ def copy(stream: socket.socket, blob: Blob, write: Callable[[memoryview], object
 def download_blob(cluster: Cluster, blob: Blob) -> bytes:
     """From whichever gateway has it."""
     deadline, trouble = time.monotonic() + _DOWNLOAD_S, ""
-    while time.monotonic() < deadline:
-        for place in cluster.gateways:
-            data = bytearray()
-            try:
-                with wire.dial(place.tree, PATIENCE_S) as stream:
-                    wire.greet_inside(stream, cluster.secret, wire.Fetch(blob))
-                    wire.expect(stream, wire.Ready)
-                    copy(stream, blob, data.extend)
-                return bytes(data)
-            except (OSError, SteeringError) as error:
-                trouble = f"{place.tree}: {error}"
-        time.sleep(0.2)
+    for gateway, patience_s in itertools.takewhile(lambda _: time.monotonic() < deadline, turns(cluster)):
+        data = bytearray()
+        try:
+            with wire.dial(gateway, patience_s) as stream:
+                wire.greet_inside(stream, cluster.secret, wire.Fetch(blob))
+                wire.expect(stream, wire.Begin)
+                copy(stream, blob, data.extend)
+            return bytes(data)
+        except (OSError, SteeringError) as error:
+            trouble = f"{gateway}: {error}"
     raise Unavailable(f"no gateway could supply the array {blob.digest} of a logged command ({trouble})")
 
 

@@ -40,6 +40,7 @@ class Crew:
         else:
             done = None
         stream.settimeout(wire.IDLE_S)
+        wire.unpace(stream)
         self.streams.add(stream)
         threading.Thread(target=self._serve, args=(stream, work, done), name="bulk", daemon=True).start()
         return stream

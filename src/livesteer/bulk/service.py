@@ -133,7 +133,7 @@ class Service:
             return lambda stream: self._answer(stream, vault.hold(blob))
         if vault.has(blob):
             elsewhere = self._parent(blob.digest, request.node) if request.node else None
-            return elsewhere or partial(vault.send, blob)
+            return elsewhere or partial(vault.send, blob, request.offset)
         if not request.heal:
             return wire.Done()
         vault.heal(blob)

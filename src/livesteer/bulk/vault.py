@@ -22,6 +22,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import google_crc32c
 import numpy as np
 
 from livesteer import commands
@@ -115,17 +116,28 @@ class Vault:
         blobs.size_of(blob)
         return (self._folder / blob.digest).exists()
 
-    def send(self, blob: Blob, stream: socket.socket) -> None:
-        """Blocks. A copy that has gone bad is removed once it has been sent, so that the next try gets a sound one."""
-        digest, path = hashlib.sha256(), self._folder / blob.digest
+    def send(self, blob: Blob, offset: int, stream: socket.socket) -> None:
+        """Blocks. A copy that has gone bad is removed once it has been read, so that the next try gets a sound one."""
+        digest, crc, path = hashlib.sha256(), 0, self._folder / blob.digest
         with path.open("rb") as file:
-            wire.send(stream, wire.Ready())
-            while data := file.read(blobs.BLOCK_BYTES):
-                stream.sendall(data)
+
+            def read(most: int) -> bytes:
+                nonlocal crc
+                data = file.read(min(most, blobs.BLOCK_BYTES))
                 digest.update(data)
+                crc = google_crc32c.extend(crc, data)
+                return data
+
+            while file.tell() < offset and read(offset - file.tell()):
+                wire.send(stream, wire.Ready())
+            wire.send(stream, wire.Begin())
+            while data := read(blobs.BLOCK_BYTES):
+                stream.sendall(data)
         if digest.hexdigest() != blob.digest:
             logger.error("%s is damaged", path)
             path.rename(path.with_name(f"damaged-{blob.digest}"))
+            raise Unavailable(f"this gateway's copy of {blob.param} is damaged")
+        wire.send(stream, wire.Checked(crc))
 
     def receive(self, blob: Blob, stream: socket.socket, announce: bool) -> None:
         """Blocks until the bytes are checked and synced. With `announce`, the sender waits to hear there is room."""
@@ -208,18 +220,24 @@ class Vault:
         return ""
 
     def _pull(self, blob: Blob) -> None:
-        troubles = []
-        for peer in self._peers:
-            try:
-                with wire.dial(peer, _PEER_S) as stream:
-                    wire.greet_inside(stream, self._cluster.secret, wire.Fetch(blob, heal=False))
-                    if isinstance(wire.receive(stream), wire.Ready):
-                        stream.settimeout(blobs.PATIENCE_S)
-                        return self.receive(blob, stream, announce=False)
-            except (OSError, Unavailable, Overloaded) as error:
-                troubles.append(f"{peer}: {error}")
-        if troubles:
-            raise Unavailable(f"{blob.param} could not be copied from another gateway: {'; '.join(troubles)}")
+        troubles: dict[str, str] = {}
+        # Each peer gets a moment, so that a frozen one holds up nothing. Those that failed then get longer.
+        for patience_s in (self._cluster.silence_s / 2, _PEER_S):
+            for peer in list(troubles) or self._peers:
+                try:
+                    with wire.dial(peer, patience_s) as stream:
+                        wire.greet_inside(stream, self._cluster.secret, wire.Fetch(blob, heal=False))
+                        if isinstance(wire.receive(stream), wire.Begin):
+                            stream.settimeout(blobs.PATIENCE_S)
+                            return self.receive(blob, stream, announce=False)
+                    troubles.pop(peer, None)
+                except (OSError, Unavailable, Overloaded) as error:
+                    troubles[peer] = f"{peer}: {error}"
+            if not troubles:
+                break
+        else:
+            reasons = "; ".join(troubles.values())
+            raise Unavailable(f"{blob.param} could not be copied from another gateway: {reasons}")
         raise Overloaded(
             f"no gateway has the upload of {blob.param}, perhaps after a lost disk; send the command again"
         )

@@ -2,9 +2,10 @@
 
 Read:    Ready from the gateway; then for each chunk Head, its table, its values, and Done.
 Upload:  Ready, the bytes, Done.
-Fetch:   Ready, then the bytes; or Elsewhere; or, to a gateway that asks for a blob that isn't there, Done.
+Fetch:   Begin, the bytes, and Checked; or Elsewhere; or, to a gateway that asks for a blob that isn't there, Done.
 
-A Failure may stand in the place of any answer. In place of a chunk's Done, it voids the chunk.
+A Failure may stand in the place of any answer. In place of Done or Checked, it voids the bytes before it.
+Ready may come before any answer, as a sign of life.
 """
 
 from __future__ import annotations
@@ -72,6 +73,7 @@ class Fetch(Message, frozen=True):
     blob: Blob
     node: str = ""
     heal: bool = True  # whether a gateway that lacks the blob should get it from the others
+    offset: int = 0  # the bytes that the caller has already
 
 
 class Replicate(Message, frozen=True):
@@ -147,6 +149,16 @@ class Done(Message, frozen=True):
     pass
 
 
+class Begin(Message, frozen=True):
+    pass
+
+
+class Checked(Message, frozen=True):
+    """The CRC-32C of a whole blob, taken by a gateway from bytes that matched their SHA-256."""
+
+    crc: int
+
+
 class Elsewhere(Message, frozen=True):
     address: str
 
@@ -154,7 +166,7 @@ class Elsewhere(Message, frozen=True):
 Answer = TypeVar("Answer", bound=Message)
 decode_opening = codec.decoder(Opening).decode
 decode_inner = codec.decoder(Fetch | Replicate).decode
-_decode_answer = codec.decoder(Manifest | Head | Ready | Done | Elsewhere | api.Failure).decode
+_decode_answer = codec.decoder(Manifest | Head | Ready | Done | Begin | Checked | Elsewhere | api.Failure).decode
 
 
 def value_dtype(spec: ObjectSpec, field: str) -> np.dtype:
@@ -177,6 +189,13 @@ def dial(address: str, timeout_s: float) -> socket.socket:
     stream = socket.create_connection(split_address(address), timeout_s)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return stream
+
+
+def unpace(stream: socket.socket) -> None:
+    """Within one machine nothing can be congested, and BBR's timers would double the CPU that each byte takes."""
+    with contextlib.suppress(OSError):
+        if stream.family != socket.AF_UNIX and stream.getsockname()[0] == stream.getpeername()[0]:
+            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 def greet(stream: socket.socket, key: str, request: Any) -> None:
@@ -222,10 +241,15 @@ def receive(stream: socket.socket) -> Any:
     return answer
 
 
-def expect(stream: socket.socket, kind: type[Answer]) -> Answer:
+def receive_final(stream: socket.socket) -> Any:
     """Skips the Ready messages of a gateway that is still at work."""
-    while isinstance(answer := receive(stream), Ready) and kind is not Ready:
+    while isinstance(answer := receive(stream), Ready):
         pass
+    return answer
+
+
+def expect(stream: socket.socket, kind: type[Answer]) -> Answer:
+    answer = receive(stream) if kind is Ready else receive_final(stream)
     if not isinstance(answer, kind):
         raise ConnectionError(f"got a {type(answer).__name__} in place of a {kind.__name__}")
     return answer

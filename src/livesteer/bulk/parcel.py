@@ -1,0 +1,120 @@
+"""One large array on its way into a node's shared memory, and on to other nodes.
+
+A gateway checks the SHA-256 of what it sends, and then vouches for those bytes with their CRC-32C. A node checks only
+that, at a fifteenth of the cost. Bytes that have arrived never change, so a transfer goes on from any other source
+where it broke off, and they can be passed on without a copy. If the check fails, a new file is begun.
+"""
+
+from __future__ import annotations
+
+import os
+import socket
+import threading
+import time
+from pathlib import Path
+
+import google_crc32c
+import numpy as np
+
+from livesteer.bulk import blobs, wire
+from livesteer.bulk.pacing import Pacer
+from livesteer.model.entries import Blob
+from livesteer.model.errors import Unavailable
+
+_BLOCK_BYTES = 256 << 10  # stays in a core's cache from the socket to the file
+
+
+class Parcel:
+    """One thread calls `receive`, and any number `serve`. `_grown` guards the file and the count of its bytes."""
+
+    def __init__(self, blob: Blob, folder: Path, pacer: Pacer) -> None:
+        self.blob, self.size = blob, blobs.size_of(blob)
+        self.have = 0
+        self.whole = self.dropped = False
+        self.wanted_at = time.monotonic()
+        self._path, self._draft = folder / f"blob-{blob.digest}", folder / f"blob-draft-{blob.digest}"
+        self._pacer = pacer
+        self._fd: int | None = None
+        self._crc = self._files = 0
+        self._grown = threading.Condition()
+
+    @property
+    def begun(self) -> bool:
+        """Whether it has ever had a source, and so whether other nodes may depend on it."""
+        return self._files > 0
+
+    def receive(self, stream: socket.socket) -> None:
+        """Take the bytes from `have` on. Ranks can see the file once this has returned."""
+        block, room = np.empty(_BLOCK_BYTES, np.uint8), 0
+        with self._grown:
+            self._open()
+        while self.have < self.size:
+            if room <= 0:
+                self._pacer.wait()
+                room = self._pacer.slice_bytes
+            part = block[: self.size - self.have]
+            wire.receive_into(stream, part.data)
+            crc = google_crc32c.extend(self._crc, part)
+            with self._grown:
+                if os.pwrite(self._open(), part.data, self.have) != len(part):
+                    raise Unavailable("the node's shared memory is full")
+                self.have, self._crc, room = self.have + len(part), crc, room - len(part)
+                self._grown.notify_all()
+        self._finish(stream)
+
+    def serve(self, offset: int, stream: socket.socket) -> None:
+        with self._grown:
+            self._grown.wait_for(lambda: self._fd is not None or self.dropped, blobs.PATIENCE_S)
+            if self._fd is None:
+                raise Unavailable("this node has not got the array")
+            fd, number = os.dup(self._fd), self._files
+        with open(fd, "rb", buffering=0) as file:
+            wire.send(stream, wire.Begin())
+            while True:
+                with self._grown:
+                    while self._is_current(number) and self.have <= offset and not self.whole:
+                        self._grown.wait()
+                    if not self._is_current(number):
+                        return
+                    if (count := min(self.have - offset, self._pacer.slice_bytes)) <= 0:
+                        break
+                self._pacer.wait()
+                offset += stream.sendfile(file, offset, count)
+        wire.send(stream, wire.Checked(self._crc))
+
+    def drop(self) -> None:
+        """Ranks and other nodes that are reading a whole one have it open, and can finish."""
+        with self._grown:
+            self.dropped = True
+            self._discard()
+
+    def _is_current(self, number: int) -> bool:
+        return self._files == number and (self.whole or self._fd is not None)
+
+    def _open(self) -> int:
+        if self.dropped:
+            raise Unavailable("the array is no longer wanted")
+        if self._fd is None:
+            self._fd = os.open(self._draft, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666)
+            self._files += 1
+            self._grown.notify_all()
+        return self._fd
+
+    def _finish(self, stream: socket.socket) -> None:
+        checked = wire.expect(stream, wire.Checked)
+        with self._grown:
+            self._open()
+            if checked.crc != self._crc:
+                self._discard()
+                self.have = self._crc = 0
+                raise Unavailable(f"the bytes of {self.blob.param} that arrived don't match their checksum")
+            self._draft.rename(self._path)
+            self.whole = True
+            self._grown.notify_all()
+
+    def _discard(self) -> None:
+        if self._fd is not None:
+            os.close(self._fd)
+            self._fd = None
+            (self._path if self.whole else self._draft).unlink(missing_ok=True)
+        self._grown.notify_all()

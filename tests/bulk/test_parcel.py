@@ -1,0 +1,78 @@
+"""An array that arrives in pieces, from sources that break off or are wrong."""
+
+import hashlib
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import google_crc32c
+import numpy as np
+import pytest
+
+from livesteer import Unavailable
+from livesteer.bulk import wire
+from livesteer.bulk.parcel import Parcel
+from livesteer.model.entries import Blob
+from livesteer.wire import link
+
+DATA = np.random.default_rng(1).bytes(1_000_000)
+BLOB = Blob("values", hashlib.sha256(DATA).hexdigest(), "|u1", (len(DATA),))
+CHECKED = link.frame(wire.Checked(google_crc32c.value(DATA)))
+UNPACED = SimpleNamespace(slice_bytes=100_000, wait=lambda: None)
+
+
+@pytest.fixture
+def threads():
+    with ThreadPoolExecutor(4) as pool:
+        yield pool
+
+
+def pipe(threads, send, receive):
+    def run(work, stream):
+        with stream:
+            stream.settimeout(30)
+            work(stream)
+
+    ours, theirs = socket.socketpair()
+    threads.submit(run, send, theirs)
+    return threads.submit(run, receive, ours)
+
+
+def feed(threads, parcel, data):
+    pipe(threads, lambda stream: stream.sendall(data), parcel.receive).result()
+
+
+def family(threads, tmp_path):
+    """A parent, and a child that fetches from it meanwhile."""
+    for name in ("parent", "child"):
+        (tmp_path / name).mkdir()
+    parent, child = (Parcel(BLOB, tmp_path / name, UNPACED) for name in ("parent", "child"))
+    fetched = pipe(threads, lambda it: parent.serve(0, it), lambda it: (wire.expect(it, wire.Begin), child.receive(it)))
+    return parent, child, fetched
+
+
+def test_a_node_goes_on_from_another_source_and_its_child_never_notices(threads, tmp_path):
+    parent, _, fetched = family(threads, tmp_path)
+    with pytest.raises(ConnectionError):
+        feed(threads, parent, DATA[:600_000])
+    assert parent.have > 0 and not list(tmp_path.glob(f"*/blob-{BLOB.digest}"))
+    feed(threads, parent, DATA[parent.have :] + CHECKED)
+    fetched.result()
+    assert [path.read_bytes() == DATA for path in tmp_path.glob(f"*/blob-{BLOB.digest}")] == [True, True]
+
+
+def test_one_wrong_bit_reaches_no_rank(threads, tmp_path):
+    parent, child, fetched = family(threads, tmp_path)
+    with pytest.raises(ConnectionError):
+        feed(threads, parent, bytes([DATA[0] ^ 1]) + DATA[1:600_000])
+    while not child.have:
+        assert not fetched.done()
+    with pytest.raises(Unavailable, match="checksum"):
+        feed(threads, parent, DATA[parent.have :] + CHECKED)
+    with pytest.raises(ConnectionError):
+        fetched.result()
+    with pytest.raises(Unavailable, match="checksum"):
+        feed(threads, child, DATA[child.have :] + CHECKED)
+    assert not list(tmp_path.glob("*/*"))
+    feed(threads, parent, DATA[parent.have :] + CHECKED)
+    assert (tmp_path / "parent" / f"blob-{BLOB.digest}").read_bytes() == DATA
