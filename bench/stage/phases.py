@@ -46,7 +46,8 @@ class Client:
         self.reports.wait_for(self._all_reachable, "every rank to be reachable", MEET_S)
         step_ms = self._step_ms()
         self.plan = self.plan.fitted(step_ms)
-        print(f"Up after {time.time() - began:.0f} s, with {step_ms:.0f} ms steps; turns are {self.plan.turn_s:g} s.")
+        took_s = time.time() - began
+        print(f"Up after {took_s:.0f} s, with {step_ms:.0f} ms steps; turns are {self.plan.turn_s:g} s.", flush=True)
         for number, name in enumerate(names):
             if number:
                 self._forget_writes()
@@ -59,9 +60,11 @@ class Client:
         return False
 
     def _step_ms(self) -> float:
-        first, steps = int(self.reports.steps().step[-1]), WARM_UP_CYCLES * self.plan.cycle
-        self.reports.wait_for(lambda: self.reports.steps().step[-1] >= first + steps, "the first steps", MEET_S)
-        return self.reports.steps().mean_ms(first, first + steps)
+        """Of the later half of some cycles, since the first steps are slow."""
+        steps = WARM_UP_CYCLES * self.plan.cycle
+        last = int(self.reports.steps().step[-1]) + 2 * steps
+        self.reports.wait_for(lambda: self.reports.steps().step[-1] >= last, "the first steps", MEET_S)
+        return self.reports.steps().mean_ms(last - steps, last)
 
     def _forget_writes(self) -> None:
         """The next load's checks can foresee `inflow` only if it starts from zero."""

@@ -115,18 +115,15 @@ class Reports:
         A whole machine goes by its first role. Its `rest` is what no role used: interrupts, tunnels and this script.
         """
         edges, shares = np.array(spans), defaultdict(list)
-        for reports in [list(some) for some in list(self.by_host.values()) if some]:
+        for host, reports in [(host, list(some)) for host, some in list(self.by_host.items()) if some]:
             times, used = [report.time for report in reports], {}
             for role in reports[-1].cpu_s:
                 # A role's count starts again if its process does.
                 total = np.diff([report.cpu_s[role] for report in reports], prepend=0).clip(0).cumsum()
                 used[role] = float(np.diff(np.interp(edges, times, total)).sum() / np.diff(edges).sum() * 100)
-            machine, kind = used.pop("machine"), next(iter(used), "client")
-            for name, share in (
-                *used.items(),
-                (f"{kind} machine", machine),
-                (f"{kind} machine, rest", machine - sum(used.values())),
-            ):
+            machine, kind = used.pop("machine"), "client" if host == self.hosts[-1] else next(iter(used), "idle")
+            whole = {f"{kind} machine": machine, f"{kind} machine, rest": machine - sum(used.values())}
+            for name, share in (used | whole).items():
                 shares[name].append(share)
         return {
             name: {"median": round(statistics.median(some), 2), "most": round(max(some), 2)}
