@@ -9,8 +9,10 @@ import tempfile
 import time
 
 import numpy as np
+from msgspec.structs import astuple
 
 import livesteer
+from bench.workload import Grid, Load, Order, Schedule
 from livesteer.agent.staging import Stager
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.budget import Budget
@@ -38,12 +40,15 @@ def main(folder: str) -> None:
     stager, other, random = Stager(Mailbox(cluster.node_dir("n"))), np.zeros(12_000_000), np.random.default_rng(1)
     digest, step = genesis("run"), 0
 
-    def cost_us(name: str, box: tuple[float, ...], count: int) -> float:
+    def alike(name: str, box: tuple[float, ...], count: int) -> list[Order]:
+        shifts = np.tile(random.integers(8, size=(count, 2)), 2) * (box[2] < 30)
+        return [Order(name, region, 1.0) for region in (box + shifts).tolist()]
+
+    def cost_us(orders: list[Order]) -> float:
         nonlocal digest, step, other
         entries = []
-        for index in range(stager.last + 1, stager.last + 1 + count):
-            shift = np.tile(random.integers(8, size=2), 2) * (box[2] < 30)
-            args = {"field": "inflow", "value": 1.0, "region": (np.array(box, float) + shift).tolist()}
+        for index, (name, region, value) in enumerate(map(astuple, orders), stager.last + 1):
+            args = {"field": "inflow", "value": value, "region": list(map(float, region))}
             body = codec.encode(Command(water.key, name, args, "user", "client", index, time.time(), stock=True))
             entries.append(Entry(index, body, digest := chain(digest, body)))
         stager.stage(entries)
@@ -58,11 +63,19 @@ def main(folder: str) -> None:
         stager.follow(steering.index)
         return spent_s * 1e6
 
-    idle = np.median([cost_us("add", (), 0) for _ in range(30)])
+    idle = np.median([cost_us([]) for _ in range(30)])
     for name in ("add", "set"):
         for label, box in BOXES.items():
-            cold, storm = (np.median([cost_us(name, box, count) for _ in range(15)]) - idle for count in (1, 50))
+            cold, storm = (np.median([cost_us(alike(name, box, n)) for _ in range(15)]) - idle for n in (1, 50))
             print(f"{name} {label:10} cold {cold:6.0f} us, storm {storm / 50:7.1f} us each")
+    for side in (44, 88):  # this rank is one of 4, and one of 16. The hottest place is in its middle.
+        schedule = Schedule(Load(1, mix="storm"), Grid((0, 0, side, side), (side * CELLS,) * 2), 0)
+        schedule.places[0] = SIDE / 2 / side
+        for count in (50, 200):
+            spent = np.median([cost_us([schedule._order() for _ in range(count)]) for _ in range(25)]) - idle
+            print(
+                f"the benchmark's storm on the busiest of {(side // SIDE) ** 2}, {count} a step: {spent / count:.1f} us"
+            )
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 """How long commands take to be confirmed, on a small local cluster: `python -m experiments.speed.confirm --help`.
 
-Forty clients send the benchmark's commands, and one more sets a parameter every 0.3 s. The nodes take the last cores,
-one each, so several ranks can share one. With `--uneven`, the first node has two, and reaches each ballot early.
+Forty clients send the benchmark's commands, and in a storm one more sets a parameter every 0.3 s. Each node's ranks
+share one of the last cores. With `--uneven`, the first node has two, and reaches each ballot early.
 """
 
 from __future__ import annotations
@@ -11,22 +11,38 @@ import os
 import tempfile
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import click
 import numpy as np
 import psutil
 
 from bench.load import run_load
-from bench.overload import Bystander, _repeating
 from bench.record import Header
 from bench.waits import Steps
 from bench.workload import Load
+from livesteer import SteeringError
 from livesteer.launch import LocalCluster, Pins
 
 
 def _spread(waits: list[float]) -> str:
     return "/".join(f"{it * 1e3:.0f}" for it in np.percentile(waits or [math.nan], [50, 90, 99], method="higher"))
+
+
+def _stand_by(run: Any, begin: float, end: float, waits: list[list[float]]) -> None:
+    """Each command's waits for its ack and its confirmation."""
+    time.sleep(max(begin - time.time(), 0.0))
+    while (began := time.time()) < end:
+        waits.append([math.inf, math.inf])
+        with suppress(SteeringError):
+            ticket = run["breach"].set(width=200.0)
+            waits[-1][0] = time.time() - began
+            ticket.wait()
+            waits[-1][1] = time.time() - began
+        time.sleep(0.3)
 
 
 @click.command()
@@ -59,10 +75,12 @@ def main(
             LocalCluster(folder, saltmarsh=options, pins=pins, keep_checkpoints=False, **size) as cluster,
             cluster.connect() as run,
         ):
-            bystander, agent, used = Bystander(run), psutil.Process(cluster.pid("agent1")), []
+            bystander, agent, used = [], psutil.Process(cluster.pid("agent1")), []
 
             def meanwhile(header: Header) -> None:
-                with _repeating(bystander.command if given.mix == "storm" else lambda: None, 0.3):
+                with ThreadPoolExecutor() as pool:
+                    if given.mix == "storm":
+                        pool.submit(_stand_by, run, *header.measured, bystander)
                     for moment in header.measured:
                         time.sleep(max(moment - time.time(), 0.0))
                         used.append([agent.num_ctx_switches().voluntary, sum(agent.cpu_times()[:2])])
@@ -80,8 +98,8 @@ def main(
     print("after its step", _spread([it.confirmed - np.interp(it.step, steps.step, steps.time) for it in confirmed]))
     boundaries = [it.step - int(np.interp(it.acked, steps.time, steps.step)) for it in confirmed]
     print("boundaries from ack to applying:", dict(sorted(Counter(boundaries).most_common(8))))
-    if bystander.acks:
-        print("the bystander: ack", _spread(bystander.acks), "confirmed", _spread(bystander.applied))
+    if bystander:
+        print("the bystander: ack {}; confirmed {}".format(*map(_spread, zip(*bystander, strict=True))))
 
 
 if __name__ == "__main__":

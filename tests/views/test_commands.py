@@ -1,14 +1,16 @@
 """The stock commands against plain NumPy."""
 
 import copy
-from itertools import zip_longest
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from livesteer import commands
+from livesteer.commands import handlers
+from livesteer.commands.batch import Batch, Write
 from livesteer.commands.boxes import Centres
+from livesteer.commands.values import added, replaced
 from livesteer.model import params
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
@@ -189,9 +191,35 @@ def test_slices_and_masks_select_the_same_cells_when_edges_fall_on_centres(shape
                 if mask.any()
             }
             index = Centres(grid_of(mesh.spec), part.layout)
-            rows, cuts = index.select(region.bounds)
-            assert sorted(rows) == sorted(masks) and not (rows and index.misses(region.bounds))
-            for row, cut in zip_longest(rows, cuts, fillvalue=()):
-                assert masks[row][cut].all() and masks[row][cut].size == masks[row].sum()
+            pieces, cuts, whole = astuple(index.select([region.bounds], [False])[0])
+            listed = [*cuts, *zip(whole)]
+            assert sorted(row for row, *_ in listed) == sorted(masks) and pieces == len(masks)
+            assert not (pieces and index.misses(region.bounds))
+            for row, *cut in listed:
+                assert masks[row][tuple(cut)].all() and masks[row][tuple(cut)].size == masks[row].sum()
             checked += len(cuts)
     assert checked > 50
+
+
+@pytest.mark.parametrize("shape", [{}, {"dim": 3}, {"ratio": 3, "ghosts": 0}])
+@pytest.mark.parametrize(("field", "scale"), [("level", 1), ("level", 40), ("u", 1e-3), ("wild", 1)])
+@pytest.mark.parametrize("size", [1, 7, 60])
+def test_a_batch_gives_the_bits_and_counts_of_its_writes_made_one_by_one(shape, field, scale, size, monkeypatch):
+    monkeypatch.setattr("livesteer.commands.batch.CHUNK_BYTES", 5000)
+    monkeypatch.setattr("livesteer.commands.batch._PAIRS_MAX", 600)
+    mesh = Mesh([size, len(shape), 3], **shape)
+    amounts = mesh.rng.normal(size=120) * scale * (mesh.rng.random(120) < 0.9)
+    writes = [Write(mesh.box(), mesh.rng.random() < 0.7, amount) for amount in amounts.tolist()]
+    stacked = [part for _ in range(4) for part in mesh.deal(2) if isinstance(part.fields.get(field), np.ndarray)]
+    assert stacked
+    for part in stacked:
+        together, singly = Target(mesh.spec, part), Target(mesh.spec, copy.deepcopy(part))
+        for first in range(0, len(writes), size):
+            some = writes[first : first + size]
+            assert Batch(together, field).write(some) == [
+                handlers._write_cells(singly, field, Region(tuple(box)), added if adds else replaced, lambda _, v=v: v)
+                for box, adds, v in map(astuple, some)
+            ]
+            assert part.fields[field].tobytes() == singly.part().fields[field].tobytes()
+            assert set(together.edited) == set(singly.edited)
+            together.edited, singly.edited = [], []

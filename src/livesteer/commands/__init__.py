@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.commands import handlers
+from livesteer.commands.values import limits
 from livesteer.model import params
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
@@ -137,7 +138,7 @@ def _check_values(command: str, name: str, field: Field, values: np.ndarray) -> 
         return
     if np.dtype(field.dtype).kind != "f" and values.dtype.kind == "f" and (values != np.floor(values)).any():
         raise BadRequest(f"{name} is {field.dtype}, so it takes only whole numbers")
-    low, high = handlers.limits(field, np.dtype(field.dtype))
+    low, high = limits(field, np.dtype(field.dtype))
     if command == "add":
         low, high, name = low - high, high - low, f"what is added to {name}"
     params.check_range(name, values.min().item(), low, None, field.unit)

@@ -42,7 +42,7 @@ class Command(Struct, frozen=True, omit_defaults=True):
     blob: Blob | None = None
 
 
-class Entry(Struct, frozen=True, array_like=True):
+class Entry(Struct, frozen=True, array_like=True, gc=False):
     index: int
     body: bytes
     hash: bytes
@@ -51,7 +51,7 @@ class Entry(Struct, frozen=True, array_like=True):
 Fate = Literal["applied", "deleted", "rejected", "failed", "skipped", "not_applied"]
 
 
-class Outcome(Struct, frozen=True, omit_defaults=True):
+class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     """What became of an entry.
 
     deleted: no rank had its target. rejected: its check failed, so no rank applied it. failed: its handler raised

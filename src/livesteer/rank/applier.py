@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any
 
 import numpy as np
@@ -16,8 +16,9 @@ from livesteer.model.entries import BACKLOG_MAX, Command, Fate, Outcome, Progres
 from livesteer.model.errors import UsageError
 from livesteer.rank.comm import Communicator
 from livesteer.rank.ledger import Ledger
-from livesteer.rank.objects import Steerable
+from livesteer.rank.objects import Parameters, Steerable
 from livesteer.rank.payloads import Payloads
+from livesteer.rank.writes import Writes
 from livesteer.wire import codec
 
 _WORST_FIRST: tuple[Fate, ...] = ("failed", "applied", "deleted")
@@ -37,6 +38,7 @@ class Applier:
         self.due: deque[int] = deque()  # the saved steps of the first pending entries
         self._skip: set[int] = set()
         self._uncompared: list[tuple[int, Fate]] = []
+        self._writes = Writes()
         self._comm, self._writer = comm, writer
 
     def load(self, script: Script, read_blob: Callable[[Any], bytes]) -> None:
@@ -60,9 +62,34 @@ class Applier:
 
     def apply_next(self, step: int) -> tuple[str, ...]:
         """Apply one entry, and return its effects. Collective if the command has a check."""
+        effects = self._begin_next(step)
+        self._finish_writes(step)
+        return effects
+
+    def apply_until(self, step: int, last: int, reactions: Collection[str]) -> tuple[str, ...]:
+        """As `apply_next` for each entry that is due, or else up to `last`, until one has an effect with a reaction.
+
+        The result is the same, but small writes to a mesh cost far less together.
+        """
+        effects: dict[str, None] = {}
+        ledger, reacting = self.ledger, False
+        while not reacting and (self.is_due(step) if self.due else ledger.applied < last):
+            for effect in self._begin_next(step):
+                effects[effect] = None
+                reacting |= effect in reactions
+        self._finish_writes(step)
+        return tuple(effects)
+
+    def _begin_next(self, step: int) -> tuple[str, ...]:
         entry, command = self.ledger.pop()
         if self.due:
             self.due.popleft()
+        target = self.targets.get(command.key)
+        if command.stock and entry.index not in self._skip and self._writes.take(entry, command, target):
+            self.recent.append(Outcome(entry.index, step))
+            return ("applied", *command.effects)
+        if not (command.stock and isinstance(target, Parameters)):
+            self._finish_writes(step)
         payload = {command.blob.param: self.payloads.take(command.blob)} if command.blob else {}
         fate: Fate
         if entry.index in self._skip:
@@ -77,6 +104,13 @@ class Applier:
         if self._writer:
             self._writer.record(entry, step, fate, pieces, error)
         return () if refused else ("applied", *command.effects)
+
+    def _finish_writes(self, step: int) -> None:
+        for entry, pieces, failure in self._writes.finish():
+            if self._writer and failure:
+                self._writer.record(entry, step, "failed", 0, _describe(failure))
+            elif self._writer:
+                self._writer.record(entry, step, "applied", pieces, "")
 
     def compare_fates(self) -> None:
         """Collective, after a batch: let every rank know of a handler that raised, in case its node can't be asked."""

@@ -17,7 +17,7 @@ from livesteer.frames.pool import Buffer, Pool
 from livesteer.frames.writer import FRAMES_KEPT
 from livesteer.rank.objects import Fielded
 
-_SMALL_ROW_BYTES = 2048  # below this, a call for each row costs more than copying all of them twice
+_SMALL_ROW_BYTES = 2048  # below this, a call for each run of rows costs more than copying all of them twice
 
 
 class Spare(NamedTuple):
@@ -64,7 +64,7 @@ class Editor:
         for place in reversed(range(len(spares))):
             fresh = self._pool.lend_again(spares[place].buffer, array)
             if fresh is not None:
-                _copy_rows(fresh, array, spares.pop(place).behind.nonzero()[0])
+                _copy_rows(fresh, array, spares.pop(place).behind)
                 self.spent_s += thread_time() - started
                 return fresh
         fresh = self._empty(array.shape, array.dtype)
@@ -78,9 +78,11 @@ class Editor:
             self._pool.drop(spares.pop(0).buffer)
 
 
-def _copy_rows(to: np.ndarray, source: np.ndarray, rows: np.ndarray) -> None:
+def _copy_rows(to: np.ndarray, source: np.ndarray, chosen: np.ndarray) -> None:
     if source.strides[0] < _SMALL_ROW_BYTES:
-        to[rows] = source[rows]
+        to[chosen] = source[chosen]
         return
-    for row in rows.tolist():
-        to[row] = source[row]
+    ends = np.frombuffer(b"\0" + chosen.tobytes() + b"\0", bool)
+    edges = (ends[1:] != ends[:-1]).nonzero()[0].tolist()
+    for first, end in zip(edges[::2], edges[1::2], strict=True):
+        to[first:end] = source[first:end]

@@ -5,7 +5,8 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import islice
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from livesteer.frames.control import short_hash
 from livesteer.model.entries import BACKLOG_MAX, Blob, Command, Entry, chain
@@ -15,7 +16,7 @@ HELD_BYTES_MAX = 32 << 20
 _decode_command = codec.decoder(Command).decode
 
 
-class Held(NamedTuple):
+class Held(Struct, frozen=True, gc=False):
     entry: Entry
     command: Command
 
@@ -26,10 +27,13 @@ class Ledger:
     def __init__(self, index: int, digest: bytes, hold_blob: Callable[[Blob], bool]) -> None:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
-        self.have_short = short_hash(digest)
         self.pending: deque[Held] = deque()
         self._hold_blob = hold_blob
         self._bytes = 0
+
+    @property
+    def have_short(self) -> int:
+        return short_hash(self._have_hash)
 
     @property
     def full(self) -> bool:
@@ -47,12 +51,10 @@ class Ledger:
                 return False
             self.pending.append(Held(entry, command))
             self._bytes += len(entry.body)
-            self._reach(entry.index, entry.hash)
+            self.have, self._have_hash = entry.index, entry.hash
         return True
 
     def short_hash_at(self, index: int) -> int:
-        if index == self.have:
-            return self.have_short
         return short_hash(
             self.pending[index - self.applied - 1].entry.hash if index > self.applied else self.applied_hash
         )
@@ -66,16 +68,14 @@ class Ledger:
             bytes_max -= len(held.entry.body)
         return entries
 
-    def pop(self) -> Held:
+    def pop(self) -> tuple[Entry, Command]:
         held = self.pending.popleft()
-        self._bytes -= len(held.entry.body)
-        self.applied, self.applied_hash = held.entry.index, held.entry.hash
-        return held
+        entry = held.entry
+        self._bytes -= len(entry.body)
+        self.applied, self.applied_hash = entry.index, entry.hash
+        return entry, held.command
 
     def forget_after(self, index: int) -> None:
         while self.applied + len(self.pending) > index:
             self._bytes -= len(self.pending.pop().entry.body)
-        self._reach(index, self.pending[-1].entry.hash if self.pending else self.applied_hash)
-
-    def _reach(self, index: int, digest: bytes) -> None:
-        self.have, self._have_hash, self.have_short = index, digest, short_hash(digest)
+        self.have, self._have_hash = index, self.pending[-1].entry.hash if self.pending else self.applied_hash

@@ -1,0 +1,115 @@
+"""Writes many boxes of one stacked float64 field, which is what most commands do, by slices and with no masks.
+
+Each cell ends exactly as if the writes had been made one by one. They share the search for their cells, the copy on
+write and the check of the field's limits, and a write to a patch is left out if a later one sets all of that patch.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import Struct
+
+from livesteer.commands.boxes import Cut, centres_of
+from livesteer.commands.values import Target, added, limits, replaced
+from livesteer.model.grid import grid_of
+from livesteer.model.spec import Field
+
+CHUNK_BYTES = 1 << 17  # stays in a core's cache, and is small enough that malloc keeps its pages
+_PAIRS_MAX = 1 << 16  # of a box and a patch, in one search
+_FEW_ROWS = 3  # for so few, a call each is quicker than indexing by an array
+
+
+class Write(Struct, frozen=True, gc=False):
+    bounds: Sequence[float]
+    adds: bool
+    value: float
+
+
+class Batch:
+    """It is good until the target's layout changes, or another array is bound."""
+
+    def __init__(self, target: Target, field: str) -> None:
+        part = target.part()
+        self._target, self._field, self._rows = target, field, part.layout.row
+        self._centres = centres_of(grid_of(target.spec), part.layout)
+        self.misses = self._centres.misses
+        storage = part.fields.get(field)
+        self.possible = isinstance(storage, np.ndarray) and storage.dtype == np.float64
+
+    def write(self, writes: Sequence[Write]) -> list[int]:
+        """Returns how many patches each has a cell in."""
+        most = max(_PAIRS_MAX // max(len(self._rows), 1), 1)
+        return [pieces for first in range(0, len(writes), most) for pieces in self._write(writes[first : first + most])]
+
+    def _write(self, writes: Sequence[Write]) -> list[int]:
+        selections = self._centres.select([write.bounds for write in writes], [not write.adds for write in writes])
+        touched = {cut[0] for it in selections for cut in it.cuts}.union(*[it.rows for it in selections])
+        if touched:
+            spec, rows = self._target.spec, np.array(list(touched))
+            storage = self._target.edit(self._field, rows)
+            if spec.ghosts:
+                storage = storage[(slice(None), *[slice(spec.ghosts, -spec.ghosts)] * spec.dim)]
+            cells = _Cells(spec.fields[self._field], storage, rows, writes)
+            for write, it in zip(writes, selections, strict=True):
+                if it.cuts or it.rows:
+                    (cells.add if write.adds else cells.set)(write.value, it.cuts, it.rows)
+        return [it.pieces for it in selections]
+
+
+class _Cells:
+    """Follows bounds on the rows that are written, so that most sums need not be held to the field's limits."""
+
+    def __init__(self, field: Field, storage: np.ndarray, rows: np.ndarray, writes: Sequence[Write]) -> None:
+        self._field, self._storage = field, storage
+        self._low, self._high = limits(field, storage.dtype)
+        self._chunk = max(CHUNK_BYTES * len(storage) // storage.nbytes, 1)
+        self._least, self._most = math.inf, -math.inf
+        amounts = [write.value for write in writes if write.adds]
+        for first in range(0, len(rows) if amounts else 0, self._chunk):
+            cells = storage[rows[first : first + self._chunk]]
+            if max(amounts) > 0:
+                self._most = float(np.maximum.reduce(cells, None, initial=self._most))
+            if min(amounts) < 0:
+                self._least = float(np.minimum.reduce(cells, None, initial=self._least))
+
+    def set(self, value: float, cuts: list[Cut], rows: list[int]) -> None:
+        storage = self._storage
+        if not self._low < value < self._high:
+            value = replaced(self._field, np.zeros(()), value).item()
+        self._least, self._most = min(self._least, value), max(self._most, value)  # a NaN stays
+        for cut in cuts:
+            storage[cut] = value
+        if len(rows) > _FEW_ROWS:
+            storage[rows] = value
+            return
+        for row in rows:
+            storage[row] = value
+
+    def add(self, value: float, cuts: list[Cut], rows: list[int]) -> None:
+        # Rounding is monotonic, so no cell passes a bound that the same amounts are added to.
+        if value > 0:
+            self._most += value
+        else:
+            self._least += value
+        free = self._most < self._high if value > 0 else value < 0 and self._least > self._low
+        storage, amount, few = self._storage, np.array(value, np.float64), len(rows) <= _FEW_ROWS
+        change = _add_freely if free else self._add_within_limits
+        change([*map(storage.__getitem__, cuts), *map(storage.__getitem__, rows if few else ())], amount)
+        for first in range(0, 0 if few else len(rows), self._chunk):
+            index = np.array(rows[first : first + self._chunk])
+            cells = storage[index]
+            change([cells], amount)
+            storage[index] = cells
+
+    def _add_within_limits(self, views: list[np.ndarray], amount: np.ndarray) -> None:
+        with np.errstate(all="ignore"):
+            for view in views:
+                view[...] = added(self._field, view, amount.item())
+
+
+def _add_freely(views: list[np.ndarray], amount: np.ndarray) -> None:
+    for view in views:
+        view += amount

@@ -1,0 +1,85 @@
+"""Applying entries together must give what applying them one by one does."""
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Command, Entry, Script, chain, genesis
+from livesteer.rank.applier import Applier
+from livesteer.rank.comm import Alone
+from livesteer.rank.opening import Opening, Source
+from livesteer.wire import codec
+
+STEPS, EACH = 6, 40
+TRIANGLE = {"type": "Polygon", "coordinates": [[[0, 0], [6, 0], [0, 1]]]}
+
+
+def script():
+    random, digest, entries = np.random.default_rng(3), genesis("run"), []
+    for index in range(1, STEPS * EACH + 1):
+        left, value = random.uniform(0, 9), random.normal()
+        write = {
+            "field": random.choice(["a", "b", "c"]),
+            "value": value,
+            "region": [left, 0.2 * (index % 2), left + 3, 1],
+        }
+        name, effects = random.choice(["add", "add", "set"]), ("react",) * (index % 23 == 0)
+        kinds = [
+            Command("knobs#0", "set", {"gain": value}, stock=True),
+            Command("water#0", "scale", {}),
+            Command("gone#0", name, write, stock=True),
+            Command("water#0", name, write | {"region": TRIANGLE}, stock=True),
+            Command("water#0", name, write, effects=effects, stock=True),
+        ]
+        body = codec.encode(kinds[min(random.integers(25), 4)])
+        entries.append(Entry(index, body, digest := chain(digest, body)))
+    return Script("run", entries, [1 + place // EACH for place in range(len(entries))], skipped=[5, 50])
+
+
+def replay(folder):
+    """Every state that the simulation's own code could see, and the outcomes."""
+    opening = Opening(script(), None, 1, Cluster("run", "", [], [], [], shm_dir=str(folder)))
+    steering, seen = livesteer.Steering(Alone(), opening, Source(None, None), "n"), []
+    fields = {"a": livesteer.Field(low=-2, high=2), "b": livesteer.Field(static=True), "c": livesteer.Field(dtype="f4")}
+    water = steering.mesh("water", domain=(0, 0, 12, 1), cells=(48, 4), fields=fields)
+    knobs = steering.parameters("knobs", gain=livesteer.Param(1.0))
+    lo = np.stack([np.arange(6) * 4, np.zeros(6, int)], axis=1)
+    water.set_layout(np.zeros(6), lo, lo + 4)
+    for name, field in fields.items():
+        water[name] = steering.empty((6, 4, 4), field.dtype)
+        water[name][...] = 0
+
+    def look():
+        seen.append((steering.index, knobs["gain"], *[water[name].tobytes() for name in fields]))
+
+    @water.command
+    def scale(target):
+        look()
+        target.edit("b")[...] *= knobs["gain"]
+
+    def react():
+        look()
+        water.set_layout(np.zeros(6), water.layout.lo[::-1], water.layout.hi[::-1])
+
+    steering.react("react", react)
+    for step in range(1, STEPS + 1):
+        steering.agree(1.0)
+        seen.append(steering.apply(step))
+        look()
+        steering.publish(step, 0.0)
+    assert steering.index == STEPS * EACH
+    return seen, steering.checkpoint(), steering._writer.control.outcomes.tobytes()
+
+
+@pytest.mark.parametrize("frames", [True, False])
+def test_handlers_reactions_and_outcomes_see_no_difference(tmp_path, monkeypatch, frames):
+    monkeypatch.setattr("livesteer.model.budget.Budget.frame_due", lambda self, news: frames)
+    one, many, results = Applier.apply_next, Applier.apply_until, []
+    for apply in (lambda it, step, *_: one(it, step), lambda it, step, *_: many(it, step, 0, {"react"})):
+        monkeypatch.setattr(Applier, "apply_next", apply)
+        monkeypatch.setattr(Applier, "apply_until", apply)
+        (folder := tmp_path / str(len(results))).mkdir()
+        results.append(replay(folder))
+    assert results[0] == results[1]
+    assert len(set(results[0][0])) > 2 * STEPS + 5
