@@ -119,7 +119,7 @@ class Agent:
         if self._uplink.link:
             self._report()
             self._want()
-        self.meter.charge(for_frames=True)
+        self.meter.charge(mailbox.REPORTS_S)
 
     def _arm(self) -> None:
         """Ask the rank that is furthest behind to ring. Look again afterwards, in case it has just moved on."""
@@ -155,6 +155,7 @@ class Agent:
             self.meter.shared,
             first.floats[control.STEP_S],
             first.floats[control.OVERHEAD],
+            max(first.floats[control.QUERIES_REST_UNTIL] - monotonic(), 0.0),
         )
         before = self._vitals
         # While steps finish, proofs and held entries can wait for the next frame.
@@ -177,7 +178,7 @@ class Agent:
             self._take_asks(message.asks)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
-            self.meter.charge()
+            self.meter.charge(mailbox.QUERIES_S)
         elif isinstance(message, tree.Settings):
             self._box.floats[mailbox.BUDGET] = message.budget or 0.0
             self.frames.outlive(message.attempt)
@@ -218,11 +219,10 @@ class Agent:
             self.answerer.answer(waiting.pop())
             answered = True
         if answered:
-            readers = self.frames.readers
-            self._uplink.send(
-                tree.Parts(self.answerer.take_parts(), self.meter.pause_s(readers), self.meter.rest_s(readers))
-            )
-            self.meter.charge()
+            meter, readers, parts = self.meter, self.frames.readers, self.answerer.take_parts()
+            meter.charge(mailbox.QUERIES_S)
+            self._uplink.send(tree.Parts(parts, meter.pause_s(readers, mailbox.QUERIES_S), meter.rest_s(readers)))
+            meter.charge(mailbox.QUERIES_S)
         if waiting:
             self._loop.call_later(0, self._work)
 
@@ -240,6 +240,7 @@ class Agent:
         assert link
         figures = details.process_figures() | {
             "shared_cores": self.meter.shared,
+            **self.meter.prices(self.frames.readers),
             "answered": self.answerer.answered,
             "frames_lost": self.answerer.lost,
             "dials": self._uplink.dials,

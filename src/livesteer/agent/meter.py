@@ -1,16 +1,19 @@
-"""Charges the agent's CPU time to the ranks' budget, when it runs on their cores."""
+"""Charges the agent's CPU time to the ranks' budget, and reads what the ranks allow it."""
 
 from __future__ import annotations
 
 import os
 import threading
-from time import monotonic, process_time
+from time import monotonic, thread_time
 
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
-from livesteer.model.budget import FRAME_INTERVAL_S, burst_s
+from livesteer.model.budget import PERIOD_S
 
+# How much of an agent's time the step is taken to feel, until the ranks have measured it, when the agent has a core to
+# itself. It still shares caches and memory with them.
+SPARE_WEIGHT = 0.1
 _PAUSE_S_MAX = 30.0
 _REST_S_MAX = 0.05
 
@@ -18,16 +21,16 @@ _REST_S_MAX = 0.05
 class Meter:
     """The ranks put the greatest charge on any node into the ballot, and all agents see the credit that is left.
 
-    An agent never holds work back, since its frames would expire and its bursts would miss those of other nodes.
+    An agent never holds a query back, since its frames would expire and its bursts would miss those of other nodes.
     It says how long the debt takes to pay, and the gateway waits that long before it sends more.
     """
 
     def __init__(self, box: Mailbox, shared: bool | None) -> None:
-        self._box, self._setting = box, shared
+        self._floats, self._setting = box.floats, shared
         self.shared = False
         self.stalled = False  # the step is stuck, so there is nothing to slow down
         self._lock = threading.Lock()  # bulk streams charge from threads
-        self._cpu_s = process_time()
+        self._thread = threading.local()
 
     def place(self, readers: list[RankReader]) -> None:
         """Work out whether a core is left over for the agent."""
@@ -39,36 +42,55 @@ class Meter:
                 theirs |= own
         spare = own - theirs or len(theirs) > len(readers)
         self.shared = not spare if self._setting is None else self._setting
-        self._box.floats[mailbox.CROWDED_CORES] = len(theirs) if len(theirs) < len(readers) else 0
-        self._cpu_s = process_time()
+        crowding = len(readers) / len(theirs)
+        self._floats[mailbox.CORES] = len(theirs)
+        self._floats[mailbox.CROWDING] = crowding if crowding > 1 else 0
+        self._thread.cpu_s = thread_time()
 
-    def charge(self, for_frames: bool = False) -> None:
-        """What frames cost here counts in the ranks' account for them, which sets how many are kept."""
-        if self.shared:
+    def charge(self, total: int) -> None:
+        """Add this thread's CPU time since its last charge to one of the mailbox's totals."""
+        before_s, self._thread.cpu_s = getattr(self._thread, "cpu_s", 0.0), thread_time()
+        if not self.stalled:
             with self._lock:
-                cpu_s, self._cpu_s = self._cpu_s, process_time()
-                self._box.floats[mailbox.AGENT_CPU_S] += self._cpu_s - cpu_s
-                if for_frames:
-                    self._box.floats[mailbox.AGENT_FRAMES_S] += self._cpu_s - cpu_s
+                self._floats[total] += (self._thread.cpu_s - before_s) * self._weight
 
-    def pause_s(self, readers: list[RankReader], reserve_s: float = 0.0) -> float:
-        """How long until the credit is back up to `reserve_s`, which lets one kind of work yield to another."""
-        if not self.shared or not readers or self.stalled:
+    def pause_s(self, readers: list[RankReader], total: int) -> float:
+        """How long until the work behind QUERIES_S or BULK_S may go on."""
+        if not self._bound(readers):
             return 0.0
-        self.charge()
-        self._box.ints[mailbox.WORKED] += 1
-        floats = readers[0].floats
-        if not floats[control.SHARE] or readers[0].ints[control.ENDED]:
-            return 0.0
-        unseen_s = self._box.floats[mailbox.AGENT_CPU_S] - floats[control.AGENT_CPU_SEEN_S]
-        debt_s = unseen_s + reserve_s - floats[control.CREDIT_S]
-        since_s = monotonic() - floats[control.COUNTED_AT]
-        return min(max(debt_s / floats[control.SHARE] - since_s, 0.0), _PAUSE_S_MAX)
+        floats, now = readers[0].floats, monotonic()
+        at, rest = _ALLOWANCES[total]
+        debt_s = self._floats[total] - floats[at + control.LIMIT_S]
+        until = max(floats[control.COUNTED_AT] + debt_s / floats[at + control.RATE], floats[rest])
+        return min(max(until - now, 0.0), _PAUSE_S_MAX)
 
     def rest_s(self, readers: list[RankReader]) -> float:
         """Waking is dearer than answering, so as credit runs low the agent asks for fewer and larger batches."""
-        if not self.shared or not readers or not (floats := readers[0].floats)[control.SHARE]:
+        if not self.shared or not self._bound(readers):
             return 0.0
-        spent = 1 - floats[control.CREDIT_S] / (floats[control.SHARE] * burst_s(floats[control.STEP_S]))
-        longest_s = min(max(floats[control.STEP_S], FRAME_INTERVAL_S) / 2, _REST_S_MAX)
-        return longest_s * min(max(2 * spent - 0.2, 0.0), 1.0)
+        floats = readers[0].floats
+        limit_s, rate, full_s = floats[control.QUERIES : control.QUERIES + control.PRICE]
+        credit_s = limit_s + rate * (monotonic() - floats[control.COUNTED_AT]) - self._floats[mailbox.QUERIES_S]
+        longest_s = min(max(floats[control.STEP_S], PERIOD_S) / 2, _REST_S_MAX)
+        return longest_s * min(max(2 * (1 - credit_s / full_s) - 0.2, 0.0), 1.0)
+
+    def prices(self, readers: list[RankReader]) -> dict[str, float]:
+        """The step time that the ranks charge for a second of this agent's CPU time."""
+        weight, places = self._weight, {"query_price": control.QUERIES, "bulk_price": control.BULK}
+        return {name: weight * it.floats[at + control.PRICE] for it in readers[:1] for name, at in places.items()}
+
+    @property
+    def _weight(self) -> float:
+        return 1.0 if self.shared else SPARE_WEIGHT
+
+    def _bound(self, readers: list[RankReader]) -> bool:
+        """Whether there is a step to protect. The ranks write COUNTED_AT after the allowances."""
+        if not readers or self.stalled:
+            return False
+        return readers[0].floats[control.COUNTED_AT] > 0 and not readers[0].ints[control.ENDED]
+
+
+_ALLOWANCES = {
+    mailbox.QUERIES_S: (control.QUERIES, control.QUERIES_REST_UNTIL),
+    mailbox.BULK_S: (control.BULK, control.BULK_REST_UNTIL),
+}

@@ -1,4 +1,4 @@
-"""Keeps an agent's bulk work within the budget, when it runs on the ranks' cores."""
+"""Keeps an agent's bulk work within the budget."""
 
 from __future__ import annotations
 
@@ -6,7 +6,7 @@ import socket
 import time
 from typing import TYPE_CHECKING
 
-from livesteer.frames import control
+from livesteer.frames import mailbox
 
 if TYPE_CHECKING:
     from livesteer.agent import Agent
@@ -14,8 +14,7 @@ if TYPE_CHECKING:
 # Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
 SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 256 << 10
 _BUFFERS_MAX = 512
-_RESERVE_S = 0.25  # bulk work leaves this long's credit unspent, so that it stops before queries have to
-_NAP_S, _PAUSE_S_MAX = 0.02, 1.0
+_NAP_S, _SHARED_NAP_S, _PAUSE_S_MAX = 0.004, 0.02, 1.0  # a rest can end early, so look again this often
 
 
 class Pacer:
@@ -28,13 +27,10 @@ class Pacer:
 
     def wait(self) -> None:
         """Blocks until a slice is affordable. The wait is bounded, so that the reader can tell it from silence."""
-        meter, readers = self._agent.meter, self._agent.frames.readers
-        until = time.monotonic() + _PAUSE_S_MAX
-        while meter.shared and readers and (left_s := until - time.monotonic()) > 0:
-            pause_s = meter.pause_s(readers, _RESERVE_S * readers[0].floats[control.SHARE])
-            if pause_s <= 0:
-                return
-            time.sleep(min(max(pause_s, _NAP_S), left_s))
+        meter, until = self._agent.meter, time.monotonic() + _PAUSE_S_MAX
+        meter.charge(mailbox.BULK_S)
+        while meter.pause_s(self._agent.frames.readers, mailbox.BULK_S) > 0 and time.monotonic() < until:
+            time.sleep(_SHARED_NAP_S if meter.shared else _NAP_S)
 
     def send(self, stream: socket.socket, buffers: list[memoryview]) -> None:
         """The kernel copies the bytes before this returns. So, unlike sendfile's, they can't change afterwards."""

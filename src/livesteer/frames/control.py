@@ -23,7 +23,11 @@ FATES = (*get_args(Fate), "failed elsewhere")
 # Integer words.
 SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)
 # Float words.
-CREDIT_S, COUNTED_AT, AGENT_CPU_SEEN_S, STEP_S, OVERHEAD, SHARE = range(16, 22)
+COUNTED_AT, STEP_S, OVERHEAD, QUERIES_REST_UNTIL, BULK_REST_UNTIL = range(16, 21)
+# An allowance is for one of the agent's running totals, and in its units: how high that may be at COUNTED_AT, how fast
+# this limit rises, the most credit that can be saved, and what a second of it is charged.
+QUERIES, BULK = ALLOWANCES = (22, 26)
+LIMIT_S, RATE, FULL_S, PRICE = range(4)
 
 _OUTCOME = np.dtype([("hash", "<i8"), ("step", "<i8"), ("pieces", "<i4"), ("fate", "<i4")])
 _SIZES = [256, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]

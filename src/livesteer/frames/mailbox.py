@@ -19,12 +19,13 @@ _HEAD_BYTES = 4096
 _RECORD = struct.Struct("<Iq16s")
 
 # Integer words.
-EPOCH, END, STAGED, ARMED, WORKED = range(5)
-# Float words.
-WATCHED_UNTIL, AGENT_CPU_S, CROWDED_CORES, BUDGET = range(8, 12)
-AGENT_FRAMES_S = 12  # the part of AGENT_CPU_S that went on reporting frames
-# Where ranks outnumber cores, their costs add up, so they sum them here. An addition lost in a race does no harm.
-COMMANDS_S, FRAMES_S = range(16, 18)
+EPOCH, END, STAGED, ARMED = range(4)
+# Float words. Where ranks outnumber their cores, the last two are those cores and the ranks to each.
+WATCHED_UNTIL, BUDGET, CORES, CROWDING = range(8, 12)
+# Running totals. The agent's are its CPU time, weighted by a first guess at how much of it the step feels. Crowded
+# ranks' costs add up, so they sum them here; an addition lost in a race does no harm.
+QUERIES_S, BULK_S, REPORTS_S, RANKS_COMMANDS_S, RANKS_FRAMES_S = range(16, 21)
+TOTALS = slice(QUERIES_S, RANKS_FRAMES_S + 1)
 
 
 class Mailbox:

@@ -1,29 +1,32 @@
 """How much steering a step can afford.
 
-Every input comes from a ballot, so all ranks keep the same accounts and make the same choices. Each step waits
-for its slowest rank, so the cost that counts is the greatest anywhere, less what that rank would have spent waiting.
-The time of an agent on the ranks' cores counts in full.
-An account may go into debt for work that can't be split; nothing more is then spent until steps have paid it back.
-Commands and frames have accounts of their own, and agents on shared cores get what the two leave of the total, so no
-kind of work can starve another.
+Every input comes from a ballot, so all ranks keep the same accounts and make the same choices. Each step waits for
+its slowest rank, so the cost that counts is the greatest anywhere. Accounts are settled once a period: a step, or as
+many as fill PERIOD_S.
+
+What the ballots themselves leave of the budget is shared by weight among the accounts that aren't full. So no kind of
+work can starve another, and each gets what the others don't use. An account may go into debt for work that can't be
+split; nothing more is then spent from it until steps have paid that back.
+
+Ranks' work is charged by the clock. What an agent's work costs the step can't be timed anywhere, so it is charged at a
+price that `audit` measures.
 """
 
 from __future__ import annotations
 
-FRAME_INTERVAL_S = 0.04
-# A rank with time to spare can still hold up a neighbour in mid-step, so this much of its cost always counts.
-CHARGED_LEAST = 0.25
+from collections import deque
+from typing import NamedTuple
+
+from livesteer.model.audit import Baseline, Price
+
+PERIOD_S = 0.04
+_AIM = 0.76  # of the budget; the rest is slack for what nothing measures, such as an idle agent's network traffic
+_LEFT_LEAST = 0.5  # of that, for the accounts, if steps are so short that the ballots alone take more
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
-# Fractions of the budget. The rest is slack for costs that no clock in a rank sees, such as cache misses.
-_TOTAL, _COMMANDS, _FRAMES = 0.76, 0.35, 0.35
-_COMMANDS_YIELD = 0.5  # of their share, while agents are in debt, so that a storm leaves room for queries
-_BATCH_INTERVAL_S = 0.25  # in such a storm: however small, a batch wakes every agent several times
-_AGENTS_LEAST = 0.3  # of the total: what agents still get if the fixed costs alone are over it
+_BATCH_INTERVAL_S = 0.25  # in a storm that leaves queries in debt: however small, a batch wakes every agent
 _SMOOTHING_S = 3.0
-
-
-# The most that any agent has been doing: nothing, answering lately, or working on the ranks' cores just now.
-IDLE, WATCHED, WORKING = range(3)
+_SHORT_CREDIT, _RATIONED = 0.2, 0.6  # an account is rationed if it has lately been below the first for the second
+_REST_S_MAX = 1.5  # with longer steps, queries are never held for an audit
 
 
 def burst_s(step_s: float) -> float:
@@ -31,98 +34,151 @@ def burst_s(step_s: float) -> float:
     return max(1.0, 4 * step_s)
 
 
+class Period(NamedTuple):
+    """What the ballot says of a period: the greatest of each figure on any rank."""
+
+    elapsed_s: float
+    steps: float
+    regrids: float  # of those steps
+    watched: float  # whether any agent has been asked anything lately
+    ballots_s: float
+    commands_s: float
+    frames_s: float
+    bulk_s: float
+    queries_s: float
+
+
 class Account:
-    def __init__(self, fraction: float, bursts: float) -> None:
-        self.fraction, self._bursts = fraction, bursts
-        self.credit_s = 0.0
+    def __init__(self, weight: float, bursts: float) -> None:
+        self.weight, self.bursts = weight, bursts
+        self.credit_s = self.full_s = 0.0
+        self.spending = self.income = 0.0  # shares of step time: what it has used lately, and what it could use
+        self.short = 0.0  # for how much of the recent past its credit has been low
 
-    @property
-    def debt_s(self) -> float:
-        return max(-self.credit_s, 0.0)
 
-    def after(self, budget: Budget, elapsed_s: float, spent_s: float) -> float:
-        share = self.fraction * budget.budget
-        return min(self.credit_s + share * elapsed_s - spent_s, share * self._bursts * burst_s(budget.step_s))
+class Counted(Account):
+    """For the ranks' own work, which comes in units whose cost is known only when their period is settled."""
 
-    def settle(self, budget: Budget, elapsed_s: float, spent_s: float) -> None:
-        self.credit_s = self.after(budget, elapsed_s, spent_s)
+    def __init__(self, weight: float, bursts: float, unit_s: float) -> None:
+        super().__init__(weight, bursts)
+        self.unit_s = unit_s
+        self.unsettled = deque([0])  # units, by period
+
+    def affordable(self, extra_s: float = 0.0) -> int:
+        credit_s = self.credit_s - sum(self.unsettled) * self.unit_s
+        return 0 if credit_s < 0 else 1 + int((credit_s + extra_s) / max(self.unit_s, 1e-6))
+
+    def learn(self, spent_s: float) -> None:
+        if (units := self.unsettled.popleft()) and spent_s:
+            self.unit_s += (spent_s / units - self.unit_s) / 4
+
+
+class Priced(Account):
+    """For agents' work. Its credit is in step time, and `price` turns an agent's time into that."""
+
+    def __init__(self, weight: float, bursts: float, seed: int) -> None:
+        super().__init__(weight, bursts)
+        self.price = Price(seed)
 
 
 class Budget:
     def __init__(self, budget: float) -> None:
         self.budget = budget
-        self.total, self.commands, self.frames = (
-            Account(_TOTAL, 1.0),
-            Account(_COMMANDS, 2.0),
-            Account(_FRAMES, 1.0),
-        )
-        self.step_s = 0.0
-        self._recent_s = self._recent_spent_s = 0.0
-        self._command_s = 1e-3
-        self._frame_s = self._since_step_s = self._fixed_s = 0.0
-        self._since_frame_s = self._since_batch_s = float("inf")
-        self._commands_run = self._commands_voted = 0  # costs are settled two ballots after they are run
-        self._watched = self._rationed = False  # the second: the last batch took all the commands' credit
+        self.commands, self.frames = Counted(3, 0.7, 1e-3), Counted(5, 0.35, 0.0)
+        self.bulk, self.queries = Priced(1, 0.6, 1), Priced(3, 1.0, 2)
+        self.step_s = self.period_s = self.overhead = 0.0
+        self.age_s = 0.0  # of the present period
+        self._accounts = (self.commands, self.frames, self.bulk, self.queries)
+        self.queries.credit_s = _AIM * budget * burst_s(0.0)  # an agent's first answers fault their pages in
+        self._baseline = Baseline()
+        self._began_s = self._recent_s = self._ballots = 0.0
+        self._settled = 0
+        self._frame_at = self._batch_at = float("-inf")
+        self._watched = self._storming = self._bulk_moves = self._begun = False
 
     @property
-    def overhead(self) -> float:
-        return self._recent_spent_s / max(self._recent_s - self._recent_spent_s, 1e-9)
+    def now_s(self) -> float:
+        """A clock that reads alike on all ranks."""
+        return self._began_s + self.age_s
 
-    def settle(self, elapsed_s: float, total_s: float, commands_s: float, frames_s: float, activity: float) -> None:
-        owed_s = self.commands.debt_s + self.frames.debt_s
-        self.commands.settle(self, elapsed_s * (1 - _COMMANDS_YIELD * (self.total.credit_s < 0)), commands_s)
-        self.frames.settle(self, elapsed_s, frames_s)
-        # What commands and frames borrow comes out of the total as they repay it, so it doesn't stop queries.
-        due_s = total_s + owed_s - self.commands.debt_s - self.frames.debt_s
-        # Fixed costs come in lumps, such as a frame in eight steps, so it is their mean that must leave agents a part.
-        agents_s = max(total_s - commands_s - frames_s, 0.0) if activity == WORKING else 0.0
-        self._fixed_s += due_s - agents_s
-        share = (1 - _AGENTS_LEAST) * self.total.fraction * self.budget
-        paid_s = min(self._fixed_s, share * elapsed_s)
-        self._fixed_s, due_s = min(self._fixed_s - paid_s, share * burst_s(self.step_s)), agents_s + paid_s
-        before_s = self.total.credit_s
-        self.total.settle(self, elapsed_s, due_s)
-        unused_s = before_s + self.total.fraction * self.budget * elapsed_s - due_s - self.total.credit_s
-        if not self._fixed_s:  # or it is spent already
-            self.commands.settle(self, 0.0, -unused_s)  # what agents have no use for
-        if self._commands_voted and commands_s:
-            self._command_s += (commands_s / self._commands_voted - self._command_s) / 4
-        self._commands_voted, self._commands_run = self._commands_run, 0
-        if frames_s:
-            self._frame_s += (frames_s - self._frame_s) / 4
-        fading = _SMOOTHING_S / (_SMOOTHING_S + elapsed_s)
-        self._recent_s = self._recent_s * fading + elapsed_s
-        self._recent_spent_s = self._recent_spent_s * fading + total_s
-        self._watched = activity >= WATCHED
+    def next_period(self) -> None:
+        """Begin a period, and draw what rests in it. The one that ends here is settled by the next ballot."""
+        self._began_s, self.age_s, self._begun = self.now_s, 0.0, True
+        self.commands.unsettled.append(0)
+        self.frames.unsettled.append(0)
+        self.queries.price.draw(self.queries.short > _RATIONED and self.period_s < _REST_S_MAX, urgent=True)
+        self.bulk.price.draw(self._bulk_moves, urgent=self.bulk.short > _RATIONED)
 
-    def pass_time(self, elapsed_s: float) -> None:
-        self._since_frame_s += elapsed_s
-        self._since_batch_s += elapsed_s
-        self._since_step_s += elapsed_s
+    def settle(self, period: Period, collectives_s: float) -> None:
+        """`collectives_s` is the time of those that commands and relays have added."""
+        elapsed_s, bulk, queries = max(period.elapsed_s, 1e-9), self.bulk.price, self.queries.price
+        costs = (
+            period.commands_s + collectives_s,
+            period.frames_s,
+            period.bulk_s * bulk.value,
+            period.queries_s * queries.value,
+        )
+        surprise_s = self._baseline.surprise_s(elapsed_s, period.ballots_s + sum(costs), period.steps, period.regrids)
+        bulk.learn(period.bulk_s, surprise_s, elapsed_s)
+        queries.learn(period.queries_s, surprise_s, elapsed_s)
+        self.commands.learn(period.commands_s)
+        self.frames.learn(period.frames_s)
+        self._watched = period.watched > 0
+        self._bulk_moves = period.bulk_s > 0 or (self._bulk_moves and bulk.rested)
+        self._time(elapsed_s, period.steps)
+        self._pay(elapsed_s, period.ballots_s, costs)
 
-    def count_steps(self, steps: int) -> None:
-        step_s, self._since_step_s = self._since_step_s / steps, 0.0
-        self.step_s += (step_s - self.step_s) / 8 if self.step_s else step_s
-
-    def commands_affordable(self) -> int:
-        if self._rationed and self.total.credit_s < 0 and self._since_batch_s < _BATCH_INTERVAL_S:
-            return 0
-        credit_s = self.commands.credit_s - (self._commands_voted + self._commands_run) * self._command_s
-        return 0 if credit_s < 0 else 1 + int(credit_s / max(self._command_s, 1e-6))
+    def commands_affordable(self, batch_s: float = 0.0) -> int:
+        """`batch_s` is what a batch costs whatever its size. One that is worth that may go into debt."""
+        hurried = self.now_s < self._batch_at + _BATCH_INTERVAL_S
+        return 0 if self._storming and hurried and self.queries.credit_s < 0 else self.commands.affordable(batch_s)
 
     def count_commands(self, count: int) -> None:
         if count:
-            self._rationed, self._since_batch_s = count >= self.commands_affordable(), 0.0
-        self._commands_run += count
+            self._storming, self._batch_at = count >= self.commands.affordable(), self.now_s
+            self.commands.unsettled[-1] += count
 
     def frame_due(self, news: bool) -> bool:
         """Whether to keep this step. `news` means that commands have applied since the last frame."""
-        interval_s = FRAME_INTERVAL_S
-        if not self._watched:
-            interval_s = min(max(interval_s, self._frame_s / _UNWATCHED_SHARE), _UNWATCHED_INTERVAL_S)
-        if news:
-            interval_s = FRAME_INTERVAL_S / 2
-        if self._since_frame_s < interval_s or self.frames.credit_s < 0:
+        if not (self._begun or news):  # frames begin periods, so that gateways hear of a rest as it starts
             return False
-        self._since_frame_s = 0.0
+        self._begun, interval_s = False, PERIOD_S / 2
+        if not (news or self._watched):
+            interval_s = min(self.frames.unit_s / _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S)
+        if self.now_s < self._frame_at + interval_s or not self.frames.affordable():
+            return False
+        self._frame_at = self.now_s
+        self.frames.unsettled[-1] += 1
         return True
+
+    def _time(self, elapsed_s: float, steps: float) -> None:
+        self._settled += 1
+        gain = 1 / min(max(self._settled - 1, 1), 8)  # the first period is the solver's set-up
+        self.period_s += gain * (elapsed_s - self.period_s)
+        self.step_s += gain * (elapsed_s / max(steps, 1) - self.step_s)
+        if gain > 1 / 4:
+            self._baseline.start(self.step_s)
+
+    def _pay(self, elapsed_s: float, ballots_s: float, costs: tuple[float, ...]) -> None:
+        aim, burst = _AIM * self.budget, burst_s(self.step_s)
+        self._recent_s = min(self._recent_s, max(_SMOOTHING_S, 2 * burst)) + elapsed_s
+        gain = elapsed_s / self._recent_s
+        self._ballots += gain * (ballots_s / elapsed_s - self._ballots)
+        left, spending, weights = max(aim - self._ballots, _LEFT_LEAST * aim), 0.0, 0.0
+        for account, cost_s in zip(self._accounts, costs, strict=True):
+            account.credit_s -= cost_s
+            account.full_s = account.bursts * aim * burst
+            account.spending += gain * (cost_s / elapsed_s - account.spending)
+            account.short += gain * ((account.credit_s < _SHORT_CREDIT * account.full_s) - account.short)
+            spending, weights = spending + account.spending, weights + account.weight
+        self.overhead = (spent := self._ballots + spending) / max(1 - spent, 0.01)
+        income_s, unpaid = left * elapsed_s, weights
+        for account in sorted(self._accounts, key=_room):
+            paid_s = min(income_s * account.weight / unpaid, account.full_s - account.credit_s)
+            account.credit_s += paid_s
+            income_s, unpaid = income_s - max(paid_s, 0.0), unpaid - account.weight
+            account.income = max(left * account.weight / weights, left - spending + account.spending)
+
+
+def _room(account: Account) -> float:
+    return (account.full_s - account.credit_s) / account.weight

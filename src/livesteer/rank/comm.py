@@ -58,6 +58,19 @@ class Mpi:
         return bytes(buffer)
 
 
+class Counting:
+    """Counts the reductions that go through it."""
+
+    def __init__(self, comm: Communicator) -> None:
+        self.rank, self.size, self.broadcast = comm.rank, comm.size, comm.broadcast
+        self.reductions = 0
+        self._comm = comm
+
+    def minimum(self, values: np.ndarray) -> None:
+        self.reductions += 1
+        self._comm.minimum(values)
+
+
 def adapt(comm: Any) -> Communicator:
     if comm is None:
         return Alone()

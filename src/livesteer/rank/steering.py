@@ -8,7 +8,7 @@ import socket
 from binascii import crc_hqx
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from time import monotonic, thread_time
+from time import monotonic, perf_counter, thread_time
 from typing import Any, TypeVar
 
 import msgspec
@@ -23,7 +23,8 @@ from livesteer.model.entries import Progress, Script, genesis
 from livesteer.model.errors import SteeringError, UsageError
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.rank.applier import Applier
-from livesteer.rank.comm import Communicator, adapt
+from livesteer.rank.comm import Communicator, Counting, adapt
+from livesteer.rank.costs import Costs
 from livesteer.rank.declare import compare, spatial_spec
 from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
 from livesteer.rank.opening import Opening, Source, open_run
@@ -69,15 +70,17 @@ class Steering:
         self._comm, self._source, self._run_id = comm, source, run_id
         self._writer = self._open_writer(opening, node)
         self._publisher = Publisher(self._writer)
-        self._applier = Applier(progress, comm, self._writer)
+        self._commands_comm = Counting(comm)
+        self._applier = Applier(progress, self._commands_comm, self._writer)
         self._applier.load(opening.script, source.read_blob)
         self._ledger = self._applier.ledger
-        self._voter = Voter(self._ledger, comm, self._writer, opening.budget)
+        self._costs = Costs(self._writer, opening.budget, first=comm.rank == 0)
+        self._voter = Voter(self._ledger, comm, self._writer, self._costs)
         self._objects: dict[str, Steerable] = {}
         self._incarnations = dict(progress.incarnations)
         self._reactions: dict[str, Callable[[], Any]] = {}
         self._time = 0.0
-        self._counted_step = self.step
+        self._layouts: dict[str, Any] = {}  # as they were at the last boundary
         self._shown = self._announced = self._ledger.applied
         self._begun = self._agreed = self._counted = self._closed = False
         if self._writer:
@@ -137,6 +140,7 @@ class Steering:
         if gone := self._objects.pop(name, None):
             del self._applier.targets[gone.key]
             self._publisher.forget(gone.key)
+            self._layouts.pop(gone.key, None)
 
     def react(self, effect: str, reaction: Callable[[], Any]) -> None:
         """Run `reaction` on all ranks straight after a command with this effect. It ends that step's commands."""
@@ -145,23 +149,33 @@ class Steering:
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64) -> np.ndarray:
         """Borrow an array that can be published with no copy. Once it is published, its interiors must not change."""
-        return self._publisher.empty(tuple(map(int, shape)) if np.iterable(shape) else (int(shape),), np.dtype(dtype))
+        started = perf_counter()
+        try:
+            extents = tuple(map(int, shape))  # type: ignore[arg-type]
+        except TypeError:
+            extents = (int(shape),)  # type: ignore[arg-type]
+        array = self._publisher.empty(extents, np.dtype(dtype))
+        self._costs.time_call(perf_counter() - started)
+        return array
 
     def release(self, array: np.ndarray) -> None:
         """Give back a borrowed array. It is reused only when no kept frame names it."""
+        started = perf_counter()
         self._publisher.release(array)
+        self._costs.time_call(perf_counter() - started)
 
     def agree(self, value: float) -> float:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
         voter = self._voter
         voter.finish()
-        started = thread_time()
+        started = perf_counter()
         votes = voter.cast(value, self.step)
-        cast_s = thread_time() - started
+        # `apply` and `publish` have little to do on most steps, and take about as long again as this.
+        self._costs.time_call(2 * (perf_counter() - started))
         self._comm.minimum(votes)
-        self._agreed = True
+        started, self._agreed = perf_counter(), True
         value = voter.count()
-        voter.ballots_s += 3 * cast_s  # counting costs about as much as casting, and so does the rest of a boundary
+        self._costs.time_call(perf_counter() - started)
         return value
 
     def apply(self, step: int) -> frozenset[str]:
@@ -176,37 +190,36 @@ class Steering:
                 if self._closed
                 else f"apply({step}) follows step {self.step}; call it once a step, outside any rollback"
             )
+        self._costs.steps += step - self.step if self._begun else 1
         self.step, self._begun = step, True
         voter = self._voter
         self._counted, self._agreed = self._agreed or voter.vote_alone(step), False
-        if self._counted:
-            voter.budget.count_steps(max(step - self._counted_step, 1))
-            self._counted_step = step
         if voter.any_declared:
             voter.declared = voter.any_declared = False
             compare(self._comm, self._objects.values())
         if not self._ledger.pending:
             return _NOTHING
-        limit = voter.budget.commands_affordable()
+        limit = self._costs.budget.commands_affordable(self._costs.collective_s)
         return self._apply_batch(min(voter.ballot.frontier, self._ledger.applied + limit), closing=False)
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
-        self._time = time
-        if editing_s := self._publisher.take_editing_s():  # kept frames cause it, so fewer frames are the cure
-            self._voter.spend(0.0, editing_s)
-        applied = self._ledger.applied
-        if self._counted and self._voter.budget.frame_due(applied != self._shown):
+        self._time, costs, applied = time, self._costs, self._ledger.applied
+        costs.frames_s += self._publisher.take_editing_s()  # kept frames cause it, so fewer frames are the cure
+        if self._counted and costs.budget.frame_due(applied != self._shown):
             self._keep_frame()
         elif self._writer and applied != self._announced:
             self._writer.announce(applied)
-        self._announced, self._counted = applied, False
+        self._announced, self._counted, regridded = applied, False, False
         for it in self._objects.values():
             it.touched()
             if not it.compared:
                 self._voter.declared = True
+            if type(it) is Mesh and self._layouts.get(it.key) is not it.layout:
+                self._layouts[it.key], regridded = it.layout, True
+        costs.regrids += regridded
 
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
@@ -258,13 +271,19 @@ class Steering:
             writer.close()
 
     def _apply_batch(self, last: int, closing: bool) -> frozenset[str]:
-        applier, ledger, voter = self._applier, self._ledger, self._voter
+        applier, ledger, costs, comm = self._applier, self._ledger, self._costs, self._commands_comm
         effects: set[str] = set()
-        first, spent_s = ledger.applied, 0.0
+        first, spent_s, comm.reductions = ledger.applied, 0.0, 0
         editing_s, started = self._publisher.take_editing_s(), thread_time()
         while applier.is_due(self.step) or (not applier.due and ledger.applied < last):
             caused = applier.apply_next(self.step)
             effects.update(caused)
+            if (
+                comm.reductions
+                and not closing
+                and comm.reductions * costs.collective_s > costs.budget.commands.credit_s
+            ):
+                last = 0  # each check takes a reduction, which can cost far more than its command
             for effect in caused:
                 if effect in self._reactions:
                     spent_s += thread_time() - started
@@ -274,9 +293,11 @@ class Steering:
         self._publisher.take_editing_s()  # what commands copied is in their own time
         started = monotonic()
         applier.compare_fates()
-        voter.blocked_s += monotonic() - started
-        voter.budget.count_commands(ledger.applied - first)
-        voter.spend(spent_s, editing_s)
+        self._voter.blocked_s += monotonic() - started
+        costs.budget.count_commands(ledger.applied - first)
+        costs.commands_s += spent_s
+        costs.frames_s += editing_s
+        costs.collectives += comm.reductions
         return frozenset(effects)
 
     def _apply_remaining(self) -> bool:
@@ -302,7 +323,7 @@ class Steering:
         if self._writer:
             self._writer.announce(self._shown)
         if voter.published > 3:  # the first frames pay for their pages, once
-            voter.spend(0.0, thread_time() - started)
+            self._costs.frames_s += thread_time() - started
 
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if spec.name in self._objects:

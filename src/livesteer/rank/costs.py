@@ -1,0 +1,109 @@
+"""One rank's part in the budget: it times steering's work on its node, votes that, and tells its agent what is left.
+
+A period ends at the ballot which shows that it is old enough. Each rank then notes what the period cost it, and the
+next ballot combines those notes. The ballots between carry little, and cost little.
+"""
+
+from __future__ import annotations
+
+from time import monotonic
+
+from livesteer.frames import control, mailbox
+from livesteer.frames.writer import FrameWriter
+from livesteer.model.budget import PERIOD_S, Budget, Period
+
+_AGE, _WAIT, _QUERIES, _BUDGET, _NOTES = range(5)
+_BLANK = (0.0,) * (_NOTES - _BUDGET + len(Period._fields) - 1)
+_CALL_S_MAX = 3e-4  # a call that seems to take longer lost its core, or made a buffer that will be used for good
+
+
+class Costs:
+    WIDTH = _BUDGET + len(_BLANK)
+
+    def __init__(self, writer: FrameWriter | None, budget: float, first: bool) -> None:
+        self.budget = Budget(budget)
+        self.commands_s = self.frames_s = 0.0  # CPU time since the last ballot
+        self.collectives = 0  # that commands and relays have added in this period
+        self.collective_s = 0.0  # the least wait of any rank in a ballot, which is what one takes
+        self.regrids = self.steps = 0  # in this period
+        self._writer, self._first = writer, first
+        self._floats = writer.mailbox.floats if writer else memoryview(bytearray(256)).cast("d")
+        self._began_at = monotonic()
+        self._calls_s = self._wait_s = self._own_commands_s = self._own_frames_s = 0.0
+        self._seen = self._floats[mailbox.TOTALS].tolist()
+        self._queries_seen_s = self._floats[mailbox.QUERIES_S]
+        self._queries_s = self._queries_sum_s = self._collectives_s = 0.0
+        self._notes: list[float] | None = None
+
+    def time_call(self, seconds: float) -> None:
+        """Count a call that every step makes."""
+        self._calls_s += seconds if seconds < _CALL_S_MAX else _CALL_S_MAX
+
+    def cast(self, now: float) -> tuple[float, ...]:
+        """Votes, to be combined by minimum."""
+        if self.commands_s or self.frames_s:
+            self._own_commands_s += self.commands_s
+            self._own_frames_s += self.frames_s
+            if self._floats[mailbox.CROWDING]:
+                self._floats[mailbox.RANKS_COMMANDS_S] += self.commands_s
+                self._floats[mailbox.RANKS_FRAMES_S] += self.frames_s
+            self.commands_s = self.frames_s = 0.0
+        votes = (self._began_at - now, self._wait_s, -self._queries_s)
+        if self._notes is None:
+            return votes + _BLANK
+        # A solver shows the layout of a period's last step only after the ballot that ends it.
+        self._notes[1:3], self.steps, self.regrids = (-self.steps, -self.regrids), 0, 0
+        return (*votes, self._floats[mailbox.BUDGET] or float("inf"), *self._notes)
+
+    def count(self, votes: list[float], now: float, wait_s: float, spans_s: float) -> None:
+        """`spans_s` is how long the steps usually take that have passed since these votes were cast."""
+        self._wait_s, self.collective_s = wait_s, votes[_WAIT]
+        # Every step waits for the node that was busiest in it, and that may be another node each time.
+        self._queries_sum_s -= votes[_QUERIES]
+        queries_s = self._floats[mailbox.QUERIES_S]
+        self._queries_s, self._queries_seen_s = queries_s - self._queries_seen_s, queries_s
+        if self._notes is not None:
+            self._settle(votes)
+        self.budget.age_s = age_s = spans_s - votes[_AGE]
+        if age_s >= PERIOD_S or not self.budget.period_s:
+            self._end_period(now)
+
+    def _end_period(self, now: float) -> None:
+        floats, budget = self._floats, self.budget
+        totals = floats[mailbox.TOTALS].tolist()
+        _, bulk_s, reports_s, commands_s, frames_s = [new - old for new, old in zip(totals, self._seen, strict=True)]
+        crowding, cores = floats[mailbox.CROWDING] or 1.0, floats[mailbox.CORES] or 1.0
+        self._notes = [
+            (self._began_at - now) * self._first,  # one rank's periods add up to the clock; the longest would not
+            0.0,
+            0.0,
+            -(floats[mailbox.WATCHED_UNTIL] > now),
+            -self._calls_s * crowding,
+            -max(self._own_commands_s, commands_s / cores),
+            -max(self._own_frames_s, frames_s / cores) - reports_s * budget.queries.price.value,
+            -bulk_s,
+        ]
+        self._collectives_s, self.collectives = self.collectives * self.collective_s, 0
+        self._seen, self._began_at = totals, now
+        self._calls_s = self._own_commands_s = self._own_frames_s = 0.0
+        budget.next_period()
+        if writer := self._writer:
+            writer.floats[control.QUERIES_REST_UNTIL] = now + budget.period_s * budget.queries.price.resting
+            writer.floats[control.BULK_REST_UNTIL] = now + 2 * budget.period_s * budget.bulk.price.resting
+
+    def _settle(self, votes: list[float]) -> None:
+        budget = self.budget
+        if votes[_BUDGET] < float("inf"):
+            budget.budget = votes[_BUDGET]
+        budget.settle(Period(*[-vote for vote in votes[_NOTES:]], self._queries_sum_s), self._collectives_s)  # type: ignore[call-arg]
+        self._notes, self._queries_sum_s = None, 0.0
+        if writer := self._writer:
+            floats = writer.floats
+            for account, at, seen_s in zip((budget.queries, budget.bulk), control.ALLOWANCES, self._seen, strict=False):
+                price = account.price.value
+                floats[at + control.LIMIT_S] = seen_s + account.credit_s / price
+                floats[at + control.RATE] = account.income / price
+                floats[at + control.FULL_S] = account.full_s / price
+                floats[at + control.PRICE] = price
+            floats[control.COUNTED_AT], floats[control.STEP_S] = self._began_at, budget.step_s
+            floats[control.OVERHEAD] = budget.overhead

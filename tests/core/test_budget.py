@@ -1,0 +1,106 @@
+"""The budget against a model of a run, in which steering's true cost is known and no clock shows it."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from random import Random
+
+import pytest
+
+from livesteer.model.budget import Budget, Period, Priced
+
+STEP_S, BUDGET = 0.1, 0.05
+
+
+@dataclass
+class Run:
+    """Demands are shares of a step, and prices are the true ones. Every fourth step regrids, and some write files."""
+
+    queries: float = 0.0
+    query_price: float = 1.0
+    bulk: float = 0.0
+    bulk_price: float = 1.0
+    commands: int = 0
+    frame_s: float = 2e-4
+    seed: int = 0
+
+    def __post_init__(self) -> None:
+        self.budget, self._random = Budget(BUDGET), Random(self.seed)
+        self._unsettled = [Period(1.0, 1, 0, False, 0, 0, 0, 0, 0)]  # the set-up
+        self._step, self._mood = 0, 1.0
+
+    def steps(self, count: int) -> dict[str, float]:
+        """The share that was added, and what was done."""
+        done = dict.fromkeys(["bare_s", "added_s", "queries_s", "bulk_s", "commands", "frames", "rests"], 0.0)
+        for _ in range(count):
+            for name, amount in self._one_step().items():
+                done[name] += amount
+        return done | {"added": done["added_s"] / done["bare_s"]}
+
+    def _one_step(self) -> dict[str, float]:
+        budget, random = self.budget, self._random
+        self._step += 1
+        self._mood += (1 - self._mood) / 50 + random.gauss(0, 0.01)
+        regrids = self._step % 4 == 0
+        bare_s = STEP_S * self._mood * (1 + 0.5 * regrids + random.expovariate(20)) + 2 * (random.random() < 0.002)
+        if len(self._unsettled) == 2:
+            budget.settle(self._unsettled.pop(0), 0.0)
+        budget.age_s = STEP_S
+        budget.next_period()
+        commands = min(self.commands, budget.commands_affordable())
+        budget.count_commands(commands)
+        frames = budget.frame_due(news=False)
+        queries_s, bulk_s = self._allowed(budget.queries, self.queries), self._allowed(budget.bulk, self.bulk)
+        timed_s = (1e-4, commands * 5e-5, frames * self.frame_s)
+        added_s = sum(timed_s) + queries_s * self.query_price + bulk_s * self.bulk_price
+        self._unsettled.append(Period(bare_s + added_s, 1, regrids, True, *timed_s, bulk_s, queries_s))
+        rests = budget.queries.price.resting
+        done = (bare_s, added_s, queries_s, bulk_s, commands, frames, rests)
+        return dict(zip(["bare_s", "added_s", "queries_s", "bulk_s", "commands", "frames", "rests"], done, strict=True))
+
+    def _allowed(self, account: Priced, demand: float) -> float:
+        """As an agent reckons it: the credit at the last settlement, what has come in since, and its own spending."""
+        spent_s = self._unsettled[0].queries_s if account is self.budget.queries else self._unsettled[0].bulk_s
+        credit_s = (account.credit_s + 2 * account.income * STEP_S) / account.price.value - spent_s
+        return 0.0 if account.price.resting else min(demand * STEP_S, max(credit_s, 0.0))
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("price", [0.25, 1, 4, 20])
+@pytest.mark.parametrize("kind", ["queries", "bulk"])
+def test_a_flood_is_held_to_the_budget_whatever_it_really_costs(kind, price, seed):
+    run = Run(
+        seed=seed, **({"queries": 1, "query_price": price} if kind == "queries" else {"bulk": 1, "bulk_price": price})
+    )
+    run.steps(400)
+    assert 0.5 * BUDGET < run.steps(2000)["added"] < BUDGET
+    assert run.budget.overhead == pytest.approx(0.76 * BUDGET, rel=0.25)
+
+
+def test_light_work_is_never_held_or_made_to_rest():
+    done = Run(queries=0.01).steps(1000)
+    assert done["queries_s"] == pytest.approx(0.01 * STEP_S * 1000)
+    assert (done["rests"], done["frames"]) == (0, 1000)
+
+
+def test_queries_that_hide_in_the_ranks_slack_are_let_through_once_that_is_shown():
+    run = Run(queries=0.06, query_price=0.1)
+    assert run.steps(30)["queries_s"] < 0.9 * 0.06 * STEP_S * 30
+    run.steps(900)
+    done = run.steps(1000)
+    assert done["queries_s"] > 0.98 * 0.06 * STEP_S * 1000
+    assert done["rests"] < 20
+
+
+def test_every_kind_of_work_gets_a_share_when_all_want_everything():
+    run = Run(queries=1, query_price=2, bulk=1, bulk_price=3, commands=10_000, frame_s=0.02)
+    run.steps(500)
+    done = run.steps(3000)
+    costs_s = [2 * done["queries_s"], 3 * done["bulk_s"], 5e-5 * done["commands"], 0.02 * done["frames"]]
+    assert done["added"] < BUDGET
+    assert min(costs_s) > 0.03 * sum(costs_s)
+
+
+def test_costly_frames_get_what_nothing_else_wants():
+    done = Run(frame_s=0.01).steps(1000)
+    assert 0.6 * BUDGET < done["added"] < BUDGET
