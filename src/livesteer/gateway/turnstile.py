@@ -50,7 +50,8 @@ class _Share:
     def __init__(self) -> None:
         self.waiting: deque[tuple[float, Entrant]] = deque()  # with when each is refused
         self.open = 0
-        self.served_at = self.pressed_until = -math.inf
+        self.turn = 0  # its last, counted among all callers'; the loop's clock would tie those of one round
+        self.pressed_until = -math.inf
 
 
 class Turnstile:
@@ -62,7 +63,7 @@ class Turnstile:
         self._unsaved: deque[tuple[int, _Share, bool]] = deque()  # index, whose, and whether by the side lane
         self._batches: deque[tuple[float, int]] = deque()  # when each was saved, and the main lane's part of it
         self._saved = log.saved
-        self._main = self._side = self._committing = self._measured = 0
+        self._main = self._side = self._committing = self._measured = self._turns = 0
         self._limit = _GROWTH
         self._waiting = self._waiting_bytes = 0
         self._contended_until = self._measured_until = -math.inf
@@ -116,7 +117,7 @@ class Turnstile:
         """In rounds of one command each, from the caller that has gone longest without."""
         now = self._loop.time()
         while self._queued and self._has_room(now):
-            for caller, share in sorted(self._queued.items(), key=lambda item: item[1].served_at):
+            for caller, share in sorted(self._queued.items(), key=lambda item: item[1].turn):
                 if caller.gone:
                     self._turn_away(caller)
                 elif self._has_room(now):
@@ -126,7 +127,7 @@ class Turnstile:
         if (logged := entrant.enter()) is None:
             return
         share.open += 1
-        share.served_at = self._loop.time()
+        share.turn = self._turns = self._turns + 1
         self._committing += 1
         self._side += side
         self._main += not side
