@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 from typing import TYPE_CHECKING, Any
 
 from livesteer.gateway.recorder import Recorder
@@ -18,12 +19,15 @@ if TYPE_CHECKING:
 
 _PAGE_MAX, _PAGE_BYTES = 8192, 8 << 20
 _FINISH_S = 1.0
+_GAP_S, _SHARED_GAP_S = 0.004, 0.05
+_GATHER_STEPS, _GATHER_S_MAX = 0.025, 0.012
 
 
 class Desk:
     def __init__(self, log: CommandLog, recorder: Recorder, run_id: str) -> None:
         self._log, self._recorder, self._run_id = log, recorder, run_id
         self._wants: dict[int, list[Link]] = {}  # by the index that they hold
+        self._due_at = -math.inf
 
     def want(self, station: Link, after: int) -> None:
         self._wants[after] = [*(link for link in self._wants.get(after, ()) if not link.closed), station]
@@ -34,6 +38,8 @@ class Desk:
         return [(after, self._wants.pop(after)) for after in ready]
 
     async def feed(self, after: int, stations: list[Link]) -> None:
+        if (delay_s := self._delay_s()) > 0 and self._log.head - after < BATCH_MAX:
+            await asyncio.sleep(delay_s)
         while not all(link.closed for link in stations):
             try:
                 entries = await self._log.entries(after, BATCH_MAX, BATCH_BYTES)
@@ -43,6 +49,14 @@ class Desk:
             for link in stations:
                 link.send(tree.Entries(after, entries))
             return
+
+    def _delay_s(self) -> float:
+        """Each message wakes every agent. Where that costs the ranks, the rest of a burst is waited for."""
+        now, vitals = asyncio.get_running_loop().time(), self._recorder.picture.vitals
+        if now > self._due_at:
+            gather_s = min(vitals.step_s * _GATHER_STEPS, _GATHER_S_MAX) if vitals.shared else 0.0
+            self._due_at = max(now + gather_s, self._due_at + (_SHARED_GAP_S if vitals.shared else _GAP_S))
+        return self._due_at - now
 
     async def serve(self, link: Link, request: Any) -> None:
         try:

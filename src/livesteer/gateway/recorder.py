@@ -57,7 +57,7 @@ class Recorder:
     def __init__(self, log: CommandLog, picture: Picture, fanout: Fanout, patience_s: float, alone: bool) -> None:
         self.broken = ""  # why the log can't be trusted
         self.on_poke: Callable[[], None] = lambda: None
-        self._log, self._picture, self._fanout = log, picture, fanout
+        self._log, self.picture, self._fanout = log, picture, fanout
         self._patience_s, self._alone = patience_s, alone
         self._loop = asyncio.get_running_loop()
         self._wake = asyncio.Event()
@@ -71,8 +71,8 @@ class Recorder:
     @property
     def ended(self) -> bool:
         """The run is over, and the step of everything that it applied is saved."""
-        vitals = self._picture.vitals
-        return vitals.ended and self._picture.attempt == self._log.attempt and self._log.saved >= vitals.applied
+        vitals = self.picture.vitals
+        return vitals.ended and self.picture.attempt == self._log.attempt and self._log.saved >= vitals.applied
 
     def poke(self) -> None:
         """The log or the tree has changed."""
@@ -111,7 +111,7 @@ class Recorder:
 
     async def vouch_for_log(self) -> None:
         """Before a new attempt: a lone gateway may be on an old disk, which only the last attempt's agents can show."""
-        picture = self._picture
+        picture = self.picture
         if self._alone and not picture.settled:
             raise Unavailable("the gateway has just started, and is waiting to hear what the nodes hold")
         await self._check_against_tree()
@@ -147,7 +147,7 @@ class Recorder:
 
     async def _catch_up(self) -> bool:
         """False if there is more to do."""
-        log, picture = self._log, self._picture
+        log, picture = self._log, self.picture
         attempt, vitals = picture.attempt, picture.vitals
         await self._check_against_tree()
         if self.broken or attempt != log.attempt:
@@ -173,7 +173,7 @@ class Recorder:
         return now >= self._deferred[1]
 
     async def _check_against_tree(self) -> None:
-        log, attempt, vitals = self._log, self._picture.attempt, self._picture.vitals
+        log, attempt, vitals = self._log, self.picture.attempt, self.picture.vitals
         if vitals.held > log.head or attempt > log.attempt:
             await log.refresh()
         if vitals.forked and attempt == log.attempt:
@@ -184,12 +184,12 @@ class Recorder:
     async def _save(self, attempt: int, after: int, last: int) -> None:
         args = {"after": after, "last": last}
         merged, ranks = await ask_nodes(self._fanout, attempt, outcomes.PATH, args, self._patience_s)
-        if merged is None or attempt != self._picture.attempt:
+        if merged is None or attempt != self.picture.attempt:
             return
         if merged["hash"][-1] != short_hash(await self._log.hash_at(last)):
             self._break(f"the ranks have applied a different command {last}")
         else:
-            whole = ranks == self._picture.everyone
+            whole = ranks == self.picture.everyone
             await self._log.save_outcomes(attempt, outcomes.read_outcomes(merged, after, whole))
 
     def _break(self, evidence: str, remedy: str = "") -> None:

@@ -67,16 +67,17 @@ class Applier:
         return effects
 
     def apply_until(self, step: int, last: int, reactions: Collection[str]) -> tuple[str, ...]:
-        """As `apply_next` for each entry that is due, or else up to `last`, until one has an effect with a reaction.
+        """As `apply_next` for each entry that is due, or else up to `last`; but small writes cost far less together.
 
-        The result is the same, but small writes to a mesh cost far less together.
+        It stops after a command that has a check, or an effect with a reaction.
         """
         effects: dict[str, None] = {}
-        ledger, reacting = self.ledger, False
-        while not reacting and (self.is_due(step) if self.due else ledger.applied < last):
+        ledger, stop = self.ledger, False
+        while not stop and (self.is_due(step) if self.due else ledger.applied < last):
+            stop = ledger.pending[0].command.checked
             for effect in self._begin_next(step):
                 effects[effect] = None
-                reacting |= effect in reactions
+                stop |= effect in reactions
         self._finish_writes(step)
         return tuple(effects)
 

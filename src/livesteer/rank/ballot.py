@@ -2,9 +2,9 @@
 
 The frontier is the highest index that every rank is known to hold with the same hash. It moves when all ranks
 hold the same last entry. Ranks vote at different moments, though, so under a steady stream they rarely do. The
-ballot therefore also compares hashes at the lowest index of the ballot before, and at a few rungs above that.
-If a rank still lacks entries that another held a ballot ago, its agent is
-probably silent, and the holder relays them over the simulation's communicator.
+ballot therefore also compares hashes at the lowest and the highest index of the ballot before, and at a few rungs
+above that. If a rank still lacks entries that another held a ballot ago, its agent is probably silent, and the
+holder relays them over the simulation's communicator.
 
 Only combined values steer any branch that leads to a collective, so all ranks take the same one.
 """
@@ -22,8 +22,8 @@ from livesteer.wire import codec
 RELAY_BYTES_MAX = 128 * 1024
 _RANKS_MAX = 1 << 20
 _PATIENCE_MAX = 256
-_RUNGS = (0, 1, 2, 3, 4, 6, 9, 32, 256)
-_ABSTAIN = [math.inf] * (4 + 2 * len(_RUNGS))
+_RUNGS = (0, 1, 2, 3, 4, 5, 6, 8, 12, 32, 256)
+_ABSTAIN = [math.inf] * (6 + 2 * len(_RUNGS))
 _decode_entries = codec.decoder(list[Entry]).decode
 
 
@@ -38,14 +38,13 @@ class Ballot:
         self._behind = self._relays = 0
 
     def cast(self) -> list[float]:
-        ledger, base = self._ledger, self._lowest
+        ledger = self._ledger
         have, newest = ledger.have, ledger.have_short
         votes: list[float] = [have, -(have * _RANKS_MAX + self._comm.rank), newest, -newest]
-        for rung in _RUNGS:
-            if base + rung > have or have == self.frontier:
-                break
-            there = ledger.short_hash_at(base + rung)
-            votes += (there, -there)
+        if have > self.frontier:
+            for index in self._rungs_up_to(have):
+                there = ledger.short_hash_at(index)
+                votes += (there, -there)
         return votes + _ABSTAIN[len(votes) :]
 
     def count(self, votes: list[float]) -> bool:
@@ -55,8 +54,8 @@ class Ballot:
         if lowest > self.frontier:
             agreed, at = lowest, 2
             if lowest < highest:
-                place = bisect_right(_RUNGS, lowest - self._lowest) - 1
-                agreed, at = self._lowest + _RUNGS[place], 4 + 2 * place
+                rungs = self._rungs_up_to(lowest)
+                agreed, at = rungs[-1], 2 + 2 * len(rungs)
             if votes[at] != -votes[at + 1]:
                 self.forked = True
                 self._ledger.forget_after(self.frontier)
@@ -69,6 +68,9 @@ class Ballot:
         self._lowest, self.highest = lowest, highest
         # A relay that didn't help, because a rank lacks a blob or has no room, is tried ever more rarely.
         return lowest < highest and self._behind >= min(1 << self._relays, _PATIENCE_MAX)
+
+    def _rungs_up_to(self, index: int) -> list[int]:
+        return [self._lowest, *[self.highest + rung for rung in _RUNGS[: bisect_right(_RUNGS, index - self.highest)]]]
 
     def relay(self) -> None:
         data = None

@@ -27,13 +27,10 @@ class Ledger:
     def __init__(self, index: int, digest: bytes, hold_blob: Callable[[Blob], bool]) -> None:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
+        self.have_short = short_hash(digest)
         self.pending: deque[Held] = deque()
         self._hold_blob = hold_blob
         self._bytes = 0
-
-    @property
-    def have_short(self) -> int:
-        return short_hash(self._have_hash)
 
     @property
     def full(self) -> bool:
@@ -41,6 +38,11 @@ class Ledger:
 
     def take(self, entries: Iterable[Entry]) -> bool:
         """Hold the entries that continue the chain. False if one doesn't, or its blob isn't here."""
+        whole = self._extend(entries)
+        self.have_short = short_hash(self._have_hash)
+        return whole
+
+    def _extend(self, entries: Iterable[Entry]) -> bool:
         for entry in entries:
             if entry.index <= self.have:
                 continue
@@ -79,3 +81,4 @@ class Ledger:
         while self.applied + len(self.pending) > index:
             self._bytes -= len(self.pending.pop().entry.body)
         self.have, self._have_hash = index, self.pending[-1].entry.hash if self.pending else self.applied_hash
+        self.have_short = short_hash(self._have_hash)
