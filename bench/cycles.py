@@ -45,6 +45,15 @@ def kept_cycles(steps: Steps, cycle: int, begin: float, end: float, settle_s: fl
     return None
 
 
+def check_turns(steps: Steps, turns: list[Kept | None], steered: bool) -> None:
+    """A run that failed to switch would otherwise seem to have no overhead."""
+    assert steps.steered is not None
+    for turn in filter(None, turns):
+        if (steps.steered[(steps.time > turn.begin) & (steps.time <= turn.end)] != steered).any():
+            kind = "steered" if steered else "bare"
+            raise ValueError(f"the run was not {kind} at {turn.begin:.1f}; were earlier commands still waiting?")
+
+
 def added_time(turns: list[Kept | None]) -> dict[str, Any]:
     """From bare and steered turns in order, the first and the last bare. None is a turn with nothing to time."""
     trios = [trio for trio in zip(turns[::2], turns[1::2], turns[2::2], strict=False) if None not in trio]

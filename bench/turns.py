@@ -22,7 +22,7 @@ import msgspec
 
 import livesteer.aio
 from bench.check import Verdict, check
-from bench.cycles import Kept, added_time, kept_cycles
+from bench.cycles import Kept, added_time, check_turns, kept_cycles
 from bench.desk import System
 from bench.gather import Gatherer
 from bench.load import CONNECT_S, run_load
@@ -152,6 +152,8 @@ def take_turns(
     record = run_load(connection, plan.load(name), folder, cores, lambda header: asyncio.run(conductor.conduct(header)))
     steps, numbers = read_steps(), range(2 * plan.lead_in - 1, 2 * (plan.lead_in + plan.turns))
     turns = [kept_cycles(steps, plan.cycle, *plan.span(record.header.start, turn), plan.settle_s) for turn in numbers]
+    check_turns(steps, turns[::2], steered=False)
+    check_turns(steps, turns[1::2], steered=name != "control" and not plan.peer)
     steered, bare = ([turn for turn in some if turn] for some in (turns[1::2], turns[::2]))
     row = {"load": name, "seed": plan.seed, "turn_s": plan.turn_s} | added_time(turns)
     row["shown"] = round(statistics.fmean(conductor.shown) * 100, 1) if conductor.shown else None

@@ -22,12 +22,13 @@ class Steps:
     step: np.ndarray
     time: np.ndarray
     moved: np.ndarray  # the fraction of patches that changed rank
+    steered: np.ndarray | None = None  # 1 or 0, where it is known
 
     @classmethod
     def read(cls, path: Path) -> Steps:
         """From Saltmarsh's --step-log. Where a resumed run repeats steps, its own times are kept."""
         rows = [line.split() for line in path.read_text("utf-8-sig").splitlines()]
-        by_step = {int(row[0]): (float(row[1]), float(row[4])) for row in rows if len(row) >= 5}
+        by_step = {int(row[0]): (float(row[1]), float(row[4]), float(row[3])) for row in rows if len(row) >= 5}
         if not by_step:
             raise ValueError(f"{path} lists no steps; it should be what Saltmarsh wrote with --step-log")
         step = sorted(by_step)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from bench.cycles import added_time, kept_cycles
+from bench.cycles import added_time, check_turns, kept_cycles
 from bench.turns import Plan
 from bench.waits import Steps
 from bench.workload import Grid, Order, Schedule
@@ -44,6 +44,14 @@ def test_a_turn_with_nothing_to_time_is_counted_as_lost():
     assert added_time(turns)["turns_lost"] == 2
     with pytest.raises(ValueError, match="--turn longer"):
         added_time([None] * 17)
+
+
+def test_a_run_that_never_switched_gives_no_figure():
+    steps = logged(0.0)
+    steps.steered = np.ones(len(steps.step))
+    check_turns(steps, turns_of(steps)[1::2], steered=True)
+    with pytest.raises(ValueError, match="not bare"):
+        check_turns(steps, turns_of(steps)[::2], steered=False)
 
 
 def test_the_load_keeps_to_steered_turns_and_refines_only_if_asked():
