@@ -11,7 +11,9 @@ import numpy as np
 import pytest
 
 import livesteer
-from livesteer.bulk import open_gather
+from livesteer.bulk import open_gather, wire
+from livesteer.bulk.remote import Remote
+from livesteer.client.places import locate
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, descriptors, pinned, readers
 from tests.support import wait_until
 
@@ -165,3 +167,30 @@ def test_a_gather_and_a_scatter_go_through_tls(start, tmp_path):
                 assert water.mean("level").value == pytest.approx(7.0, abs=0.1)
         finally:
             gateway.terminate()
+
+
+def test_a_lent_chunk_is_void_if_its_buffer_is_taken_before_the_reader_has_it(start):
+    """The agent has sent all of the chunk by then, but only as references to the rank's pages."""
+    cluster = start()
+    remote = Remote(*locate(cluster.connection, None, None))
+    manifest = remote.pin(wire.Pin("water", "age", lease_s=30.0, chunk_bytes=1 << 20), TIMEOUT_S)
+    lot, control = manifest.lots[1], readers(cluster)[1].control
+    (slot,) = [slot for slot, until in enumerate(control.pins) if until > time.monotonic()]
+
+    def receive_values(stream):
+        head = wire.expect(stream, wire.Head)
+        table, value = np.empty(head.shape[0], wire.table_dtype(manifest.spec)), np.empty(head.shape, manifest.dtype)
+        for array in (table, value):
+            wire.receive_into(stream, wire.raw(array))
+        assert head.lent and (value == manifest.mark.step).all()
+
+    with remote.read(wire.Read(manifest.gather, manifest.mark.serial, lot.node, 0, 2, lend=True), 0) as stream:
+        stream.settimeout(TIMEOUT_S)
+        receive_values(stream)
+        stream.sendall(wire.RECEIPT)
+        wire.expect(stream, wire.Done)
+        receive_values(stream)
+        control.generations[slot] += 1
+        stream.sendall(wire.RECEIPT)
+        with pytest.raises(livesteer.BadRequest, match="no longer keeps the step"):
+            wire.receive(stream)

@@ -10,11 +10,15 @@ import ipaddress
 import logging
 import socket
 from functools import partial
+from typing import cast
+
+from msgspec.structs import replace
 
 from livesteer.agent import Agent
 from livesteer.bulk import offers, wire
 from livesteer.bulk.depot import Depot
 from livesteer.bulk.holds import Hold, Holds
+from livesteer.bulk.lending import Lender
 from livesteer.bulk.pacing import Pacer
 from livesteer.bulk.port import Caller, Crew, Work, give_way
 from livesteer.model.cluster import split_address
@@ -24,6 +28,7 @@ from livesteer.wire import link
 
 STREAMS_MAX = 64
 PORTS = range(8900, 9156)  # off loopback, a firewall needs to know them
+_LEND_BYTES_MIN = 512 << 10  # less is quicker to copy than to wait for
 _LOST = "it no longer keeps the step: the gather stalled, the agent restarted, or the ranks needed the memory"
 logger = logging.getLogger(__name__)
 
@@ -63,10 +68,12 @@ class AgentBulk:
         self.holds.close()
         self._depot.close()
 
-    def _admit(self, transport: asyncio.Transport, opening: wire.Opening) -> Work:
+    def _admit(self, transport: asyncio.Transport, opening: wire.Opening) -> Work | wire.Message:
         if not hmac.compare_digest(opening.key.encode(), self._secret):
             raise Unauthorized("that is not this run's secret")
         request = opening.request
+        if isinstance(request, wire.Ping):
+            return wire.Ready()
         if isinstance(request, wire.Fetch):
             return self._depot.server(request)
         if not isinstance(request, wire.Read):
@@ -83,16 +90,25 @@ class AgentBulk:
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._pacer.slice_bytes // 2)
         else:
             give_way()
-        for number in range(request.first, request.end):
-            try:
-                head, buffers = hold.cargo.read(number)
-            except Exception as error:  # a derived field's function is the simulation's own
-                raise BadRequest(f"reading the field raised {type(error).__name__}: {error}"[:500]) from error
-            self._pacer.send(stream, [memoryview(link.frame(head)), *buffers])
-            if hold.ended or not hold.intact():
-                raise BadRequest(_LOST)
-            wire.send(stream, wire.Done())
-            hold.renew()
+        with Lender(stream, self._pacer.slice_bytes) if request.lend else contextlib.nullcontext() as lender:
+            for number in range(request.first, request.end):
+                self._send_chunk(hold, number, stream, lender)
+                if hold.ended or not hold.intact():
+                    raise BadRequest(_LOST)
+                wire.send(stream, wire.Done())
+                hold.renew()
+
+    def _send_chunk(self, hold: Hold, number: int, stream: socket.socket, lender: Lender | None) -> None:
+        """Nothing reads the rank's buffer for this chunk once it has returned."""
+        try:
+            head, buffers = hold.cargo.read(number)
+        except Exception as error:  # a derived field's function is the simulation's own
+            raise BadRequest(f"reading the field raised {type(error).__name__}: {error}"[:500]) from error
+        lent = lender is not None and sum(len(it) for it in buffers if it.readonly) >= _LEND_BYTES_MIN
+        framed = memoryview(bytearray(link.frame(replace(head, lent=lent))))
+        self._pacer.send(cast(socket.socket, lender) if lent else stream, [framed, *buffers])
+        if lent:
+            wire.receive_into(stream, memoryview(bytearray(len(wire.RECEIPT))))
 
 
 def _own_host(agent: Agent) -> str | None:

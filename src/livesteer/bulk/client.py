@@ -141,6 +141,7 @@ def _collect(order: _Order, make_sink: Callable[[wire.Manifest], Any]) -> Gather
         order.abandon()
         raise
     with contextlib.closing(sink):
+        transfer.place = sink.place
         order.run(transfer, sink.take)
         return sink.finish()
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 from functools import cached_property
 from typing import Any
@@ -103,12 +104,12 @@ class Sink:
         self.manifest = manifest
         self.table = np.empty(manifest.items, wire.table_dtype(manifest.spec))
 
+    def place(self, start: int, shape: tuple[int, ...]) -> np.ndarray:
+        """Where the calling thread should receive its next chunk's values."""
+        raise NotImplementedError
+
     def take(self, chunk: Chunk) -> None:
         self.table[chunk.start : chunk.start + len(chunk.patches)] = chunk.patches
-        self.write(chunk.start_cell, chunk.value.reshape(-1))
-
-    def write(self, start: int, cells: np.ndarray) -> None:
-        raise NotImplementedError
 
     def close(self) -> None:
         """Remove whatever an unfinished gather has left."""
@@ -124,8 +125,8 @@ class MemorySink(Sink):
         super().__init__(manifest)
         self._cells = np.empty(manifest.cells, manifest.dtype)
 
-    def write(self, start: int, cells: np.ndarray) -> None:
-        self._cells[start : start + len(cells)] = cells
+    def place(self, start: int, shape: tuple[int, ...]) -> np.ndarray:
+        return self._cells[start : start + math.prod(shape)].reshape(shape)
 
     def finish(self) -> Gathered:
         manifest = self.manifest

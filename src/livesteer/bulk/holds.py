@@ -11,7 +11,8 @@ from typing import Any
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
 from livesteer.bulk.cargo import Cargo, MeshCargo, PointsCargo, stored_inputs
-from livesteer.bulk.offers import Offer
+from livesteer.bulk.offers import LATE_STEPS, Offer
+from livesteer.frames import control
 from livesteer.frames.fence import fence
 from livesteer.frames.reader import FrameLost
 from livesteer.wire import tree
@@ -70,7 +71,8 @@ class Holds:
         pieces = frame.pieces(ask.key)
         bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
         cargo = (MeshCargo if pieces.spec.kind == "mesh" else PointsCargo)(pieces, args, bytes_max)
-        hold = Hold(frame, ask.key, fields, cargo, args["lease_s"])
+        lease_s = args["lease_s"] + LATE_STEPS * frame.frames[0].reader.floats[control.STEP_S]
+        hold = Hold(frame, ask.key, fields, cargo, lease_s)
         hold.pin()
         if not hold.intact():
             raise FrameLost

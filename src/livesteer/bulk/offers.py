@@ -15,6 +15,7 @@ from livesteer.views.common import FIELD, REGION, plan_region
 from livesteer.wire import tree
 
 PIN, KEEP = "livesteer.bulk.offers:Pin", "livesteer.bulk.offers:Keep"
+LATE_STEPS = 2  # for which the budget may keep a renewal waiting
 _PIN_S = 1e-3
 
 

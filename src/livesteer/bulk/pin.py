@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from livesteer.bulk import wire
-from livesteer.bulk.offers import KEEP, PIN, Offer, Pin
+from livesteer.bulk.offers import KEEP, LATE_STEPS, PIN, Offer, Pin
 from livesteer.gateway import Caller, Gateway
 from livesteer.gateway.recorder import ask_nodes
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
@@ -54,7 +54,8 @@ async def pin(gateway: Gateway, caller: Caller, request: wire.Pin) -> wire.Manif
 async def keep(gateway: Gateway, request: wire.Keep) -> None:
     if not gateway.picture.heard:
         raise Unavailable("this gateway can reach none of the run's nodes")
-    await ask_nodes(gateway.fanout, request.attempt, KEEP, msgspec.structs.asdict(request), _KEEP_S)
+    timeout_s = _KEEP_S + LATE_STEPS * gateway.picture.vitals.step_s
+    await ask_nodes(gateway.fanout, request.attempt, KEEP, msgspec.structs.asdict(request), timeout_s)
 
 
 async def _ask(

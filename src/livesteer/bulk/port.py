@@ -86,9 +86,9 @@ def dismiss(transport: asyncio.Transport, answer: wire.Message | SteeringError) 
 
 
 class Caller(asyncio.Protocol):
-    """Reads an Opening. `admit` checks its key on the loop, and says what to do in the thread."""
+    """Reads an Opening. `admit` checks its key on the loop, and says what to do in a thread, or answers."""
 
-    def __init__(self, crew: Crew, admit: Callable[[asyncio.Transport, wire.Opening], Work]) -> None:
+    def __init__(self, crew: Crew, admit: Callable[[asyncio.Transport, wire.Opening], Work | wire.Message]) -> None:
         self._crew, self._admit = crew, admit
         self._first: bytearray | None = bytearray()
         self._stream: socket.socket | None = None
@@ -138,6 +138,8 @@ class Caller(asyncio.Protocol):
         except codec.DECODE_ERRORS as error:
             raise BadRequest(f"the request is malformed: {error}") from None
         work = self._admit(self._transport, opening)
+        if isinstance(work, wire.Message):
+            return dismiss(self._transport, work)
         self._timer.cancel()
         if self._transport.get_extra_info("sslcontext") is None:
             self._stream = self._crew.take(self._transport, work)

@@ -21,6 +21,7 @@ from livesteer.model.errors import Overloaded, SteeringError, Unavailable
 from livesteer.wire import api
 
 READY_S = 2.0  # a gateway says Ready before it does anything else
+_NEAR_S = 0.01
 _SHUN_S = 10.0
 _RETRY_S = 0.1
 
@@ -30,7 +31,9 @@ Result = TypeVar("Result")
 class Remote:
     def __init__(self, places: list[Place], token: str) -> None:
         self.ways = len(places)
+        self.near = False
         self.given_up = threading.Event()
+        self._ready_s = 0.0  # how long the last Ready took
         self._places, self._token = places, token
         self._shunned_until = dict.fromkeys(places, 0.0)
 
@@ -44,6 +47,9 @@ class Remote:
 
     def read(self, request: wire.Read, turn: int) -> socket.socket:
         return self._open(request, turn)
+
+    def ping(self, turn: int) -> None:
+        self._open(wire.Ping(), turn).close()
 
     def keep(self, request: wire.Keep) -> None:
         for turn in range(self.ways):
@@ -89,10 +95,10 @@ class Remote:
 
     def _open(self, request: Any, turn: int) -> socket.socket:
         places = [place for place in self._places if self._shunned_until[place] < monotonic()] or self._places
-        place = places[turn % len(places)]
+        place, began = places[turn % len(places)], monotonic()
         with contextlib.ExitStack() as stack:
             try:
-                stream = stack.enter_context(wire.dial(place.address, READY_S))
+                stream = stack.enter_context(wire.dial(place.address, wire.patience_s(READY_S, self._ready_s)))
                 if place.tls:
                     host = split_address(place.address)[0]
                     stream = stack.enter_context(place.tls.wrap_socket(stream, server_hostname=host))
@@ -102,4 +108,6 @@ class Remote:
                 self._shunned_until[place] = monotonic() + _SHUN_S
                 raise Unavailable(f"the gateway {place.address} can't be reached: {error}") from error
             stack.pop_all()
+        self._ready_s = monotonic() - began
+        self.near = self.near or self._ready_s < _NEAR_S
         return stream

@@ -4,9 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import fcntl
-import os
-import select
 import socket
 from collections import defaultdict
 from collections.abc import Coroutine
@@ -15,6 +12,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from livesteer.bulk import pin, wire
+from livesteer.bulk.pipe import relay
 from livesteer.bulk.port import Caller, Crew, Work, dismiss, give_way
 from livesteer.bulk.tar import TarRoute
 from livesteer.bulk.vault import Vault
@@ -24,7 +22,6 @@ from livesteer.wire import codec
 from livesteer.wire.link import Link
 
 STREAMS_MAX, INNER_MAX = 512, 32
-_PIPE_BYTES = 1 << 20
 _DIAL_S, _BEAT_S = 2.0, 0.5
 _SEEDS, _FANOUT, _SWARM_S = 2, 2, 60.0  # the nodes that a gateway serves itself, and that each node serves
 
@@ -70,7 +67,7 @@ class Service:
             raise Unavailable(f"this gateway has not heard from {node[:100]!r}")
         return self._addresses[node]
 
-    def dial_node(self, address: str, request: wire.Read) -> socket.socket:
+    def dial_node(self, address: str, request: wire.Read | wire.Ping) -> socket.socket:
         """Blocks."""
         with contextlib.ExitStack() as stack:
             try:
@@ -81,13 +78,15 @@ class Service:
             stack.pop_all()
         return stream
 
-    def _admit(self, transport: asyncio.Transport, opening: wire.Opening) -> Work:
+    def _admit(self, transport: asyncio.Transport, opening: wire.Opening) -> Work | wire.Message:
         caller, request = self._front.admit(transport, opening.key), opening.request
         match request:
             case wire.Pin():
                 return lambda stream: self._answer(stream, pin.pin(self.gateway, caller, request))
             case wire.Keep():
                 return lambda stream: self._answer(stream, pin.keep(self.gateway, request))
+            case wire.Ping():
+                return wire.Ready()
             case wire.Read():
                 return partial(self._read, self.address_of(request.node), request)
             case wire.Upload():
@@ -109,7 +108,7 @@ class Service:
         wire.send(stream, wire.Ready())
         with self.dial_node(address, request) as source:
             give_way()
-            moved = _splice(source, stream)
+            moved = relay(source, stream)
         self._loop.call_soon_threadsafe(self.gateway.counters.update, {"gather_bytes": moved})
 
     def _upload(self, request: wire.Upload, stream: socket.socket) -> None:
@@ -151,31 +150,3 @@ class Service:
         swarm.append(node)
         place = len(swarm) - 1 - _SEEDS
         return wire.Elsewhere(self.address_of(swarm[place // _FANOUT])) if place >= 0 else None
-
-
-def _splice(source: socket.socket, sink: socket.socket) -> int:
-    """Copy until the source ends or the sink goes. The bytes stay in the kernel, and one pipe's worth at most."""
-    moved, flags = 0, os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
-    readable, writable = select.poll(), select.poll()
-    readable.register(source, select.POLLIN)
-    readable.register(sink, select.POLLIN)  # a reader says nothing more, so this means that it has gone
-    writable.register(sink, select.POLLOUT)
-    pipe_out, pipe_in = os.pipe()
-    try:
-        with contextlib.suppress(OSError):  # a user may have only so many large pipes
-            fcntl.fcntl(pipe_in, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
-        with contextlib.suppress(OSError):
-            while [fd for fd, _ in readable.poll(wire.IDLE_S * 1000)] == [source.fileno()]:
-                if not (held := os.splice(source.fileno(), pipe_in, _PIPE_BYTES, flags=flags)):
-                    break
-                moved += held
-                while held:
-                    try:
-                        held -= os.splice(pipe_out, sink.fileno(), held, flags=flags)
-                    except BlockingIOError:
-                        if not writable.poll(wire.IDLE_S * 1000):
-                            return moved
-        return moved
-    finally:
-        os.close(pipe_out)
-        os.close(pipe_in)

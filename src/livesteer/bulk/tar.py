@@ -37,13 +37,18 @@ class GatherOptions(Options):
 class _Direct:
     """The way from a gateway to the nodes."""
 
-    ways = 1
+    ways, near = 1, True
 
     def __init__(self, service: Service, addresses: dict[str, str]) -> None:
         self._service, self._addresses = service, addresses
 
     def read(self, request: wire.Read, turn: int) -> socket.socket:
         return self._service.dial_node(self._addresses[request.node], request)
+
+    def ping(self, turn: int) -> None:
+        addresses = list(self._addresses.values())
+        with self._service.dial_node(addresses[turn % len(addresses)], wire.Ping()) as stream:
+            wire.expect(stream, wire.Ready)
 
     def keep(self, request: wire.Keep) -> None:
         self._service.on_loop(pin.keep(self._service.gateway, request))

@@ -24,7 +24,7 @@ from livesteer.wire import api
 SILENCE_S = 3.0  # an agent that is short of budget still sends something every second
 STALL_S = 60.0  # a reader that takes no chunk for this long gives up the pin
 _STRIPE_CHUNKS_MIN, _STRIPES_PER_STREAM = 8, 4
-_RETRY_S, _PROBE_S = 0.1, 0.25
+_RETRY_S, _PROBE_S, _RENEW_S_MAX = 0.1, 0.25, 2.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,13 +40,20 @@ class Chunk:
     start_cell: int
 
 
+Place = Callable[[int, tuple[int, ...]], np.ndarray]  # where to receive values, given their first cell and shape
+
+
 class Source(Protocol):
     """A way to the nodes. Its methods block, and raise OSError or SteeringError."""
 
     ways: int
+    near: bool  # whether a round trip for each chunk costs little
 
     def read(self, request: wire.Read, turn: int) -> socket.socket:
         """A connection on which the first chunk comes next. Different turns take different ways."""
+
+    def ping(self, turn: int) -> None:
+        """A round trip over the links that all streams share."""
 
     def keep(self, request: wire.Keep) -> None: ...
 
@@ -77,30 +84,36 @@ def release(source: Source, manifest: wire.Manifest) -> None:
 
 
 class Transfer:
-    """`deliver` is called from many threads at once. While it blocks, its stream's sender is held back."""
+    """`deliver` is called from many threads at once. While it blocks, its stream's sender is held back.
+
+    What is received into a `place` is good only once it is delivered. If it isn't, the same place is asked for again.
+    """
 
     def __init__(self, source: Source, manifest: wire.Manifest, timeout_s: float, throttle: Throttle) -> None:
         self.manifest, self._throttle = manifest, throttle
         self.done_bytes = self.resumed = 0
         self.stopped = threading.Event()
-        self._source, self._timeout_s = source, timeout_s
+        self._source, self._timeout_s, self._lend = source, timeout_s, source.near
         self._dtypes = wire.table_dtype(manifest.spec), manifest.dtype
         self._stripes = _stripes(manifest.lots, throttle.most)
         self._lock = threading.Lock()
         self._open: set[socket.socket] = set()
         self._threads: list[threading.Thread] = []
-        self._working, self._moved_at = 0, monotonic()
-        self._turns = count()
+        self._working = self._delivering = 0
+        self._moved_at, self._round_trip_s = monotonic(), 0.0
+        self.place: Place = lambda start_cell, shape: np.empty(shape, self._dtypes[1])
+        self._turns, self._pings = count(), count()
         self._gaps: dict[str, api.Gap] = {}
         self._error: BaseException | None = None
 
     def run(self, deliver: Callable[[Chunk], None], tick: Callable[[], None] = lambda: None) -> None:
         """Blocks until every chunk is delivered, or raises. Either way the pin is released and the threads are gone."""
         try:
+            threading.Thread(target=self._keep, daemon=True).start()
             while not self._throttle.calibrated and not self.stopped.is_set():
-                self._renew()
+                self._throttle.observe(self._ping(), 0, 0.0)
             self._staff(deliver)
-            threading.Thread(target=self._keep, args=(deliver,), daemon=True).start()
+            threading.Thread(target=self._regulate, args=(deliver,), daemon=True).start()
             while self._threads and not self.stopped.wait(0.1):
                 tick()
         finally:
@@ -136,31 +149,44 @@ class Transfer:
                     self._threads.append(thread)
                     self._working += 1
 
-    def _renew(self) -> None:
-        manifest, began = self.manifest, monotonic()
+    def _ping(self) -> float:
+        began = monotonic()
         with contextlib.suppress(OSError, SteeringError):
-            self._source.keep(wire.Keep(manifest.gather, manifest.attempt, manifest.mark.serial))
-        self._throttle.observe(monotonic() - began, self._working)
+            self._source.ping(next(self._pings))
+            self._round_trip_s = monotonic() - began
+        return monotonic() - began
 
-    def _keep(self, deliver: Callable[[Chunk], None]) -> None:
+    def _regulate(self, deliver: Callable[[Chunk], None]) -> None:
+        done_bytes, at = 0, monotonic()
+        while not self.stopped.wait(_PROBE_S):
+            round_trip_s = self._ping()
+            self._throttle.observe(round_trip_s, self._working, (self.done_bytes - done_bytes) / (monotonic() - at))
+            done_bytes, at = self.done_bytes, monotonic()
+            self._staff(deliver)
+
+    def _keep(self) -> None:
+        """Renews the lease. Only the reader can stall a gather: a stream that is held back is not its fault."""
         manifest, stall_s = self.manifest, max(STALL_S, 2 * self._timeout_s)
-        while not self.stopped.wait(_PROBE_S if self._throttle.adapts else min(lease_s(self._timeout_s) / 5, 2.0)):
-            if monotonic() - self._moved_at > stall_s:
+        while not self.stopped.wait(min(lease_s(self._timeout_s) / 5, _RENEW_S_MAX)):
+            if self._delivering and monotonic() - self._moved_at > stall_s:
                 reason = f"no chunk was taken for {stall_s:g} s, so the step was let go"
                 return self.stop(incomplete(manifest, [_gap(lot, reason) for lot in manifest.lots]))
-            self._renew()
-            self._staff(deliver)
+            with contextlib.suppress(OSError, SteeringError):
+                self._source.keep(wire.Keep(manifest.gather, manifest.attempt, manifest.mark.serial))
 
     def _work(self, turn: int, deliver: Callable[[Chunk], None]) -> None:
         try:
-            while stripe := self._next_stripe():
+            stripe = None
+            while stripe := self._next_stripe(stripe):
                 turn = self._carry(stripe, turn, deliver)
         except BaseException as error:
             self.stop(error)
 
-    def _next_stripe(self) -> _Stripe | None:
-        """None ends the calling thread."""
+    def _next_stripe(self, last: _Stripe | None) -> _Stripe | None:
+        """Takes back what is left of the last one. None ends the calling thread."""
         with self._lock:
+            if last and last.next < last.end:
+                self._stripes.appendleft(last)
             if self._stripes and self._working <= self._throttle.allowed and not self.stopped.is_set():
                 return self._stripes.popleft()
             self._working -= 1
@@ -169,14 +195,14 @@ class Transfer:
             return None
 
     def _carry(self, stripe: _Stripe, turn: int, deliver: Callable[[Chunk], None]) -> int:
-        """Read a stripe to its end by whichever way works, and return that way's turn."""
-        failures, failing_since, failed_at = 0, monotonic(), stripe.next
+        """Read a stripe by whichever way works, until it ends or is one stream too many. Returns that way's turn."""
+        failures, failing_since, failed_at = 0, monotonic(), (stripe.next, self._lend)
         while stripe.next < stripe.end and not self.stopped.is_set():
             trouble = self._try(stripe, turn, deliver)
             if trouble is None or self.stopped.is_set():
                 break
-            if stripe.next != failed_at:
-                failures, failing_since, failed_at = 0, monotonic(), stripe.next
+            if (stripe.next, self._lend) != failed_at:
+                failures, failing_since, failed_at = 0, monotonic(), (stripe.next, self._lend)
             failures, turn, self.resumed = failures + 1, turn + 1, self.resumed + 1
             patience_s = STALL_S if isinstance(trouble, Overloaded) else self._timeout_s
             tired = failures >= self._source.ways and monotonic() - failing_since > patience_s
@@ -192,38 +218,56 @@ class Transfer:
         """Returns what went wrong on the way here. What goes wrong in `deliver` is raised."""
         manifest, troubles = self.manifest, (OSError, Unavailable, Overloaded, BadRequest)
         try:
-            request = wire.Read(manifest.gather, manifest.mark.serial, stripe.lot.node, stripe.next, stripe.end)
+            request = wire.Read(
+                manifest.gather, manifest.mark.serial, stripe.lot.node, stripe.next, stripe.end, self._lend
+            )
             stream = self._source.read(request, turn)
         except troubles as error:
             return error
         try:
             with self._lock:
                 self._open.add(stream)
-            stream.settimeout(SILENCE_S)
             while stripe.next < stripe.end and not self.stopped.is_set():
                 try:
                     chunk = self._receive(stream, stripe)
                 except troubles as error:
                     return error
-                deliver(chunk)
-                stripe.next, self._moved_at = stripe.next + 1, monotonic()
-                with self._lock:
-                    self.done_bytes += chunk.value.nbytes
+                self._hand_over(chunk, deliver)
+                stripe.next += 1
+                if self._working > self._throttle.allowed:
+                    break
             return None
         finally:
             with self._lock:
                 self._open.discard(stream)
             stream.close()
 
+    def _hand_over(self, chunk: Chunk, deliver: Callable[[Chunk], None]) -> None:
+        with self._lock:
+            if not self._delivering:
+                self._moved_at = monotonic()
+            self._delivering += 1
+        deliver(chunk)
+        with self._lock:
+            self._delivering -= 1
+            self._moved_at = monotonic()
+            self.done_bytes += chunk.value.nbytes
+
     def _receive(self, stream: socket.socket, stripe: _Stripe) -> Chunk:
+        stream.settimeout(wire.patience_s(SILENCE_S, self._round_trip_s))
         head, mark = wire.expect(stream, wire.Head), self.manifest.mark
         if head.number != stripe.next:
             raise ConnectionError(f"chunk {head.number} came in place of {stripe.next}")
-        table, value = np.empty(head.shape[0], self._dtypes[0]), np.empty(head.shape, self._dtypes[1])
+        start, start_cell = stripe.start + head.item, stripe.start_cell + head.cell
+        table, value = np.empty(head.shape[0], self._dtypes[0]), self.place(start_cell, head.shape)
+        began = monotonic()
         wire.receive_into(stream, wire.raw(table))
         wire.receive_into(stream, wire.raw(value))
+        if head.lent:
+            if monotonic() - began > wire.IDLE_S / 2:  # on so slow a link, the agent may not wait for receipts
+                self._lend = False
+            stream.sendall(wire.RECEIPT)
         wire.expect(stream, wire.Done)
-        start, start_cell = stripe.start + head.item, stripe.start_cell + head.cell
         return Chunk(mark.step, mark.time, stripe.lot.node, value, table.view(np.recarray), start, start_cell)
 
 

@@ -1,6 +1,7 @@
 """What bulk connections say. Each carries one request, and then its answers with their raw bytes.
 
 Read:    Ready from the gateway; then for each chunk Head, its table, its values, and Done.
+         If the values were lent, Done waits for the reader's RECEIPT, and so for the last read of the rank's buffer.
 Upload:  Ready, the bytes, Done.
 Fetch:   Begin, the bytes, and Checked; or Elsewhere; or, to a gateway that asks for a blob that isn't there, Done.
 
@@ -24,6 +25,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api, codec, link, tree
 
 MAGIC = b"\x89LSB"
+RECEIPT = b"\x06"
 REQUEST_BYTES_MAX = 1 << 18  # a polygon fits
 CHUNK_BYTES = 4 << 20
 LEASE_S_MIN, LEASE_S_MAX = 2.0, 30.0
@@ -61,6 +63,11 @@ class Read(Message, frozen=True):
     node: str
     first: int
     end: int
+    lend: bool = False  # whether the reader is so near that a receipt for each chunk costs little
+
+
+class Ping(Message, frozen=True):
+    """Answered by Ready."""
 
 
 class Upload(Message, frozen=True):
@@ -84,7 +91,7 @@ class Replicate(Message, frozen=True):
 
 class Opening(Struct, frozen=True):
     key: str  # a client's token, or the cluster's secret
-    request: Pin | Keep | Read | Upload | Fetch
+    request: Pin | Keep | Read | Ping | Upload | Fetch
 
 
 class Lot(Struct, frozen=True, array_like=True):
@@ -139,6 +146,7 @@ class Head(Message, frozen=True):
     item: int  # the first, counted within the lot
     cell: int
     shape: tuple[int, ...]
+    lent: bool = False
 
 
 class Ready(Message, frozen=True):
@@ -183,6 +191,11 @@ def table_dtype(spec: ObjectSpec) -> np.dtype:
 def raw(array: np.ndarray) -> memoryview:
     """The bytes of a C-contiguous array."""
     return array.reshape(-1).view(np.uint8).data
+
+
+def patience_s(idle_s: float, round_trip_s: float) -> float:
+    """How long to wait on a path that may be queueing, given the wait on an idle one."""
+    return idle_s + 4 * round_trip_s
 
 
 def dial(address: str, timeout_s: float) -> socket.socket:

@@ -13,6 +13,7 @@ import math
 import os
 import shutil
 import tempfile
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,7 @@ import numpy as np
 
 from livesteer.bulk import wire
 from livesteer.bulk.gathered import FORMAT, Gathered, Sink, describe
+from livesteer.bulk.transfer import Chunk
 from livesteer.log.disk import sync_folder as sync  # it syncs a file too
 from livesteer.model.errors import BadRequest, UsageError
 
@@ -86,6 +88,16 @@ class ZarrSink(Sink):
         self._scratch = Path(tempfile.mkdtemp(prefix=f"{path.name}.unfinished-", dir=path.parent))
         self._values = self._scratch / "store" / "value"
         self._values.mkdir(parents=True)
+        self._own = threading.local()
+
+    def place(self, start: int, shape: tuple[int, ...]) -> np.ndarray:
+        if len(getattr(self._own, "cells", ())) < (count := math.prod(shape)):
+            self._own.cells = np.empty(count, self.manifest.dtype)
+        return self._own.cells[:count].reshape(shape)
+
+    def take(self, chunk: Chunk) -> None:
+        super().take(chunk)
+        self.write(chunk.start_cell, chunk.value)
 
     def write(self, start: int, cells: np.ndarray) -> None:
         data, at = wire.raw(cells), start * self._itemsize
@@ -94,6 +106,7 @@ class ZarrSink(Sink):
             fd = os.open(self._file(number), os.O_WRONLY | os.O_CREAT, 0o666)
             try:
                 count = os.pwrite(fd, data[: self._file_bytes - offset], offset)
+                os.posix_fadvise(fd, offset, count, os.POSIX_FADV_DONTNEED)  # the disk starts now, not at the sync
             finally:
                 os.close(fd)
             data, at = data[count:], at + count

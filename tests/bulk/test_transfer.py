@@ -1,0 +1,119 @@
+"""A transfer against modelled nodes and links."""
+
+import contextlib
+import socket
+import threading
+import time
+
+import numpy as np
+import pytest
+
+from livesteer.bulk import transfer, wire
+from livesteer.bulk.throttle import Throttle
+from livesteer.model.spec import Field, ObjectSpec
+from livesteer.wire import link, tree
+
+SPEC = ObjectSpec("water", "mesh", domain=((0, 0), (1, 1)), cells=(8, 8), fields={"level": Field()})
+SHAPE = (1, 8, 8)
+
+
+class Nodes:
+    """Every chunk's cells hold its number. `before(number, part)` runs ahead of each of its four parts."""
+
+    ways, near = 1, False
+
+    def __init__(self, nodes, chunks, before=lambda number, part: None):
+        lots = [wire.Lot(f"node{n}", b"\1", chunks, 64 * chunks, chunks, 64, SHAPE[1:]) for n in range(nodes)]
+        self.manifest = wire.Manifest("g", 1, tree.Mark(1, 1, 0.0, 0), SPEC, "level", None, lots, [], False)
+        self.before = before
+
+    def read(self, request, turn):
+        ours, theirs = socket.socketpair()
+        threading.Thread(target=self.serve, args=(request, theirs), daemon=True).start()
+        return ours
+
+    def serve(self, request, stream):
+        with stream, contextlib.suppress(OSError):
+            for number in range(request.first, request.end):
+                head = wire.Head(number, number, 64 * number, SHAPE, request.lend)
+                table = bytes(wire.table_dtype(SPEC).itemsize)
+                parts = link.frame(head), table, np.full(SHAPE, float(number)).tobytes(), link.frame(wire.Done())
+                for part, data in enumerate(parts):
+                    self.before(number, part)
+                    if part == 3 and request.lend and not self.hears_receipt(stream):
+                        return
+                    stream.sendall(data)
+
+    def hears_receipt(self, stream):
+        return stream.recv(1) == wire.RECEIPT
+
+    def ping(self, turn):
+        pass
+
+    def keep(self, request):
+        pass
+
+
+def gather(nodes, throttle, timeout_s=30.0):
+    job, got = transfer.Transfer(nodes, nodes.manifest, timeout_s, throttle), []
+    job.run(lambda chunk: got.append((chunk.node, int(chunk.value.max()))))
+    assert sorted(got) == sorted((lot.node, n) for lot in nodes.manifest.lots for n in range(lot.chunks))
+    return job
+
+
+@pytest.fixture(autouse=True)
+def brisk(monkeypatch):
+    monkeypatch.setattr(transfer, "_PROBE_S", 0.005)
+    monkeypatch.setattr(transfer, "_RENEW_S_MAX", 0.005)
+
+
+def test_streams_grow_while_a_renewal_waits_for_its_step():
+    """The nodes send nothing until eight streams are open, and no renewal is answered until then."""
+    opened, enough = [], threading.Event()
+
+    class Slow(Nodes):
+        def read(self, request, turn):
+            opened.append(request.node)
+            if len(opened) >= 8:
+                enough.set()
+            return super().read(request, turn)
+
+        def keep(self, request):
+            enough.wait(30)
+
+    nodes = Slow(16, 2, lambda *_: enough.wait(30))
+    assert gather(nodes, Throttle(2, 16, trickles=True)).resumed == 0
+
+
+def test_a_held_stream_is_not_taken_for_a_stalled_reader(monkeypatch):
+    monkeypatch.setattr(transfer, "STALL_S", 0.2)
+    assert gather(Nodes(1, 1, lambda *_: time.sleep(0.2)), Throttle(1, 1), timeout_s=0.1).resumed == 0
+
+
+def test_streams_outlast_a_queue_that_pings_wait_in_too(monkeypatch):
+    """The queue grows to several times the silence that is allowed on an idle link."""
+    monkeypatch.setattr(transfer, "SILENCE_S", 0.3)
+    queue_s = [0.1]
+
+    class Queued(Nodes):
+        def ping(self, turn):
+            time.sleep(queue_s[0])
+
+    def wait_in_queue(number, part):
+        if not part:
+            queue_s[0] = 0.1 * (number + 1)
+            time.sleep(queue_s[0])
+
+    assert gather(Queued(1, 6, wait_in_queue), Throttle(1, 1)).resumed == 0
+
+
+def test_a_link_that_is_too_slow_for_receipts_gets_copies(monkeypatch):
+    monkeypatch.setattr(wire, "IDLE_S", 0.02)
+
+    class Impatient(Nodes):
+        near = True
+
+        def hears_receipt(self, stream):
+            return False
+
+    assert gather(Impatient(1, 2, lambda *_: time.sleep(0.05)), Throttle(1, 1), timeout_s=0.01).resumed == 1
