@@ -72,10 +72,15 @@ async def patient_probe(cluster: LocalCluster, x: float) -> None:
     assert reply.value == reply.step
 
 
+def from_admission(refusal: livesteer.Overloaded) -> bool:
+    """Not from the port, nor one that the client has repeated."""
+    return "share" in str(refusal) and not str(refusal).startswith("not sent")
+
+
 def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: LocalCluster) -> None:
     async def scenario() -> list[livesteer.Overloaded]:
         async with runaway(cluster) as seen, asyncio.timeout(PATIENCE_S):
-            while sum("share" in str(it) for it in seen.refusals) < 200:  # the port's own refusals prove no admission
+            while sum(map(from_admission, seen.refusals)) < 200:  # the port's own refusals prove no admission
                 await seen.refused(1)
         return seen.refusals
 
@@ -84,7 +89,7 @@ def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: Loca
         assert 0 < refusal.retry_after < math.inf
         assert "share" in str(refusal) or "faster than they are read" in str(refusal)
     with cluster.connect(timeout=PATIENCE_S) as run:
-        assert run.status().counters.get("queries_overloaded", 0) >= sum("share" in str(it) for it in refusals)
+        assert run.status().counters.get("queries_overloaded", 0) >= sum(map(from_admission, refusals))
     asyncio.run(patient_probe(cluster, 100))
 
 

@@ -22,7 +22,7 @@ from livesteer.agent.answers import Answerer
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
-from livesteer.gateway.queries import Queries
+from livesteer.gateway.flights import Flights
 from livesteer.gateway.recorder import Recorder
 from livesteer.log.rules import Draft
 from livesteer.rank.ballot import Ballot
@@ -153,6 +153,6 @@ def _marks(world: World) -> list[Any]:
         watch(Uplink, "_adopt", before=linked),
         watch(Draft, "submit", before=submitted),
         watch(Answerer, "take_parts", after=answered),
-        watch(Queries, "_retry", before=lambda *_: mark("query retried")),
+        watch(Flights, "_retry", before=lambda *_: mark("query retried")),
         watch(Recorder, "_break", before=lambda *_: mark("log distrusted")),
     ]

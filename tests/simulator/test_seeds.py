@@ -13,7 +13,7 @@ import pytest
 from livesteer.client.pipeline import Pipeline
 from livesteer.frames.mailbox import STAGED
 from livesteer.frames.reader import Reads
-from livesteer.gateway.queries import Queries
+from livesteer.gateway.flights import Flights
 from livesteer.log.rules import Draft
 from livesteer.rank import office, voter
 from livesteer.rank.ballot import Ballot
@@ -72,7 +72,7 @@ def _wait_for_agent(voter, *args):
 
 PLANTED = {
     "overwritten frames are not noticed": ((Reads, "intact", lambda *_: True), {"wrong answer", "exception"}),
-    "a gap is not named": ((Queries, "_finish_in_part", lambda it, f, _: it._finish(f, f.tally)), {"wrong answer"}),
+    "a gap is not named": ((Flights, "_finish_in_part", lambda it, f, _: it._finish(f, f.tally)), {"wrong answer"}),
     "ranks apply what they hold": (
         _then(Ballot, "count", lambda it, _: setattr(it, "frontier", it._ledger.have)),
         {"ranks differ", "collectives", "checkpoint", "exception"},

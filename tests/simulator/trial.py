@@ -236,7 +236,14 @@ class Trial:
         roles = self.world.roles.items()
         queries = [role.queries for name, role in roles if name.startswith("gateway")]
         stations = [role for name, role in roles if name.startswith("station")]
-        at_gateways = any(it._flights or it._parked or it._retries or it._queue._flying_s > 1e-9 for it in queries)
+        at_gateways = any(
+            it._flights.open
+            or it._flights.ready
+            or it._flights._stranded_bytes
+            or it._parked
+            or it.pace.flying_s > 1e-9
+            for it in queries
+        )
         return at_gateways or any(it._fanout.open or it._relay._errands for it in stations)
 
     def _applied(self) -> int:

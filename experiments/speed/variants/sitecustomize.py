@@ -24,11 +24,11 @@ def tick(milliseconds: str) -> None:
     tick_s, pump = float(milliseconds) / 1e3, queries.Queries._pump
 
     def on_the_tick(self):
-        self.pause(math.ceil(self._loop.time() / tick_s) * tick_s - self._loop.time())
+        self._next_round_at = math.ceil(self._loop.time() / tick_s) * tick_s
         pump(self)
 
     def resume(self):
-        self._pump_timer, self._queue.resume_at = None, min(self._queue.resume_at, self._loop.time())
+        self._pump_timer, self._next_round_at = None, 0.0
         pump(self)
 
     queries._ROUND_S_PER_NODE = 0.0
@@ -69,7 +69,7 @@ def aligned() -> None:
     pump, changed = queries.Queries._pump, queries.Queries.picture_changed
 
     def after_a_frame(self):
-        if self._loop.time() < getattr(self, "open_until", 0.0) or self._retries:
+        if self._loop.time() < getattr(self, "open_until", 0.0) or self._flights.ready:
             pump(self)
         self._keep_sweeping()
 

@@ -2,6 +2,9 @@
 
 Everything here runs on one event loop, and uses only that loop's clock, `wire.link.dial` and the `random` that it
 is given. One timer serves all deadlines, and runs only while something is unanswered.
+
+A program that goes on asking after a refusal, without waiting as it was told to, has its queries refused here until
+then. So a flood costs the gateway a few refusals a second, and not one for each query.
 """
 
 from __future__ import annotations
@@ -24,6 +27,7 @@ MARGIN_S = 0.1  # a gateway is asked to answer this much before the deadline, so
 OVERDUE_S_MIN = 1.0
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
 CALLS_MAX = 16384
+HOLD_S_MAX = 0.25  # after which the gateway is asked again, whatever it said
 
 
 def seconds(timeout: Any, default_s: float) -> float:
@@ -33,6 +37,15 @@ def seconds(timeout: Any, default_s: float) -> float:
     if not isinstance(timeout, Real) or not float(timeout) > 0:
         raise BadRequest(f"timeout must be a number of seconds above 0, not {timeout!r}")
     return float(timeout)
+
+
+def _settle(future: asyncio.Future[Any], answer: Any) -> None:
+    if future.done():
+        return
+    if isinstance(answer, SteeringError):
+        future.set_exception(answer)
+    else:
+        future.set_result(answer)
 
 
 class Call:
@@ -60,6 +73,8 @@ class Session:
         self._calls: dict[int, Call] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._ticked_at = 0.0
+        self._refusal = ""  # the latest of a query
+        self._retry_at = self._held_until = self._heedless_until = float("-inf")
 
     @property
     def welcome(self) -> api.Session:
@@ -78,8 +93,16 @@ class Session:
         self.check_open()
         if len(self._calls) >= CALLS_MAX:
             raise Overloaded(f"this client already has {CALLS_MAX} requests unanswered; wait for some of them")
-        now, id = self.loop.time(), next(self.ids)
-        call = self._calls[id] = Call(message, self.loop.create_future(), now, timeout_s)
+        now, id, future = self.loop.time(), next(self.ids), self.loop.create_future()
+        if now < self._retry_at and type(message) is api.Query:
+            self._heedless_until = self._retry_at + HOLD_S_MAX
+            if now < self._held_until:
+                error = Overloaded(
+                    f"not sent, since the last refusal still holds: {self._refusal}", self._retry_at - now
+                )
+                self.loop.call_soon(_settle, future, error)  # so that a loop which asks again at once lets others run
+                return future
+        call = self._calls[id] = Call(message, future, now, timeout_s)
         self._send(id, call, now)
         self.watch()
         return call.future
@@ -146,6 +169,8 @@ class Session:
         if isinstance(error, Overloaded) and call.links and self.gateways.link in call.links:
             call.error = error  # from a gateway that has been left; the present one may yet answer
         elif not isinstance(error, Unavailable) or call.deadline - now < MARGIN_S + TICK_S:
+            if isinstance(error, Overloaded) and type(call.message) is api.Query:
+                self._note_refusal(error, now)
             self._finish(id, error)
         else:
             call.error, call.retry_at = error, now + call.retry_s
@@ -154,13 +179,12 @@ class Session:
                 self.gateways.shun(link)
 
     def _finish(self, id: int, answer: Any) -> None:
-        future = self._calls.pop(id).future
-        if future.done():
-            return
-        if isinstance(answer, SteeringError):
-            future.set_exception(answer)
-        else:
-            future.set_result(answer)
+        _settle(self._calls.pop(id).future, answer)
+
+    def _note_refusal(self, error: Overloaded, now: float) -> None:
+        self._refusal, self._retry_at = str(error), now + error.retry_after
+        if now < self._heedless_until:
+            self._held_until = now + min(error.retry_after, HOLD_S_MAX)
 
     def _moved(self) -> None:
         now = self.loop.time()

@@ -1,135 +1,191 @@
-"""Decides which queries go down the tree, and when. The others wait their turn or are refused.
+"""Decides which queries may wait for the tree, and in what order they go. The others are refused as they come.
 
-Each caller has an equal share of cost (start-time fair queueing), so one that asks little is served next, however
-much others ask. A window bounds the work in flight, and agents on shared cores add pauses that pay for it. Refusals
-are aimed at whoever causes the overload: a caller whose own queries pile up, or who takes far more than the others
-while the budget is tight.
+The backlog is the time that the queue would take at the measured capacity. Queries go in the order in which they
+came, except that one whose caller has others waiting lets later ones pass for a bounded time. So a caller that asks
+little doesn't wait behind a flood.
+
+A burst, a pause or a failover only delays queries. A backlog that grows too long, or stays long, starts shedding: the
+queue is cut back, and a query is then let in only if its caller's recent use is below a level that falls as the wait
+grows. So the wait settles near its target, those who ask for more than that level all get the same, and the rest get
+all that they ask.
+
+A query can't be split, so a very costly one holds everybody up. While others are asking, such queries are booked
+for turns that leave each of them as much time.
 """
 
 from __future__ import annotations
 
 import heapq
 import math
-from collections import Counter
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from itertools import count
+from statistics import median_low
+from typing import NamedTuple
 
-from livesteer.gateway.caller import Caller
+from livesteer.gateway.caller import RECENT_S, Caller
+from livesteer.gateway.flight import Flight, Waiter
+from livesteer.gateway.pace import Pace
 from livesteer.model.errors import Overloaded
-from livesteer.wire.tree import Vitals
 
-QUEUED_MAX, QUEUED_PER_CALLER_MAX = 4096, 256
-# Estimated CPU time in flight, on the busiest node. It must be well under the life of a frame.
-WINDOW_S, WINDOW_S_MAX = 0.02, 0.05
-_SLOT_S_MIN = 2e-4  # whatever a query costs a node, it costs the gateway about this much
-_COSTLY_S = 0.004  # on shared cores a caller flies one such query at a time, or its burst would be everybody's debt
-_PILED_UP_S, _CROWDED_S, _CROWD = 0.25, 0.5, 64
-_TIGHT_S, _RECENT_S, _GREEDY_TIMES = 1.0, 5.0, 5
-_MODEST_S = 0.01 * _RECENT_S  # a caller under 1% of a core is not greedy, however idle the others are
-_TOO_MUCH = "this client asks more than its share of what steering may cost"
-_Item = TypeVar("_Item")
+QUEUED_MAX = 8192
+_STANDING_FOR_S = 2.0
+_GREEDY_TIMES, _SLACK, _USUAL_FOR_S = 8, 0.05, 0.1
+_YIELD_OWN, _YIELD_ALL = 8, 1.5  # later queries may pass one for this long, in its caller's backlogs and in the whole
+_CALM_S = 2.0  # with no refusal, after which shedding ends
+_COSTLY_S = 0.25  # how long a costly query holds the nodes, or the budget
+_SHARERS_MAX, _SHARERS_MAX_CALM = 40, 4  # the most other callers that costly queries leave equal time to
+_TOO_MUCH = "more is being asked than steering can serve, and this client has had its share for now"
 
 
-class Admission(Generic[_Item]):
-    def __init__(self, clock: Callable[[], float], vitals: Callable[[], Vitals]) -> None:
-        self.resume_at = 0.0
-        self._clock, self._vitals = clock, vitals
-        self._heap: list[tuple[float, int, Caller, _Item]] = []
-        self._virtual_s = self._flying_s = self._tight_until = self._turn_s = self._faded_at = 0.0
-        self._count = 0
-        self._used_s: dict[Caller, float] = {}  # lately
-        self._used_total_s = 0.0
-        self._scale: dict[str, float] = {}  # measured cost over estimated, by view
-        self._timed: Counter[str] = Counter()
+class Limits(NamedTuple):
+    burst_s: float  # the longest backlog
+    standing_s: float  # the longest that may last
+    target_s: float  # for the wait, while shedding
+
+
+# On shared cores work goes in batches between the budget's pauses, and capacity is low and uneven.
+_LIMITS = {False: Limits(1.0, 0.25, 0.03), True: Limits(2.0, 0.8, 0.2)}
+
+
+class Admission:
+    def __init__(self, clock: Callable[[], float], pace: Pace) -> None:
+        self._clock, self._pace = clock, pace
+        self._heap: list[tuple[float, int, float, Flight]] = []  # turn, order, cost
+        self._order = count()
+        self._queued_s = self._mean_s = 0.0
+        self._short_at = self._shedding_until = self._booked_until = -math.inf
+        self._level_s = 0.0  # the recent use of the heavier callers among those being refused
+        self._usual_s = self._usual_at = -math.inf  # that of the median caller, and when it was worked out
+        self._askers: dict[Caller, float] = {}  # when the latest few sent their last ordinary queries
 
     def __len__(self) -> int:
         return len(self._heap)
 
-    def estimate_s(self, path: str, guess_s: float) -> float:
-        return guess_s * self._scale.get(path, 1.0)
-
-    def learn(self, path: str, guess_s: float, measured_s: float) -> None:
-        scale = self._scale.get(path, 1.0)
-        self._timed[path] += 1
-        self._scale[path] = scale + (measured_s / max(guess_s, 1e-6) - scale) / min(self._timed[path], 16)
-
-    def pause(self, pause_s: float, tight: bool) -> None:
-        self.resume_at = max(self.resume_at, self._clock() + pause_s)
-        if tight:
-            self._tight_until = self.resume_at + _TIGHT_S
-
-    def check(self, caller: Caller, deadline: float) -> None:
-        """Raise Overloaded unless the caller may queue another query."""
-        now, queued, waiting = self._clock(), caller.queued_at, len(self._heap)
-        if queued and (now - queued[0] > _PILED_UP_S or len(queued) >= QUEUED_PER_CALLER_MAX or waiting >= QUEUED_MAX):
-            raise Overloaded(_TOO_MUCH, max(now - queued[0], _PILED_UP_S))
-        self.check_greed(caller)
-        if self.resume_at > deadline:
-            raise Overloaded("steering has used its share of step time for now", self.resume_at - now)
-        if waiting >= 2 * QUEUED_MAX or (waiting >= _CROWD and self._turn_s > _CROWDED_S):
-            raise Overloaded("so many clients are waiting that each one's share is used up", self._turn_s)
-
-    def check_greed(self, caller: Caller) -> None:
-        if len(self._used_s) > 1 and (now := self._clock()) < self._tight_until:
-            own_s = self._used_s.get(caller, 0.0)
-            others_s = self._used_total_s - own_s
-            if own_s > max(_GREEDY_TIMES * others_s / (len(self._used_s) - 1), others_s / 4, _MODEST_S):
-                raise Overloaded(_TOO_MUCH, self._tight_until - now)
-
-    def put(self, caller: Caller, item: _Item, cost_s: float) -> None:
-        start = max(self._virtual_s, caller.served_until)
-        caller.served_until = start + cost_s
-        caller.queued_at.append(self._clock())
-        self._used_s.setdefault(caller, 0.0)
-        self._count += 1
-        heapq.heappush(self._heap, (start, self._count, caller, item))
+    @property
+    def backlog_s(self) -> float:
+        return self._queued_s / self._pace.capacity
 
     @property
-    def has_room(self) -> bool:
-        return self._flying_s < min(max(self._vitals().step_s / 2, WINDOW_S), WINDOW_S_MAX)
+    def retry_s(self) -> float:
+        """For a query that was let in, and then could not be served."""
+        return max(self._pace.resume_at - self._clock(), _LIMITS[self._pace.shared].standing_s)
 
-    def take(self) -> _Item | None:
-        """The next in turn, unless there is none or its caller must wait for what it has in flight."""
-        if not self._heap or (self._heap[0][2].costly_flights and self._vitals().shared):
+    def check(self, waiter: Waiter, cost_s: float = 0.0) -> None:
+        """Raise Overloaded unless a query may queue. Asking first with no cost spares most refusals the planning."""
+        now, pace = self._clock(), self._pace
+        if pace.resume_at > waiter.deadline:
+            raise Overloaded("steering has used its share of step time for now", pace.resume_at - now)
+        if waiter.path:  # gathers are few, and are paced elsewhere
+            return
+        if now < self._shedding_until:
+            target_s, wait_s = _LIMITS[pace.shared].target_s, self.backlog_s + pace.busy_s
+            used_s = waiter.caller.used_s(now) + cost_s
+            patience = _SLACK if self._is_greedy(used_s, now) else max(self._level_s / max(used_s, 1e-9), 1.0)
+            if wait_s > target_s * patience:
+                self._level_s += (used_s - self._level_s) / (4 if used_s > self._level_s else 32)
+                if pace.saturated:
+                    self._shedding_until = now + _CALM_S
+                turn_s = RECENT_S * self._mean_s / max(used_s, self._mean_s)  # for one query's cost to fade
+                raise Overloaded(_TOO_MUCH, min(max(3 * turn_s, wait_s - target_s, target_s / 3), RECENT_S))
+        if len(self._heap) >= QUEUED_MAX:
+            raise Overloaded(f"{QUEUED_MAX} queries are already waiting for the run's nodes", self.retry_s)
+
+    def _is_greedy(self, used_s: float, now: float) -> bool:
+        """On shared cores one caller's queries are everybody's debt, so one that has had far more gets only slack."""
+        if not self._pace.shared:
+            return False
+        if now > self._usual_at + _USUAL_FOR_S:
+            recent = [caller.used_s(now) for caller in self._recent_askers(now)]
+            self._usual_s, self._usual_at = median_low(recent) if recent else math.inf, now
+        return used_s > _GREEDY_TIMES * max(self._usual_s, self._mean_s)
+
+    def _recent_askers(self, now: float) -> list[Caller]:
+        return [caller for caller, at in self._askers.items() if at > now - RECENT_S and not caller.gone]
+
+    def book(self, waiter: Waiter, cost_s: float) -> float | None:
+        """The time of a costly query's turn, or None if it needs none. Raises Overloaded if that is too far off."""
+        now, caller, hold_s = self._clock(), waiter.caller, cost_s / self._pace.share
+        askers = self._askers
+        if hold_s < _COSTLY_S or waiter.path:
+            askers.pop(caller, None)
+            askers[caller] = now
+            if len(askers) > _SHARERS_MAX:
+                del askers[next(iter(askers))]
             return None
-        self._virtual_s, _, caller, item = heapq.heappop(self._heap)
-        waited_s = self._clock() - caller.queued_at.popleft()
-        if not caller.queued_at:
-            self._turn_s += (waited_s - self._turn_s) / 8
-        return item
+        others = sum(other is not caller for other in self._recent_askers(now))
+        if not others:
+            return None
+        sharers = 1 + (others if now < self._shedding_until else min(others, _SHARERS_MAX_CALM))
+        turn_at = max(now, self._booked_until)
+        if caller.booked_at > now or turn_at - now > (waiter.deadline - now) / 2:
+            reason = f"this query would hold other clients up for {hold_s:.1f} s, and such queries have had their share"
+            raise Overloaded(reason, max(turn_at - now, _COSTLY_S))
+        caller.booked_at, self._booked_until = turn_at, turn_at + sharers * hold_s
+        caller.charge(cost_s, now)
+        return turn_at
 
-    def remove(self, unwanted: Callable[[_Item], bool]) -> list[_Item]:
-        kept, removed = [], []
+    def put(self, flight: Flight, cost_s: float) -> list[Flight]:
+        """Returns those that have lost their places."""
+        now, caller = self._clock(), flight.waiters[0].caller
+        if self.backlog_s < _LIMITS[self._pace.shared].standing_s:
+            self._short_at = now
+        yield_s = min(_YIELD_OWN * caller.queued_s, _YIELD_ALL * self._queued_s) / self._pace.capacity
+        caller.charge(cost_s, now)
+        caller.queued_s += cost_s
+        self._queued_s += cost_s
+        self._mean_s += (cost_s - self._mean_s) / 16
+        heapq.heappush(self._heap, (now + yield_s, next(self._order), cost_s, flight))
+        return self.shed()
+
+    def take(self) -> Flight:
+        _, _, cost_s, flight = heapq.heappop(self._heap)
+        flight.waiters[0].caller.queued_s -= cost_s
+        self._queued_s = self._queued_s - cost_s if self._heap else 0.0
+        return flight
+
+    def shed(self) -> list[Flight]:
+        """If the backlog is too long, start shedding, and remove the queries of those who have had most."""
+        now, backlog_s, limits = self._clock(), self.backlog_s, _LIMITS[self._pace.shared]
+        if backlog_s < limits.standing_s:
+            self._short_at = now
+        if (backlog_s < limits.burst_s and now < self._short_at + _STANDING_FOR_S) or len(self._heap) < 2:
+            return []
+        used_s: dict[Caller, float] = {}
+        claims = []  # what each query's caller will have had by its turn
+        for _, order, cost_s, flight in sorted(self._heap):
+            caller = flight.waiters[0].caller
+            used_s[caller] = (used_s.get(caller) or caller.used_s(now) - caller.queued_s) + cost_s
+            claims.append((-math.inf if flight.waiters[0].path else used_s[caller], order, cost_s, flight))
+        room_s, kept = limits.burst_s / 2 * self._pace.capacity, set[Flight]()
+        for claim_s, _, cost_s, flight in sorted(claims):
+            if kept and claim_s > -math.inf and (room_s < 0 or self._is_greedy(claim_s, now)):
+                break
+            room_s -= cost_s
+            kept.add(flight)
+        removed = self._remove(lambda flight: flight not in kept)
+        self._level_s = max(self._level_s if now < self._shedding_until else 0.0, *(it.used_s(now) for it in used_s))
+        self._short_at, self._shedding_until = now, now + _CALM_S
+        return removed
+
+    def refusal(self) -> Overloaded:
+        """For the queries that were shed."""
+        return Overloaded(_TOO_MUCH, self.retry_s)
+
+    def remove_overdue(self) -> list[Flight]:
+        now = self._clock()
+        return self._remove(lambda flight: flight.waiters[0].deadline < now)
+
+    def _remove(self, unwanted: Callable[[Flight], bool]) -> list[Flight]:
+        now, kept, removed = self._clock(), [], []
         for place in self._heap:
-            if unwanted(place[3]):
-                place[2].queued_at.popleft()
-                removed.append(place[3])
+            _, _, cost_s, flight = place
+            if unwanted(flight):
+                caller = flight.waiters[0].caller
+                caller.queued_s -= cost_s
+                caller.charge(-cost_s, now)
+                removed.append(flight)
             else:
                 kept.append(place)
         if removed:
-            self._heap = sorted(kept)
+            self._heap, self._queued_s = sorted(kept), sum(place[2] for place in kept)
         return removed
-
-    def occupy(self, caller: Caller, cost_s: float) -> float:
-        """Take a slot in the window, and return its size."""
-        slot_s = min(max(cost_s, _SLOT_S_MIN), WINDOW_S / 2)
-        self._flying_s += slot_s
-        caller.costly_flights += slot_s > _COSTLY_S
-        self._fade()
-        self._used_s[caller] = self._used_s.get(caller, 0.0) + cost_s
-        self._used_total_s += cost_s
-        return slot_s
-
-    def vacate(self, caller: Caller, slot_s: float) -> None:
-        self._flying_s = max(self._flying_s - slot_s, 0.0)
-        caller.costly_flights -= slot_s > _COSTLY_S
-
-    def _fade(self) -> None:
-        if (now := self._clock()) > self._faded_at + _RECENT_S / 5:
-            fading, self._faded_at = math.exp((self._faded_at - now) / _RECENT_S), now
-            self._used_s = {
-                caller: used_s * fading
-                for caller, used_s in self._used_s.items()
-                if not caller.gone and (used_s * fading > 1e-6 or caller.queued_at)
-            }
-            self._used_total_s = sum(self._used_s.values())

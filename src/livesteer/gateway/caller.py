@@ -2,21 +2,30 @@
 
 from __future__ import annotations
 
+import math
 from collections import deque
 from collections.abc import Callable
 
 from livesteer.wire import api
 
 Respond = Callable[[api.Response], None]
+RECENT_S = 5.0
 
 
 class Caller:
     def __init__(self, user: str, can_steer: bool) -> None:
         self.user, self.can_steer = user, can_steer
         self.gone = False
-        self.served_until = 0.0  # in the fair queue's virtual time
-        self.costly_flights = 0
-        self.queued_at: deque[float] = deque()  # when each of its waiting queries came
+        self.queued_s = 0.0  # the cost of its queries that wait for their turns
+        self.booked_at = -math.inf  # the turn of its latest costly query
         self.committing = 0
         self.unsaved: deque[int] = deque()  # its commands whose steps are not saved yet
         self.saved_at: deque[float] = deque()  # when its latest commands were found to be saved
+        self._used_s, self._used_at = 0.0, -math.inf
+
+    def used_s(self, now: float) -> float:
+        """What its queries have cost, fading over RECENT_S."""
+        return self._used_s * math.exp((self._used_at - now) / RECENT_S)
+
+    def charge(self, cost_s: float, now: float) -> None:
+        self._used_s, self._used_at = max(self.used_s(now) + cost_s, 0.0), now

@@ -47,7 +47,7 @@ class Gateway:
         self.children = Children(cluster, self, self._called)
         self.picture = Picture(self.children, cluster)
         self.fanout = Fanout(self.children)
-        self.queries = Queries(cluster, self.picture, self.fanout, self.counters)
+        self.queries = Queries(len(cluster.nodes), self.picture, self.fanout, self.budget, self.counters)
         self.recorder = Recorder(log, self.picture, self.fanout, 2 * cluster.silence_s, len(cluster.gateways) == 1)
         self.commands = Commands(log, self.picture, self.recorder, self.counters)
         self._desk = Desk(log, self.recorder, cluster.run_id)
@@ -80,6 +80,9 @@ class Gateway:
             logger.exception("could not handle a %s", type(request).__name__)
             respond(api.Failure.of(request.id, BadRequest(f"the request could not be handled: {error!r}"[:300])))
 
+    def budget(self) -> float:
+        return self.log.budget or self.cluster.budget
+
     def status(self) -> api.Status:
         return status.describe(self, 0, {})
 
@@ -111,15 +114,15 @@ class Gateway:
         self.picture.take_reports()
         after = self.picture.vitals
         if after.rest_s and self.picture.mark != shown:
-            self.queries.pause(after.rest_s)
+            self.queries.pace.rest(after.rest_s)
         self.queries.picture_changed()
         if after.progress != before.progress or not shown:
             self.recorder.poke()
 
     def received(self, child: Child, message: Any) -> None:
         if isinstance(message, tree.Parts):
-            if message.pause_s or message.tight:
-                self.queries.pause(message.pause_s, tight=True)
+            if message.pause_s:
+                self.queries.pace.pause(message.pause_s)
             self.fanout.take(child, message)
         elif isinstance(message, tree.Want):
             self._desk.want(child.link, message.after)

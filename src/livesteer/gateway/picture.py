@@ -13,7 +13,7 @@ from livesteer.tree.children import Children
 from livesteer.wire import api, codec, tree
 
 _decode_spec = codec.decoder(ObjectSpec).decode
-_SETTLING_SILENCES = 30
+_SETTLING_SILENCES, _GRACE_SILENCES = 30, 3
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
     "silent": "it has fallen silent",
@@ -50,6 +50,23 @@ class Picture:
         now, silence_s = self._clock(), self._cluster.silence_s
         whole = self.mark is not None and self.heard == self.everyone
         return whole or now > min(self._linked_at + 2 * silence_s, self._started_at + _SETTLING_SILENCES * silence_s)
+
+    @property
+    def cut_off(self) -> bool:
+        """Another gateway may do better, so clients should hear at once."""
+        return not self.heard and self.mark is not None and len(self._cluster.gateways) > 1
+
+    @property
+    def in_touch(self) -> bool:
+        """False while no station answers, since the newest step known here may then be an old one."""
+        return any(not (child.quiet or child.silent) for child in self._children.current)
+
+    def given_up(self, now: float) -> bool:
+        """Whether ranks that are out of reach have had the time to come back by another way."""
+        return now > self.shrunk_at + _GRACE_SILENCES * self._cluster.silence_s or self.cut_off
+
+    def ends_with(self, mark: tree.Mark) -> bool:
+        return self.vitals.ended and mark.serial >= self.vitals.proved
 
     def spec(self, name: str) -> ObjectSpec:
         if name in self.disputed:

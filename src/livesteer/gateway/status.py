@@ -40,7 +40,7 @@ def describe(gateway: Gateway, id: int, details: dict[str, Any]) -> api.Status:
         mark.time if mark else None,
         vitals.step_s,
         vitals.overhead,
-        log.budget or cluster.budget,
+        gateway.budget(),
         picture.everyone.bit_count(),
         picture.heard.bit_count(),
         _holding_up(picture.members) if state == "stalled" else [],

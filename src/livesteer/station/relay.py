@@ -1,7 +1,8 @@
 """Carries gateways' questions to a cell's agents, and their merged answers back.
 
 A question's parts go up together when the last is in. If that takes long, what has come goes ahead, since it may
-prove the answer whole without the node that is slow; the rest follows as it comes.
+prove the answer whole without the node that is slow; the rest follows as it comes. Once a node is known to be quiet,
+later questions don't wait for it at all.
 """
 
 from __future__ import annotations
@@ -25,12 +26,12 @@ _LINGER_S = 0.08
 
 
 class Errand:
-    __slots__ = ("area_sent", "asked_at", "gateway", "id", "ranks_sent", "told")
+    __slots__ = ("area_sent", "asked_at", "gateway", "id", "ranks_sent", "stranded")
 
     def __init__(self, gateway: Link, id: int, asked_at: float) -> None:
         self.gateway, self.id, self.asked_at = gateway, id, asked_at
         self.ranks_sent = self.area_sent = 0
-        self.told = False
+        self.stranded = False  # the gateway has been told so
 
 
 class Relay:
@@ -40,7 +41,7 @@ class Relay:
         self._errands: dict[Tally, Errand] = {}
         self._outbox: dict[Link, list[tree.Part]] = {}
         self._resume_at = 0.0
-        self._lingering = self._tight = False
+        self._lingering = False
 
     def ask(self, gateway: Link, asks: list[tree.Ask]) -> None:
         now = self._loop.time()
@@ -52,13 +53,12 @@ class Relay:
         self._keep_lingering()
 
     def take(self, child: Child, message: tree.Parts) -> None:
-        self._tight |= message.rest_s > 0
         if message.pause_s:
             self._resume_at = max(self._resume_at, self._loop.time() + message.pause_s)
         self._fanout.take(child, message)
 
     def _news(self, errand: Errand, tally: Tally) -> None:
-        if tally.more != More.EXPECTED:
+        if tally.more != More.EXPECTED or (tally.stranded and not errand.stranded):
             self._send(errand, tally)
 
     def _send(self, errand: Errand, tally: Tally) -> None:
@@ -72,6 +72,7 @@ class Relay:
             except Exception as error:
                 tally.error = f"the view's merge raised: {type(error).__name__}: {error}"[:500]
         more = tally.more
+        errand.stranded = more == More.EXPECTED and tally.stranded
         part = tree.Part(
             errand.id,
             bits.pack(tally.ranks & ~errand.ranks_sent),
@@ -82,8 +83,9 @@ class Relay:
             tally.lost,
             tally.error,
             tally.cost_s,
+            errand.stranded,
         )
-        errand.ranks_sent, errand.area_sent, errand.told = tally.ranks, tally.area, True
+        errand.ranks_sent, errand.area_sent = tally.ranks, tally.area
         if more == More.NOTHING:
             self._fanout.close(tally)
             self._errands.pop(tally, None)
@@ -93,14 +95,13 @@ class Relay:
 
     def _flush(self) -> None:
         outbox, self._outbox = self._outbox, {}
-        tight, self._tight = self._tight, False
         pause_s = max(self._resume_at - self._loop.time(), 0.0)
         for gateway, parts in outbox.items():
             first = size = 0
             for end, part in enumerate(parts, 1):
                 size += sum(map(len, part.partials))
                 if size > 1 << 20 or end == len(parts):
-                    gateway.send(tree.Parts(parts[first:end], pause_s, tight=tight))
+                    gateway.send(tree.Parts(parts[first:end], pause_s))
                     first, size = end, 0
 
     def _keep_lingering(self) -> None:
@@ -115,6 +116,8 @@ class Relay:
         for tally, errand in list(self._errands.items()):
             if errand.asked_at > overdue:
                 break
-            if tally.ranks != errand.ranks_sent or not errand.told:
+            if errand.asked_at < overdue - 3 * tally.ask.cost_s:
+                tally.suspect(overdue)
+            if tally.ranks != errand.ranks_sent or (tally.expected and tally.stranded and not errand.stranded):
                 self._send(errand, tally)
         self._keep_lingering()

@@ -41,6 +41,8 @@ class Child:
         self.holdings: dict[int, Holding] = {}  # by serial, oldest first
         self.newest = 0
         self.silent = False
+        self.quiet = False  # it has left a question unanswered, and sent no parts since; sooner known than silence
+        self.answered_at = 0.0
         self.rested_at = 0.0  # a child that is short of budget is sent nothing to do until then
 
     @property
@@ -225,7 +227,9 @@ class Children:
                 child.silent = True
                 self._owner.roster_changed(child)
             if now - child.link.sent_at >= cluster.heartbeat_s * 0.9 or silence_s > cluster.heartbeat_s * 1.75:
-                child.link.send(tree.Beat(child.silent, orphaned))
+                # A child acts on the second such beat, so the first goes before silence runs out.
+                unheard = silence_s > cluster.silence_s - 1.25 * cluster.heartbeat_s
+                child.link.send(tree.Beat(unheard, orphaned))
         for link, since in list(self._strangers.items()):
             if self._pulse.silence_s(since) > _GREETING_S or len(self._strangers) > _STRANGERS_MAX:
                 link.close()

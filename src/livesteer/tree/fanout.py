@@ -60,7 +60,8 @@ class Fanout:
         self.open.pop(tally.ask.id, None)
 
     def take(self, child: Child, message: tree.Parts) -> None:
-        child.rested_at = self._loop.time() + message.rest_s
+        child.quiet, child.answered_at = False, self._loop.time()
+        child.rested_at = child.answered_at + message.rest_s
         for part in message.parts:
             tally = self.open.get(part.id)
             if tally and (child in tally.expected or child in tally.late):

@@ -55,13 +55,19 @@ class Tally:
             return More.NOTHING
         return More.EXPECTED if self.expected else More.FROM_SILENT if self.late else More.NOTHING
 
-    def stranded(self, since: float) -> bool:
-        """Whether every child still expected has been quiet since then, or has said that it is waiting itself."""
-        return all(child in self.lingering or child.link.heard_at < since for child in self.expected)
+    @property
+    def stranded(self) -> bool:
+        """Whether every child still expected is quiet, or has said that it waits only for some that are."""
+        return all(child.quiet or child in self.lingering for child in self.expected)
+
+    def suspect(self, since: float) -> None:
+        """Take those that still owe a part, and have sent none at all since then, for quiet."""
+        for child in self.expected:
+            child.quiet |= max(child.answered_at, child.rested_at) < since and child not in self.lingering
 
     def add(self, child: Child, part: Part) -> None:
         if part.more == More.EXPECTED:
-            self.lingering += (child,)
+            self.lingering += (child,) * part.stranded
         else:
             self.expected.discard(child)
             if part.more == More.NOTHING:

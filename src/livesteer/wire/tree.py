@@ -98,6 +98,7 @@ class Ask(Struct, array_like=True):
     timeout_s: float
     cost_s: float = 0.0
     pin: bool = False  # keep the frame while answering: it was lost the last time
+    urgent: bool = False  # a later round of a query, which has already waited for one batch
 
 
 class Asks(Message):
@@ -122,13 +123,13 @@ class Part(Struct, array_like=True):
     lost: bool = False  # a frame was gone before it could be read
     error: str = ""
     cost_s: float = 0.0
+    stranded: bool = False  # the rest is expected only from nodes that have gone quiet
 
 
 class Parts(Message):
     parts: list[Part]
     pause_s: float = 0.0  # how long the budget needs before more work is sent
     rest_s: float = 0.0  # how long this child would like to be left, so that its next batch is larger
-    tight: bool = False  # some agent is short of budget
 
 
 class Want(Message):
