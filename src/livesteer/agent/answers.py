@@ -75,11 +75,11 @@ class Answerer:
 
     def take_parts(self) -> list[tree.Part]:
         """The answers so far. Any that came from a frame which has since been overwritten is withdrawn."""
-        intact: dict[NodeFrame, bool] = {}
+        confirmed = None
         for frame, part in self._unconfirmed:
-            if frame not in intact:
-                intact[frame] = frame.intact()
-            if not intact[frame]:
+            if frame is confirmed or frame.reads.intact():
+                confirmed = frame
+            else:
                 self._frames.discard(frame)
                 self.lost += 1
                 part.ranks, part.partials, part.area, part.error, part.found, part.lost = b"", [], 0, "", False, True

@@ -71,9 +71,9 @@ class NodeFrame:
             (frame.reader, ref)
             for frame in self.frames
             if key in frame.contents.tables
-            for name in frame.share(key).fields
+            for name, refs in frame.share(key).fields.items()
             if fields is None or name in fields
-            for ref in frame.refs(key, name)
+            for ref in refs
         ]
 
     def pin(self, key: str, lease_s: float, fields: list[str] | None = None) -> None:

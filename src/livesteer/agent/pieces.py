@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any
 
 import numpy as np
@@ -11,50 +11,58 @@ from livesteer.frames.reader import LazyFields, RankFrame, Reads
 from livesteer.model.parts import MeshPart, ParametersPart, PointsPart
 from livesteer.model.pieces import MeshPieces, Pieces, make_pieces
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.table import address_table
+from livesteer.model.table import KINDS
+from livesteer.views.common import load_kernels
 from livesteer.wire import codec, tree
 
 
+@lru_cache(1024)
+def _wanted(key: str, field: str, dtype: str) -> tuple[bytes, bytes, bytes, int, int]:
+    """A field as `locate` takes it. No header has an empty dtype, so one that views can't read is never found."""
+    known = np.dtype(dtype)
+    return key.encode(), field.encode(), known.str.encode() * (known in KINDS), KINDS.get(known, 0), known.itemsize
+
+
 class PublishedMesh(MeshPieces):
-    """The stock views need only addresses, which the headers give. Arrays are made if another view asks for them."""
+    """The stock views need only addresses, which kernels take from the headers. Parts are made on demand."""
 
     def __init__(self, spec: ObjectSpec, frames: list[RankFrame], reads: Reads, mark: tree.Mark, previous: Any) -> None:
         key = self._key = spec.key
-        self._reads = reads
-        self._frames, layouts, ranks = [], [], []
+        self._frames, self._reads, layouts, ranks, headers = [], reads, [], [], []
         for frame in frames:
             layout = frame.contents.tables.get(key)
             if layout and len(layout.level):
                 self._frames.append(frame)
                 layouts.append(layout)
                 ranks.append(frame.contents.rank)
+                shares = frame.head.shares
+                headers += frame.reader.addresses, len(shares).to_bytes(4, "little"), shares
+        self._headers = b"".join(headers)
         self._lay_out(spec, layouts, ranks, mark.step, mark.time, previous)
 
     @cached_property
     def parts(self) -> list[MeshPart]:  # type: ignore[override]
-        key, reads = self._key, self._reads
-        fields: list[Any] = [LazyFields(frame, key, reads) for frame in self._frames]
-        return list(map(MeshPart, self.owners, self._layouts, fields))
+        fields: list[Any] = [LazyFields(frame, self._key, self._reads) for frame in self._frames]
+        bounds = [frame.share(self._key).bounds for frame in self._frames]
+        return list(map(MeshPart, self.owners, self._layouts, fields, bounds))
+
+    def bounds(self, field: str, side: int) -> np.ndarray:
+        names = self._key.encode(), field.encode()
+        found = load_kernels().gather_bounds(self._headers, len(self._frames), *names, side, codec.FLOAT64)
+        return found if len(found) else super().bounds(field, side)
 
     def _find_addresses(self, field: str) -> np.ndarray:
-        key, stacked, note = self._key, self.table.stacked, self._reads.add
-        rows: list[int] = []
-        for part, frame in enumerate(self._frames):
-            try:
-                (ref,) = frame.refs(key, field)
-            except (KeyError, ValueError):  # unpublished, or packed
-                return super()._find_addresses(field)
-            note(frame.reader, ref)
-            rows += stacked(field, part, frame.reader.address + ref.offset, ref.dtype, ref.shape, ref.strides)
-        return address_table(rows)
+        compiled, spec = load_kernels(), self.spec
+        wanted = _wanted(self._key, field, spec.fields[field].dtype)
+        where = compiled.locate(self._headers, self.table.facts, spec.ghosts, self.grid.dim, *wanted)
+        if not len(where):
+            return super()._find_addresses(field)
+        self._reads.add(compiled.unchanged, where)
+        return where
 
     def _stored_version(self, field: str) -> Any:
         self.addresses(field)  # so that the frame is confirmed as if it had been read
-        return [bytes(frame.share(self._key).fields[field]) for frame in self._frames]
-
-    def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
-        found = [frame.share(self._key).bounds.get(field) for frame in self._frames]
-        return [pair and codec.decode(pair[side]) for pair in found]
+        return [frame.share(self._key).fields[field] for frame in self._frames]
 
 
 def read_pieces(spec: ObjectSpec, frames: list[RankFrame], reads: Reads, mark: tree.Mark, previous: Any) -> Pieces:
@@ -67,5 +75,5 @@ def read_pieces(spec: ObjectSpec, frames: list[RankFrame], reads: Reads, mark: t
             fields: Any = LazyFields(frame, key, reads)
             parts.append(PointsPart(frame.contents.rank, frame.contents.tables[key], fields))
         elif key in frame.contents.tables:
-            parts.append(ParametersPart(frame.contents.rank, codec.decode(frame.share(key).values)))
+            parts.append(ParametersPart(frame.contents.rank, frame.share(key).values))
     return make_pieces(spec, parts, mark.step, mark.time, previous)

@@ -8,8 +8,8 @@ from __future__ import annotations
 
 import math
 import os
-from collections.abc import Iterable, Iterator, Mapping
-from operator import getitem
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from operator import call
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,7 @@ from msgspec import Raw, Struct
 
 from livesteer.frames import control
 from livesteer.frames.arena import Arena
-from livesteer.frames.control import Control, Ref
+from livesteer.frames.control import Control, Ref, Share
 from livesteer.frames.fence import fence
 from livesteer.model.parts import Layout, Packed, Rows, Storage
 from livesteer.wire import codec
@@ -35,19 +35,10 @@ class EncodedHead(Struct, array_like=True, gc=False):
     shares: Raw
 
 
-class EncodedShare(Struct, array_like=True, gc=False):
-    """A `control.Share`."""
-
-    fields: dict[str, Raw]
-    bounds: dict[str, tuple[Raw, Raw]]
-    values: Raw
-
-
 _decode_head = codec.decoder(EncodedHead).decode
-_decode_shares = codec.decoder(dict[str, EncodedShare]).decode
+_decode_shares = codec.decoder(dict[str, Share]).decode
 _decode_tables = codec.decoder(dict[str, tuple[Ref, ...]]).decode
 _decode_ref = codec.decoder(Ref).decode
-_decode_refs = codec.decoder(tuple[Ref, ...]).decode
 _TABLES: dict[int, Any] = {4: Layout, 3: Rows, 0: tuple}
 
 
@@ -67,18 +58,17 @@ class RankFrame(Struct, eq=False, gc=False):
     reader: RankReader
     head: EncodedHead
     contents: Contents
-    shares: dict[str, EncodedShare] | None = None
+    shares: dict[str, Share] | None = None
 
-    def share(self, key: str) -> EncodedShare:
+    def share(self, key: str) -> Share:
         if self.shares is None:
             self.shares = _decode_shares(self.head.shares)
         return self.shares[key]
 
-    def refs(self, key: str, field: str) -> tuple[Ref, ...]:
-        return _decode_refs(self.share(key).fields[field])
-
 
 class RankReader:
+    """`addresses` is those of its arena and its generations, encoded, for kernels."""
+
     def __init__(self, path: Path, rank: int) -> None:
         self.rank = rank
         fd = os.open(path, os.O_RDWR)
@@ -87,7 +77,8 @@ class RankReader:
             self._memory = Arena(fd, writable=False).memory
         finally:
             os.close(fd)
-        self.address = np.frombuffer(self._memory, np.uint8, 1).ctypes.data
+        mapped = (self._memory, self.control.generations)
+        self.addresses = b"".join([codec.encode(np.frombuffer(it, np.uint8, 1).ctypes.data) for it in mapped])
         self.ints, self.floats = self.control.ints, self.control.floats
         self.generations, self._ring = self.control.generations, self.control.frames
         self._contents, self._catalogue, self._tables = Contents(rank, (), {}), Raw(), Raw()
@@ -148,25 +139,24 @@ class RankReader:
 class Reads:
     """The buffers of one frame that have been handed out. Only these have to be intact for an answer to stand."""
 
-    __slots__ = ("_counters", "_generations", "_slots")
+    __slots__ = ("_buffers", "_checks")
 
     def __init__(self) -> None:
-        self._counters: list[Any] = []
-        self._slots: list[int] = []
-        self._generations: list[int] = []
+        self._checks: list[Callable[[Any], bool]] = []
+        self._buffers: list[Any] = []
 
     def __len__(self) -> int:
-        return len(self._slots)
+        return len(self._checks)
 
-    def add(self, reader: RankReader, ref: Ref) -> None:
-        self._counters.append(reader.generations)
-        self._slots.append(ref.slot)
-        self._generations.append(ref.generation)
+    def add(self, check: Callable[[Any], bool], buffers: Any) -> None:
+        """`check(buffers)` must say whether their generations are still those that the frame names."""
+        self._checks.append(check)
+        self._buffers.append(buffers)
 
     def intact(self) -> bool:
         """Whether all that has been read from them so far was unchanged when it was read."""
         fence()
-        return list(map(getitem, self._counters, self._slots)) == self._generations
+        return all(map(call, self._checks, self._buffers))
 
 
 class LazyFields(Mapping[str, Storage]):
@@ -178,9 +168,8 @@ class LazyFields(Mapping[str, Storage]):
 
     def __getitem__(self, name: str) -> Storage:
         if name not in self._mapped:
-            refs, reader = self._frame.refs(self._key, name), self._frame.reader
-            for ref in refs:
-                self._reads.add(reader, ref)
+            refs, reader = self._frame.share(self._key).fields[name], self._frame.reader
+            self._reads.add(reader.intact, refs)
             data = reader.array(refs[0])
             self._mapped[name] = Packed(data, reader.array(refs[1]).copy()) if len(refs) == 2 else data
         return self._mapped[name]

@@ -17,6 +17,7 @@ _TYPES = {
     "bool": types.boolean,
     "int": types.int64,
     "float": types.float64,
+    "bytes": types.Bytes(types.uint8, 1, "C", readonly=True),
     "Ints": types.int64[::1],
     "Floats": types.float64[::1],
     "IntTable": types.int64[:, ::1],
@@ -45,17 +46,24 @@ def _fingerprint() -> str:
     return blake2b(b"".join(sources) + repr(constants).encode(), digest_size=4).hexdigest()
 
 
+CHECKED: dict[str, Any] = {}
 _FINGERPRINT = _fingerprint()
 _jit: Any = partial(cast(Any, njit), error_model="numpy", no_cfunc_wrapper=True)
 
 
 def kernel(function: Callable[..., Any]) -> Any:
-    """Compile now, for the annotated types alone, so that no query ever waits for the compiler."""
+    """Compile now, for the annotated types alone, so that no query ever waits for the compiler.
+
+    The result trusts its arrays to be of those types and in C order, since looking costs a cold agent as much as a
+    small query does. Tests call the `CHECKED` ones instead.
+    """
     signature = tuple(_TYPES[hint] for name, hint in function.__annotations__.items() if name != "return")
     function.__qualname__ += f"_{_FINGERPRINT}"  # names its files in the cache
-    return _jit(signature, cache=True)(function)
+    checked = CHECKED[function.__name__] = _jit(signature, cache=True)(function)
+    return checked.get_overload(signature)
 
 
-# These are called only from kernels. A helper allocates nothing, so it can do without costly reference counts.
+# These are called only from kernels. The last two allocate nothing, so they can do without costly reference counts.
 allocating: Any = partial(_jit, no_cpython_wrapper=True)
-helper: Any = partial(allocating, _nrt=False, forceinline=True)
+subroutine: Any = partial(allocating, _nrt=False)
+helper: Any = partial(subroutine, forceinline=True)

@@ -86,9 +86,11 @@ class MeshPieces:
         found = list(map(self.versions, declared.inputs))
         return None if None in found else found
 
-    def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
-        """For each part, the solver's low (0) or high (1) bounds by row, if it gave any."""
-        return [part.bounds.get(field, (None, None))[side] for part in self.parts]
+    def bounds(self, field: str, side: int) -> np.ndarray:
+        """The solver's low (0) or high (1) bounds: how many each part gave, and then all of them, by part and row."""
+        given = [part.bounds.get(field, (None, None))[side] for part in self.parts]
+        counts = [0 if by_row is None else by_row.size for by_row in given]
+        return np.concatenate([counts, *[it for it in given if it is not None]], axis=None, dtype=np.float64)
 
     def _find_addresses(self, field: str) -> np.ndarray:
         storages = [_stored(self.spec, part, field) for part in self.parts]

@@ -6,10 +6,8 @@ The values behind an address may change at any time, and no kernel takes an inde
 
 from __future__ import annotations
 
-import math
-from array import array
 from collections.abc import Sequence
-from functools import cache, cached_property, lru_cache
+from functools import cache, cached_property
 from importlib import import_module
 from typing import Any
 
@@ -25,6 +23,10 @@ from livesteer.model.spec import ObjectSpec
 LO, HI, SIZE, SCALE, LEVEL, PART, ROW = 0, 3, 6, 9, 10, 11, 12
 GROUP = 16  # patches under one bounding box; ranks tend to hold neighbours side by side
 AREA = 6  # `Table.groups` has the rows LO and HI, and this for the sum of its patches' areas in finest cells
+
+# `Table.facts` has a row for each part: its patches' three sizes (0 where they differ), the rows that its storage
+# needs, and the cells of its largest patch.
+ROWS_NEEDED, CELLS_MAX = 3, 4
 
 # Columns of an address table, which has a row for each part if all are stacked, and otherwise for each patch.
 # A patch's first interior cell is at BASE + ROW * ROW_STRIDE. STRIDE is three columns, in bytes.
@@ -46,21 +48,6 @@ def load_builder() -> Any:
     return import_module("livesteer.model.table_kernel").build
 
 
-def address_table(rows: list[int]) -> np.ndarray:
-    """From rows laid end to end."""
-    return np.ndarray((len(rows) // (KIND + 1), KIND + 1), np.int64, array("q", rows))
-
-
-@lru_cache(1024)
-def _steps(dtype: Any, shape: tuple[int, ...], strides: tuple[int, ...] | None, dim: int) -> tuple[int, ...] | None:
-    """An array's row of an address table, with the bytes in a ghost layer for its base. None if views can't read it."""
-    dtype = np.dtype(dtype)
-    if strides is None:
-        strides = tuple(dtype.itemsize * math.prod(shape[axis + 1 :]) for axis in range(len(shape)))
-    inner = (*strides[: -1 - dim : -1], 0)[:3]
-    return (sum(inner), strides[0] if len(shape) > dim else 0, *inner, KINDS[dtype]) if dtype in KINDS else None
-
-
 class Table:
     """Built from layouts that each hold at least one patch."""
 
@@ -75,7 +62,7 @@ class Table:
             self.starts.append(self.starts[-1] + count)
         columns = [getattr(layout, name) for name in ("level", "row", "lo", "hi") for layout in layouts]
         joined = np.concatenate([self.starts, *columns], axis=None, dtype=np.int64)
-        fault, self.patches, self.groups, tiles, facts = load_builder()(
+        fault, self.patches, self.groups, tiles, self.facts = load_builder()(
             joined[len(self.starts) :], joined[: len(self.starts)], dim, self.grid.scales, self.grid.axes
         )
         if fault:
@@ -83,10 +70,7 @@ class Table:
         self.summaries: dict[tuple[str, int], tuple[Any, np.ndarray]] = {}  # each with the versions that it is of
         self.order = _NO_ORDER  # the patches as layouts list them, once one has needed that
         self.cover = int.from_bytes(tiles.tobytes(), "little")
-        parts, ghosts = facts.tolist(), 2 * spec.ghosts
-        self.cells_max = max([part[4] for part in parts], default=0)
-        self._rows_needed = [part[3] for part in parts]
-        self._shapes = [None if 0 in part else tuple([size + ghosts for size in part[dim - 1 :: -1]]) for part in parts]
+        self.cells_max = max(self.facts[:, CELLS_MAX].tolist(), default=0)
 
     @cached_property
     def ranks(self) -> np.ndarray:
@@ -95,41 +79,37 @@ class Table:
     def addresses(self, field: str, storages: Sequence[Storage]) -> np.ndarray:
         """Where a field's cells are. The result is good only while the storages live."""
         if all(isinstance(storage, np.ndarray) for storage in storages):
-            rows = [self._stack(field, part, storage) for part, storage in enumerate(storages)]  # type: ignore[arg-type]
-            return address_table([number for row in rows for number in row])
+            rows = [self._stacked(field, part, storage) for part, storage in enumerate(storages)]  # type: ignore[arg-type]
+            return np.array(rows, np.int64).reshape(-1, KIND + 1)
         where = np.empty((self.starts[-1], KIND + 1), np.int64)
         for part, storage in enumerate(storages):
             span = slice(self.starts[part], self.starts[part + 1])
             if isinstance(storage, np.ndarray):
-                where[span] = self._stack(field, part, storage)
+                where[span] = self._stacked(field, part, storage)
             elif isinstance(storage, Packed):
                 where[span] = self._packed(field, span, storage)
             else:
                 where[span] = self._listed(field, part, span, storage)
         return where
 
-    def stacked(self, field: str, part: int, address: int, dtype: Any, shape: Any, strides: Any) -> list[int]:
-        """A part's row of an address table, given where its stacked array starts. No strides means C order."""
-        if shape[1:] != self._shapes[part] or shape[0] < self._rows_needed[part]:
-            wanted = (
-                f"({self._rows_needed[part]} or more rows of {self._shapes[part] or 'patches that differ in size'})"
-            )
-            raise self._mismatch(field, f"it has shape {shape}, and the layout has {wanted}")
-        return self._row(field, address, dtype, shape, strides)
-
-    def _stack(self, field: str, part: int, stack: np.ndarray) -> list[int]:
-        return self.stacked(field, part, stack.ctypes.data, stack.dtype, stack.shape, stack.strides)
+    def _stacked(self, field: str, part: int, stack: np.ndarray) -> list[int]:
+        *sizes, needed, _ = self.facts[part].tolist()
+        shape = None if 0 in sizes else tuple([size + 2 * self.spec.ghosts for size in sizes[self.grid.dim - 1 :: -1]])
+        if stack.shape[1:] != shape or len(stack) < needed:
+            wanted = f"({needed} or more rows of {shape or 'patches that differ in size'})"
+            raise self._mismatch(field, f"it has shape {stack.shape}, and the layout has {wanted}")
+        return self._address(field, stack, stack.strides[0])
 
     def _listed(self, field: str, part: int, span: slice, arrays: Sequence[np.ndarray]) -> list[list[int]]:
-        if len(arrays) < self._rows_needed[part]:
-            raise self._mismatch(field, f"it lists {len(arrays)} arrays, and {self._rows_needed[part]} are needed")
+        if len(arrays) < (needed := self.facts[part, ROWS_NEEDED]):
+            raise self._mismatch(field, f"it lists {len(arrays)} arrays, and {needed} are needed")
         shapes = (self.patches[SIZE : SIZE + self.grid.dim, span][::-1].T + 2 * self.spec.ghosts).tolist()
         rows = []
         for row, shape in zip(self.patches[ROW, span].tolist(), shapes, strict=True):
             patch = arrays[row]
             if patch.shape != tuple(shape):
                 raise self._mismatch(field, f"array {row} has shape {patch.shape}, not {tuple(shape)}")
-            rows.append(self._row(field, patch.ctypes.data, patch.dtype, patch.shape, patch.strides))
+            rows.append(self._address(field, patch, 0))
         return rows
 
     def _packed(self, field: str, span: slice, packed: Packed) -> np.ndarray:
@@ -138,18 +118,19 @@ class Table:
         room = flat.size - nx.astype(np.float64) * ny * nz
         if flat.ndim != 1 or starts.shape != nx.shape or starts.min() < 0 or (starts > room).any():
             raise self._mismatch(field, "a patch lies outside its packed array")
-        step, kind = flat.strides[0], self._row(field, 0, flat.dtype, (1, 1), None)[KIND]
+        step, kind = flat.strides[0], self._kind(field, flat)
         base = flat.ctypes.data + starts * step
         return np.stack(np.broadcast_arrays(base, 0, step, nx * step, nx * ny * step, kind), axis=1)
 
-    def _row(self, field: str, address: int, dtype: Any, shape: Any, strides: Any) -> list[int]:
-        steps = _steps(dtype, shape, strides, self.grid.dim)
-        if steps is None:
-            dtype = np.dtype(dtype)
-            raise UsageError(f"{self.spec.name}.{field} is {dtype}; views read native float32, float64 and ints")
-        row = [*steps]
-        row[BASE] = address + self.spec.ghosts * row[BASE]
-        return row
+    def _address(self, field: str, array: np.ndarray, row_stride: int) -> list[int]:
+        strides = array.strides[: -1 - self.grid.dim : -1]
+        base = array.ctypes.data + self.spec.ghosts * sum(strides)
+        return [base, row_stride, *(*strides, 0)[:3], self._kind(field, array)]
+
+    def _kind(self, field: str, array: np.ndarray) -> int:
+        if array.dtype not in KINDS:
+            raise UsageError(f"{self.spec.name}.{field} is {array.dtype}; views read native float32, float64 and ints")
+        return KINDS[array.dtype]
 
     def _mismatch(self, field: str, detail: str) -> UsageError:
         return UsageError(f"{self.spec.name}.{field} does not fit its layout: {detail}")

@@ -13,7 +13,22 @@ import numpy as np
 from livesteer.model.cover import SIDE
 from livesteer.model.grid import COUNT
 from livesteer.model.jit import FloatTable, Ints, IntTable, helper, kernel
-from livesteer.model.table import AREA, BAD_NUMBER, EMPTY, GROUP, HI, LEVEL, LO, OUTSIDE, PART, ROW, SCALE, SIZE
+from livesteer.model.table import (
+    AREA,
+    BAD_NUMBER,
+    CELLS_MAX,
+    EMPTY,
+    GROUP,
+    HI,
+    LEVEL,
+    LO,
+    OUTSIDE,
+    PART,
+    ROW,
+    ROWS_NEEDED,
+    SCALE,
+    SIZE,
+)
 
 
 @helper
@@ -59,8 +74,7 @@ def _mark(patches: IntTable, patch: int, width: int, height: int, tiles: Ints) -
 def build(columns: Ints, starts: Ints, dim: int, scales: Ints, axes: FloatTable) -> Any:
     """`columns` is all the levels, then the rows, the low corners and the high corners.
 
-    Returns a fault or 0, the patches, their groups, the cover's rows, and for each part: its patches' three sizes
-    (0 where they differ), the rows that its storage needs, and the cells of its largest patch.
+    Returns a fault or 0, the patches, their groups, the cover's rows, and the parts' facts.
     """
     count, limits = starts[-1], np.empty((len(scales), 3), np.int64)
     for level in range(len(scales)):
@@ -80,5 +94,6 @@ def build(columns: Ints, starts: Ints, dim: int, scales: Ints, axes: FloatTable)
                 size = patches[SIZE + axis, patch]
                 parts[part, axis] = size if patch == starts[part] or size == parts[part, axis] else 0
                 cells *= size
-            parts[part, 3], parts[part, 4] = max(parts[part, 3], patches[ROW, patch] + 1), max(parts[part, 4], cells)
+            parts[part, ROWS_NEEDED] = max(parts[part, ROWS_NEEDED], patches[ROW, patch] + 1)
+            parts[part, CELLS_MAX] = max(parts[part, CELLS_MAX], cells)
     return 0, patches, groups, tiles, parts

@@ -85,10 +85,9 @@ def _first_memo(pieces: MeshPieces, field: str, sign: int) -> np.ndarray:
     table, versions = pieces.table, pieces.versions(field)
     if versions and (kept := table.summaries.get((field, sign))) and kept[0] == versions:
         return kept[1]
-    given = pieces.bounds(field, sign > 0) if sign else [None] * len(pieces.owners)
-    counts = [0 if by_row is None else by_row.size for by_row in given]
-    bounds = np.concatenate([counts, *[it for it in given if it is not None]], axis=None, dtype=np.float64)
-    memo = load_kernels().blank_memo(table.patches, len(counts), bounds, sign)
+    parts = len(pieces.owners)
+    bounds = pieces.bounds(field, sign > 0) if sign else np.zeros(parts)
+    memo = load_kernels().blank_memo(table.patches, parts, bounds, sign)
     if versions:
         table.summaries[field, sign] = (versions, memo)
     return memo

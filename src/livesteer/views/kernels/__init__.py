@@ -4,6 +4,7 @@ They take a node's patch table and address tables (see `livesteer.model.table`).
 is read, so no kernel takes an index from a field's values. They run on their own copies wherever they look twice.
 """
 
+from livesteer.views.kernels.headers import gather_bounds, locate, unchanged
 from livesteer.views.kernels.layouts import layout, list_patches
 from livesteer.views.kernels.samples import probe, trace
 from livesteer.views.kernels.selection import select
@@ -15,8 +16,10 @@ __all__ = [
     "blank_memo",
     "cut",
     "first_bad",
+    "gather_bounds",
     "layout",
     "list_patches",
+    "locate",
     "measure",
     "probe",
     "read_jobs",
@@ -25,4 +28,5 @@ __all__ = [
     "survey",
     "total",
     "trace",
+    "unchanged",
 ]

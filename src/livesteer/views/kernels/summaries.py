@@ -40,7 +40,7 @@ _LIKELIEST = 3  # groups that a search for a maximum starts with
 
 @kernel
 def blank_memo(patches: IntTable, parts: int, bounds: Floats, sign: int) -> FloatTable:
-    """`bounds` has each part's count of bounds, and then all of those, by row."""
+    """`bounds` is as `MeshPieces.bounds` returns it."""
     memo, part, first = np.empty((_CEILING + 1, patches.shape[1]), np.float64), 0, parts
     for patch in range(patches.shape[1]):
         while part < patches[PART, patch]:

@@ -17,7 +17,7 @@ from livesteer.views.kernels.output import BINARY, LIST, NUMBER, as_bytes, put, 
 from livesteer.views.kernels.samples import cell_at, count_below, pace_of
 
 _SMALL = 4096  # cells in a layer
-_PENDING = 512  # cells that are fetched together, and then read
+_PENDING = 1024  # cells that are fetched together, and then read
 
 # Columns of a hit: a patch, the window's columns and rows that fall in it, and its layer.
 _PATCH, _LEFT, _RIGHT, _TOP, _BOTTOM, _LAYER = range(6)
@@ -161,13 +161,27 @@ def _encode(heads: IntTable, bits: Ints, before: Ints) -> np.ndarray:
 
 
 @helper
-def _copy(kind: int, sources: Ints, targets: Ints, count: int) -> None:
-    if kind == 0:
-        for n in range(count):
-            store(targets[n], load(sources[n], np.float64))
+def _fetch(row: int, offsets: Ints) -> None:
+    """Start loading a row's cells. Rows are too short for the CPU to foresee."""
+    first, last = offsets[0], offsets[len(offsets) - 1]
+    if 0 <= last - first < 32 * len(offsets):
+        for line in range((row + first) >> 6, ((row + last) >> 6) + 1):
+            prefetch(line << 6)
     else:
-        for n in range(count):
-            store(targets[n], value_at(kind, sources[n]))
+        for offset in offsets:
+            prefetch(row + offset)
+
+
+@helper
+def _copy(kind: int, runs: IntTable, offsets: Ints) -> None:
+    for n in range(len(runs)):
+        source, target, own = runs[n, 0], runs[n, 1], offsets[runs[n, 2] : runs[n, 3]]
+        if kind == 0:
+            for column in range(len(own)):
+                store(target + 8 * column, load(source + own[column], np.float64))
+        else:
+            for column in range(len(own)):
+                store(target + 8 * column, value_at(kind, source + own[column]))
 
 
 @kernel
@@ -200,26 +214,37 @@ def cut(
     (columns, xs), (rows, ys) = _layers(across[0], scales, levels), _layers(up[0], scales, levels)
     heads = _heads(patches, hits, columns, rows, nested)
     bits, before = _mark(hits, heads)
-    out, offsets = _encode(heads, bits, before), np.empty(width, np.int64)
-    sources, targets = np.empty(_PENDING + width, np.int64), np.empty(_PENDING + width, np.int64)
-    pending = kind = 0
+    out, offsets = _encode(heads, bits, before), np.empty(_PENDING + width, np.int64)
+    runs = np.empty((_PENDING + height, 4), np.int64)
+    pending = kind = first = cells = 0
     for n in range(len(hits)):
         patch, layer, left, count = hits[n, _PATCH], hits[n, _LAYER], hits[n, _LEFT], hits[n, _RIGHT] - hits[n, _LEFT]
         (slot, plane, its_kind), scale = origin(patches, where, patch), patches[SCALE, patch]
+        if cells >= _PENDING or its_kind != kind:
+            _copy(kind, runs[:pending], offsets)
+            pending, first, cells, kind = 0, 0, 0, its_kind
         plane += coarsen(depth - patches[LO + w, patch], scale) * where[slot, STRIDE + w]
-        low, stride = patches[LO + u, patch], where[slot, STRIDE + u]
+        low, stride, own, along = (
+            patches[LO + u, patch],
+            where[slot, STRIDE + u],
+            offsets[first : first + count],
+            xs[layer, left:],
+        )
         for column in range(count):
-            offsets[column] = coarsen(xs[layer, left + column] - low, scale) * stride
+            own[column] = coarsen(along[column] - low, scale) * stride
         low, stride, bit = patches[LO + v, patch], where[slot, STRIDE + v], _first_bit(heads[layer], hits[n])
-        for row in range(hits[n, _TOP], hits[n, _BOTTOM]):
-            if pending >= _PENDING or its_kind != kind:
-                _copy(kind, sources, targets, pending)
-                pending, kind = 0, its_kind
-            source = plane + coarsen(ys[layer, row] - low, scale) * stride
-            target = heads[layer, _VALUES] + 8 * (before[bit >> 6] + count_ones(bits[bit >> 6] & ~(-1 << (bit & 63))))
-            for column in range(count):
-                prefetch(source + offsets[column])
-                sources[pending + column], targets[pending + column] = source + offsets[column], target + 8 * column
-            pending, bit = pending + count, bit + heads[layer, _WIDTH]
-    _copy(kind, sources, targets, pending)
+        values, step = heads[layer, _VALUES], heads[layer, _WIDTH]
+        for y in ys[layer, hits[n, _TOP] : hits[n, _BOTTOM]]:
+            source = plane + coarsen(y - low, scale) * stride
+            _fetch(source, own)
+            target = values + 8 * (before[bit >> 6] + count_ones(bits[bit >> 6] & ~(-1 << (bit & 63))))
+            runs[pending, 0], runs[pending, 1], runs[pending, 2], runs[pending, 3] = (
+                source,
+                target,
+                first,
+                first + count,
+            )
+            pending, bit, cells = pending + 1, bit + step, cells + count
+        first += count
+    _copy(kind, runs[:pending], offsets)
     return as_bytes(out), samples
