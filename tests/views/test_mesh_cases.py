@@ -72,6 +72,30 @@ def test_a_layout_starts_over_if_a_node_misses_its_first_round():
     np.testing.assert_equal(late, ask(nodes, "layout", limit=1000))
 
 
+@pytest.mark.parametrize("limit", [33, 1000, 20_000])
+def test_a_layouts_second_round_needs_only_the_nodes_that_have_rows_for_it(limit):
+    spec, parts = plain(256, 2, 128)
+    nodes, rounds = on_nodes(spec, parts, 128), []
+    region, holding = [0, 100, 256, 256], min(78, -(-limit // 128))
+    result = ask(nodes, "layout", rounds=rounds, region=region, limit=limit)
+    assert result["total"] == 78 * 128
+    assert result["value"]["lo"].tolist() == [[n % 128 * 2, 100 + n // 128 * 2] for n in range(min(limit, 78 * 128))]
+    assert len(rounds) == 1 + (limit < 20_000)
+    assert holding <= len(rounds[-1]) <= 2 * holding
+
+
+def test_a_maximum_goes_on_to_patches_whose_bounds_are_not_the_highest():
+    spec, [part] = plain(128, 4, 1)
+    level = part.fields["level"].copy()
+    level[500, 0, 0], level[7, 1, 1] = 1e5, np.nan
+    high = level.max((1, 2))
+    high[:200] += 1e6
+    [pieces] = on_nodes(spec, [replace(part, fields={"level": level}, bounds={"level": (None, high)})], 1)
+    for _ in range(2):  # the second time from what the first has remembered
+        result = ask([pieces], "max", field="level")
+        assert (result["value"], result["position"], result["nonfinite"]) == (1e5, [80.5, 60.5], 1)
+
+
 def test_a_node_that_misses_the_outline_does_not_uncover_coarse_cells():
     mesh, rounds = Mesh(3, nested=True), []
     nodes = on_nodes(mesh.spec, mesh.deal(3), 3)

@@ -28,7 +28,8 @@ class PublishedMesh(MeshPieces):
 
     def __init__(self, spec: ObjectSpec, frames: list[RankFrame], reads: Reads, mark: tree.Mark, previous: Any) -> None:
         key = self._key = spec.key
-        self._frames, self._reads, layouts, ranks, headers = [], reads, [], [], []
+        self._frames, self._reads, layouts, ranks = [], reads, [], []
+        headers: list[Any] = []
         for frame in frames:
             layout = frame.contents.tables.get(key)
             if layout and len(layout.level):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from functools import partial
 from hashlib import blake2b
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import Any, cast
 
 import numpy as np
 from numba import njit, types
+from numba.core import event
 
 from livesteer.model import cover, grid, region, table
 
@@ -49,6 +51,23 @@ def _fingerprint() -> str:
 CHECKED: dict[str, Any] = {}
 _FINGERPRINT = _fingerprint()
 _jit: Any = partial(cast(Any, njit), error_model="numpy", no_cfunc_wrapper=True)
+
+
+class NotCompiled(Exception):
+    """A kernel is not in Numba's cache."""
+
+
+class _Refusal(event.Listener):
+    def on_start(self, event: Any) -> None:
+        raise NotCompiled
+
+    def on_end(self, event: Any) -> None:
+        pass
+
+
+def only_from_cache() -> AbstractContextManager[Any]:
+    """Within this, importing a kernel that would have to be compiled raises NotCompiled."""
+    return event.install_listener("numba:compile", _Refusal())
 
 
 def kernel(function: Callable[..., Any]) -> Any:

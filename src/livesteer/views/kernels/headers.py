@@ -1,8 +1,9 @@
 """Kernels that find one field in the headers of all a node's ranks, so that Python does nothing for each rank.
 
-They are given a private copy that a decoder has already passed over, so it is well formed. For each part
+They are given a private copy that a decoder has already passed over, so it is well-formed MessagePack. For each part
 it has the address of the rank's arena and that of its generations, then four bytes of length and the encoded
-`control.Head.shares`. They take only the usual case, and return nothing for any other. The caller then reads the headers itself, and says what is wrong.
+`control.Head.shares`. They take only the usual case, and return nothing for any other. The caller then reads the
+headers itself, and says what is wrong.
 """
 
 from __future__ import annotations

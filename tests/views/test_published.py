@@ -1,0 +1,128 @@
+"""Views of published frames, whose headers kernels read, against the same parts in ordinary memory."""
+
+import numpy as np
+import pytest
+from msgspec import Raw
+
+from livesteer.agent.answers import Answerer
+from livesteer.agent.frames import NodeFrames
+from livesteer.frames.writer import FrameWriter
+from livesteer.model.parts import Packed
+from livesteer.model.stacks import interior
+from livesteer.model.view import load_view
+from livesteer.rank import objects
+from livesteer.rank.publisher import Publisher
+from livesteer.views import stock_views
+from livesteer.wire import codec, tree
+from tests.views.meshes import FIELDS, Mesh, ask, on_nodes
+
+SHAPES = [{}, {"ghosts": 0}, {"dim": 3}, {"nested": True}, {"uniform": False, "levels": 3}]
+
+
+class Node:
+    def __init__(self, folder, spec, parts, lent):
+        self.spec, self.parts, self.lent, self.serial = spec, parts, lent, 0
+        self.writers = [FrameWriter(folder, 1, part.rank, len(parts)) for part in parts]
+        self.publishers = list(map(Publisher, self.writers))
+        self.frames = NodeFrames(folder)
+        for writer in self.writers:
+            writer.appear(0, 0)
+        self.frames.scan()
+
+    def publish(self):
+        self.serial += 1
+        for part, publisher in zip(self.parts, self.publishers, strict=True):
+            water = objects.Mesh(self.spec, part.rank, publisher)
+            water.set_layout(part.layout.level, part.layout.lo, part.layout.hi, part.layout.row)
+            for name, storage in part.fields.items():
+                water[name] = self.bindable(publisher, part, storage)
+            for name, (low, high) in part.bounds.items():
+                water.set_bounds(name, high=high, low=low.astype("f4") - 1 if name == "u" else low)
+            publisher.publish(self.serial, self.serial, 0.0, 0, [water])
+            for array in water.arrays.values():
+                if isinstance(array, np.ndarray):
+                    publisher.release(array)
+        return self.frames.frame(1, self.serial)
+
+    def bindable(self, publisher, part, storage):
+        if isinstance(storage, Packed):
+            listed = [storage.flat[:0]] * (len(part.layout.row) + 2)
+            for patch, row in enumerate(part.layout.row):
+                listed[row] = np.pad(interior(self.spec, part.layout, storage, patch), self.spec.ghosts)
+            return listed
+        if not self.lent or not isinstance(storage, np.ndarray):
+            return storage
+        lent = np.flip(publisher.empty(storage.shape, storage.dtype))  # strides of every size, and negative
+        lent[...] = storage
+        return lent
+
+    def close(self):
+        for writer in self.writers:
+            writer.close()
+
+
+@pytest.fixture
+def start(tmp_path):
+    nodes = []
+    yield lambda *args: nodes.append(Node(tmp_path / f"node{len(nodes)}", *args)) or nodes[-1]
+    for node in nodes:
+        node.close()
+
+
+def questions(mesh, field):
+    low, high = mesh.low.tolist(), mesh.high.tolist()
+    yield "probe", {"field": field, "at": mesh.rng.uniform(low, high).tolist()}
+    yield "line", {"field": field, "start": low, "end": high}
+    yield "window", {"field": field, "shape": [37, 41]}
+    for view in ("max", "min", "sum"):
+        yield view, {"field": field}
+
+
+@pytest.mark.parametrize("lent", [True, False])
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("shape", SHAPES, ids=str)
+def test_published_frames_give_the_same_answers(start, shape, seed, lent):
+    mesh = Mesh(seed, **shape)
+    parts = mesh.deal(1 + seed, bounds=seed != 1)
+    [plain], published = on_nodes(mesh.spec, parts, 1), start(mesh.spec, parts, lent).publish().pieces(mesh.spec.key)
+    for field in FIELDS:
+        for view, args in questions(mesh, field):
+            np.testing.assert_equal(ask([published], view, **args), ask([plain], view, **args))
+        np.testing.assert_array_equal(published.bounds(field, 1), plain.bounds(field, 1))
+
+
+def stacked_parts(mesh, ranks):
+    while True:
+        parts = mesh.deal(ranks, bounds=True)
+        if all(isinstance(part.fields.get("level"), np.ndarray) for part in parts):
+            return parts
+
+
+@pytest.mark.parametrize("lent", [True, False])
+@pytest.mark.parametrize("shape", SHAPES[:3], ids=str)
+def test_stacked_fields_are_found_without_decoding_a_header(start, shape, lent):
+    mesh = Mesh(1, **shape)
+    frame = start(mesh.spec, stacked_parts(mesh, 3), lent).publish()
+    for field in ("speed", "kind"):
+        for view, args in questions(mesh, field):
+            ask([frame.pieces(mesh.spec.key)], view, **args)
+    assert [it.shares for it in frame.frames] == [None] * 3
+
+
+@pytest.mark.parametrize("view", ["probe", "line", "window", "max", "sum"])
+def test_an_answer_is_withdrawn_if_one_ranks_buffers_were_reused(start, view):
+    mesh = Mesh(1)
+    node = start(mesh.spec, stacked_parts(mesh, 3), True)
+    node.publish()
+    answerer, path = Answerer("node", node.frames), stock_views("mesh")[view].path
+    args = load_view(path).plan(mesh.spec, dict(questions(mesh, "speed"))[view], 1).args
+    question = tree.Ask(1, 1, 1, mesh.spec.key, path, Raw(codec.encode(args)), None, None, 1.0)
+    answerer.answer(question)
+    [part] = answerer.take_parts()
+    assert part.partials and not part.lost
+    answerer.answer(question)
+    node.parts, node.publishers = node.parts[-1:], node.publishers[-1:]
+    for _ in range(4):
+        node.publish()
+    [part] = answerer.take_parts()
+    assert part.lost and not (part.partials or part.ranks or part.area)
