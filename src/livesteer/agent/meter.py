@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import os
 import threading
 from time import monotonic, thread_time
 
+from livesteer.agent.cores import Cores
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
@@ -29,30 +29,27 @@ class Meter:
         self._floats, self._setting = box.floats, shared
         self.shared = False
         self.stalled = False  # the step is stuck, so there is nothing to slow down
+        self._cores = Cores()
         self._lock = threading.Lock()  # bulk streams charge from threads
         self._thread = threading.local()
 
     def place(self, readers: list[RankReader]) -> None:
-        """Work out whether a core is left over for the agent."""
-        own, theirs = os.sched_getaffinity(0), set()
-        for reader in readers:
-            try:
-                theirs |= os.sched_getaffinity(reader.ints[control.PID])
-            except OSError:
-                theirs |= own
-        spare = own - theirs or len(theirs) > len(readers)
-        self.shared = not spare if self._setting is None else self._setting
-        crowding = len(readers) / len(theirs)
-        self._floats[mailbox.CORES] = len(theirs)
+        cores = self._cores
+        cores.survey(readers)
+        self.shared = not cores.spare if self._setting is None else self._setting
+        crowding = len(readers) / cores.of_ranks
+        self._floats[mailbox.CORES] = cores.of_ranks
         self._floats[mailbox.CROWDING] = crowding if crowding > 1 else 0
         self._thread.cpu_s = thread_time()
 
     def charge(self, total: int) -> None:
         """Add this thread's CPU time since its last charge to one of the mailbox's totals."""
         before_s, self._thread.cpu_s = getattr(self._thread, "cpu_s", 0.0), thread_time()
+        spent_s = self._thread.cpu_s - before_s
         if not self.stalled:
             with self._lock:
-                self._floats[total] += (self._thread.cpu_s - before_s) * self._weight
+                self._floats[total] += spent_s * self._weight
+        self._cores.used(spent_s)
 
     def pause_s(self, readers: list[RankReader], total: int) -> float:
         """How long until the work behind QUERIES_S or BULK_S may go on."""

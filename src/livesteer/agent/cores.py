@@ -1,0 +1,63 @@
+"""Which cores the agent runs on.
+
+A step waits for the rank that lost the most time. So an agent with no core of its own takes a little from each rank in
+turn, where the kernel would leave it on one. It only rules out the cores that it has just used, and among the rest the
+kernel still prefers one that is idle.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import os
+import threading
+
+from livesteer.frames import control
+from livesteer.frames.reader import RankReader
+
+_VISIT_S = 3e-4  # a move costs about a tenth of this
+_current_core = ctypes.CDLL(None).sched_getcpu
+
+
+class _Round(threading.local):
+    visit_s = 0.0
+    left: frozenset[int] = frozenset()
+
+
+class Cores:
+    def __init__(self) -> None:
+        self.spare = True
+        self.of_ranks = 1  # how many they have between them
+        self._own = frozenset(os.sched_getaffinity(0))
+        self._round = _Round()
+
+    def survey(self, readers: list[RankReader]) -> None:
+        """Work out whether a core is left over for the agent."""
+        theirs: set[int] = set()
+        for reader in readers:
+            try:
+                theirs |= os.sched_getaffinity(reader.ints[control.PID])
+            except OSError:
+                theirs |= self._own
+        was_roving, self.of_ranks = self._roving, len(theirs)
+        self.spare = bool(self._own - theirs) or len(theirs) > len(readers)
+        if was_roving:
+            self._move(self._own)
+
+    def used(self, cpu_s: float) -> None:
+        """Move the calling thread on, if it has taken enough from this core."""
+        if self._roving:
+            round_ = self._round
+            round_.visit_s += cpu_s
+            if round_.visit_s >= _VISIT_S:
+                round_.visit_s, round_.left = 0.0, (round_.left or self._own) - {_current_core()}
+                self._move(round_.left or self._own)
+
+    @property
+    def _roving(self) -> bool:
+        return not self.spare and len(self._own) > 1
+
+    @staticmethod
+    def _move(cores: frozenset[int]) -> None:
+        with contextlib.suppress(OSError):  # the job's cpuset has shrunk
+            os.sched_setaffinity(0, cores)
