@@ -22,11 +22,12 @@ class Run:
     bulk_price: float = 1.0
     commands: int = 0
     frame_s: float = 2e-4
+    guess: float = 1.0
     seed: int = 0
 
     def __post_init__(self) -> None:
         self.budget, self._random = Budget(BUDGET), Random(self.seed)
-        self._unsettled = [Period(1.0, 1, 0, False, 0, 0, 0, 0, 0)]  # the set-up
+        self._unsettled = [Period(1.0, 1, 0, False, 1, 0, 0, 0, 0, 0)]  # the set-up
         self._step, self._mood = 0, 1.0
 
     def steps(self, count: int) -> dict[str, float]:
@@ -53,7 +54,7 @@ class Run:
         queries_s, bulk_s = self._allowed(budget.queries, self.queries), self._allowed(budget.bulk, self.bulk)
         timed_s = (1e-4, commands * 5e-5, frames * self.frame_s)
         added_s = sum(timed_s) + queries_s * self.query_price + bulk_s * self.bulk_price
-        self._unsettled.append(Period(bare_s + added_s, 1, regrids, True, *timed_s, bulk_s, queries_s))
+        self._unsettled.append(Period(bare_s + added_s, 1, regrids, True, self.guess, *timed_s, bulk_s, queries_s))
         rests = budget.queries.price.resting
         done = (bare_s, added_s, queries_s, bulk_s, commands, frames, rests)
         return dict(zip(["bare_s", "added_s", "queries_s", "bulk_s", "commands", "frames", "rests"], done, strict=True))
@@ -90,6 +91,14 @@ def test_queries_that_hide_in_the_ranks_slack_are_let_through_once_that_is_shown
     done = run.steps(1000)
     assert done["queries_s"] > 0.98 * 0.06 * STEP_S * 1000
     assert done["rests"] < 20
+
+
+def test_a_first_guess_that_is_too_low_is_found_out_though_nothing_is_being_rationed():
+    run = Run(queries=0.1, query_price=1.0, guess=0.2)
+    early = run.steps(10)
+    assert early["rests"] and early["queries_s"] == pytest.approx(0.1 * STEP_S * (10 - early["rests"]))
+    run.steps(200)
+    assert run.steps(1000)["added"] < BUDGET
 
 
 def test_every_kind_of_work_gets_a_share_when_all_want_everything():

@@ -217,10 +217,10 @@ class Agent:
         answered = False
         while waiting and not (answered and perf_counter() + waiting[-1].cost_s > until):
             self.answerer.answer(waiting.pop())
+            self.meter.charge(mailbox.QUERIES_S)
             answered = True
         if answered:
             meter, readers, parts = self.meter, self.frames.readers, self.answerer.take_parts()
-            meter.charge(mailbox.QUERIES_S)
             self._uplink.send(tree.Parts(parts, meter.pause_s(readers, mailbox.QUERIES_S), meter.rest_s(readers)))
             meter.charge(mailbox.QUERIES_S)
         if waiting:

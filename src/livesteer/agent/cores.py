@@ -28,6 +28,7 @@ class Cores:
     def __init__(self) -> None:
         self.spare = True
         self.of_ranks = 1  # how many they have between them
+        self.roved = 1  # how many the agent spreads its time over
         self._own = frozenset(os.sched_getaffinity(0))
         self._round = _Round()
 
@@ -39,23 +40,20 @@ class Cores:
                 theirs |= os.sched_getaffinity(reader.ints[control.PID])
             except OSError:
                 theirs |= self._own
-        was_roving, self.of_ranks = self._roving, len(theirs)
-        self.spare = bool(self._own - theirs) or len(theirs) > len(readers)
-        if was_roving:
+        if self.roved > 1:
             self._move(self._own)
+        self.of_ranks = len(theirs)
+        self.spare = bool(self._own - theirs) or len(theirs) > len(readers)
+        self.roved = 1 if self.spare else len(self._own)
 
     def used(self, cpu_s: float) -> None:
         """Move the calling thread on, if it has taken enough from this core."""
-        if self._roving:
+        if self.roved > 1:
             round_ = self._round
             round_.visit_s += cpu_s
             if round_.visit_s >= _VISIT_S:
                 round_.visit_s, round_.left = 0.0, (round_.left or self._own) - {_current_core()}
                 self._move(round_.left or self._own)
-
-    @property
-    def _roving(self) -> bool:
-        return not self.spare and len(self._own) > 1
 
     @staticmethod
     def _move(cores: frozenset[int]) -> None:

@@ -38,17 +38,19 @@ class Meter:
         cores.survey(readers)
         self.shared = not cores.spare if self._setting is None else self._setting
         crowding = len(readers) / cores.of_ranks
+        # Spread over n cores, its time costs 1/n at best, and all of it if the ranks wait for each other very often.
+        self._floats[mailbox.GUESS] = cores.roved**-0.5
         self._floats[mailbox.CORES] = cores.of_ranks
         self._floats[mailbox.CROWDING] = crowding if crowding > 1 else 0
         self._thread.cpu_s = thread_time()
 
-    def charge(self, total: int) -> None:
+    def charge(self, total: int, least_s: float = 0.0) -> None:
         """Add this thread's CPU time since its last charge to one of the mailbox's totals."""
         before_s, self._thread.cpu_s = getattr(self._thread, "cpu_s", 0.0), thread_time()
         spent_s = self._thread.cpu_s - before_s
         if not self.stalled:
             with self._lock:
-                self._floats[total] += spent_s * self._weight
+                self._floats[total] += max(spent_s, least_s) * self._weight
         self._cores.used(spent_s)
 
     def pause_s(self, readers: list[RankReader], total: int) -> float:

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 # Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
 SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 256 << 10
 _BUFFERS_MAX = 512
+_BYTE_S = 3e-10  # what a copy takes: bytes that are sent with none still cross the ranks' memory bus
 _NAP_S, _SHARED_NAP_S, _PAUSE_S_MAX = 0.004, 0.02, 1.0  # a rest can end early, so look again this often
 
 
@@ -34,7 +35,7 @@ class Pacer:
 
     def send(self, stream: socket.socket, buffers: list[memoryview]) -> None:
         """The kernel copies the bytes before this returns. So, unlike sendfile's, they can't change afterwards."""
-        pending, room = buffers[::-1], 0
+        meter, pending, room = self._agent.meter, buffers[::-1], 0
         while pending:
             if room <= 0:
                 self.wait()
@@ -46,6 +47,7 @@ class Pacer:
                     break
             sent = stream.sendmsg(batch)
             room -= sent
+            meter.charge(mailbox.BULK_S, 0.0 if meter.shared else sent * _BYTE_S)
             while pending and sent >= len(pending[-1]):
                 sent -= len(pending.pop())
             if sent:

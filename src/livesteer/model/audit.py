@@ -1,8 +1,8 @@
 """Finds out by experiment what a second of agents' work adds to the step.
 
 No clock shows that cost. It lies in shared caches, memory traffic, the network, and ranks that wait for a displaced
-neighbour; or a rank's slack hides it. So while work is being rationed anyway, it rests on all nodes in periods chosen
-by lot, and those periods are compared with the others. The lot is independent of the solver and of the machine's moods,
+neighbour; or a rank's slack hides it. So in a trial, work rests on all nodes for one of a few periods, chosen by
+lot, and that period is compared with the others. The lot is independent of the solver and of the machine's moods,
 which a plain comparison of busy and quiet steps is not.
 
 All ranks must reach the same numbers on any processor, so only arithmetic that IEEE 754 fixes is used.
@@ -14,7 +14,6 @@ import math
 from collections import deque
 from random import Random
 
-_REST_ODDS, _REST_ODDS_SURE, _SURE = 1 / 4, 1 / 16, 0.25
 _PRICE_MIN, _PRICE_MAX = 0.1, 100.0
 _TRIALS_MIN, _TRIALS_KEPT, _FORGET_S = 12, 1000, 900.0
 _BASELINE_GAIN, _OUTLIER = 1 / 8, 0.5
@@ -45,37 +44,52 @@ class Baseline:
 class Price:
     """The lot is an instrument: the price is what it does to a period's length, over what it does to the work.
 
-    `value` errs on the step's side, by one standard deviation. With no evidence that is all of it, and makes 1.
+    `value` errs on the step's side by one standard deviation, and with no evidence is the first guess. `bound` errs by
+    two, and with no evidence is 1.
     """
 
     def __init__(self, seed: int) -> None:
-        self.value, self.deviation = 1.0, 1.0
-        self.resting = self.rested = False  # in the present period, and in the last one settled
+        self.value = self.bound = self.deviation = 1.0
+        self.resting = False
         self._random = Random(seed).random
-        self._lots = deque([0.0])  # by unsettled period: below 0 for a rest, 0 for no trial, and 0 on average
+        self._planned: list[float] = []  # lots: below 0 for a rest, and 0 in sum over a trial
+        self._lots = deque([0.0])  # of the periods that are not settled yet
         self._trials = self._on_time_s = self._on_work_s = self._noise = 0.0
 
-    def draw(self, trial: bool, urgent: bool) -> None:
-        """Begin a period. Unless `urgent`, rests become rare once the price is well known."""
-        odds = _REST_ODDS if urgent or self.deviation > _SURE else _REST_ODDS_SURE
-        self.resting = trial and self._random() < odds
-        self._lots.append(odds - self.resting if trial else 0.0)
+    @property
+    def rested(self) -> bool:
+        """In the oldest period that is not settled yet."""
+        return self._lots[0] < 0
 
-    def learn(self, work_s: float, surprise_s: float, elapsed_s: float) -> None:
+    def draw(self, odds: float, periods: int) -> None:
+        """Begin a period. Unless one is under way, start a trial of that many periods, with those odds."""
+        if not self._planned and odds and self._random() < odds:
+            rest = int(self._random() * periods)
+            self._planned = [1 / periods - (place == rest) for place in range(periods)]
+        self._lots.append(self._planned.pop() if self._planned else 0.0)
+        self.resting = self._lots[-1] < 0
+
+    def learn(self, work_s: float, surprise_s: float, elapsed_s: float, guess: float) -> None:
         """Settle the oldest period. `surprise_s` is what is left over once its work is charged at today's price."""
         lot = self._lots.popleft()
-        self.rested = lot < 0
         if not (lot or self._trials):
+            self.value = self.deviation = guess
             return
         kept = 1 - min(elapsed_s / _FORGET_S + bool(lot) / _TRIALS_KEPT, 0.5)
         self._trials = kept * self._trials + bool(lot)
         self._on_time_s = kept * self._on_time_s + lot * (surprise_s + self.value * work_s)
         self._on_work_s = kept * self._on_work_s + lot * work_s
         self._noise = kept * self._noise + lot * surprise_s * lot * surprise_s
-        likeliest, self.deviation = 0.0, 1.0
-        if self._on_work_s > 0 and self._trials >= _TRIALS_MIN:
-            measured, error = self._on_time_s / self._on_work_s, math.sqrt(self._noise) / self._on_work_s
-            doubt = max(1.0, measured - 2 * error)  # in the first guess, which can be far too low
-            trust = doubt * doubt / (doubt * doubt + error * error)
-            likeliest, self.deviation = trust * measured, error * math.sqrt(trust)
-        self.value = min(max(likeliest + self.deviation, _PRICE_MIN), _PRICE_MAX)
+        likeliest, self.deviation = self._believe(guess)
+        self.value = min(max(likeliest + self.deviation, _PRICE_MIN * guess), _PRICE_MAX)
+        likeliest, deviation = self._believe(1.0)
+        self.bound = max(min(likeliest + 2 * deviation, 1.0), self.value)
+
+    def _believe(self, doubt: float) -> tuple[float, float]:
+        """The likeliest price and its deviation, for one who began by thinking that it is 0, give or take `doubt`."""
+        if self._on_work_s <= 0 or self._trials < _TRIALS_MIN:
+            return 0.0, doubt
+        measured, error = self._on_time_s / self._on_work_s, math.sqrt(self._noise) / self._on_work_s
+        doubt = max(doubt, measured - 2 * error)  # a first guess can be far too low
+        trust = doubt * doubt / (doubt * doubt + error * error)
+        return trust * measured, error * math.sqrt(trust)

@@ -26,6 +26,7 @@ _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 _BATCH_INTERVAL_S = 0.25  # in a storm that leaves queries in debt: however small, a batch wakes every agent
 _SMOOTHING_S = 3.0
 _SHORT_CREDIT, _RATIONED = 0.2, 0.6  # an account is rationed if it has lately been below the first for the second
+_SURE, _ODDS_WHEN_SURE = 0.08, 1 / 8
 _REST_S_MAX = 1.5  # with longer steps, queries are never held for an audit
 
 
@@ -41,6 +42,7 @@ class Period(NamedTuple):
     steps: float
     regrids: float  # of those steps
     watched: float  # whether any agent has been asked anything lately
+    guess: float  # at the price of agents' time
     ballots_s: float
     commands_s: float
     frames_s: float
@@ -80,6 +82,11 @@ class Priced(Account):
         super().__init__(weight, bursts)
         self.price = Price(seed)
 
+    @property
+    def risk(self) -> float:
+        """The share of step time that it may be taking beyond what is charged."""
+        return self.spending * (self.price.bound / self.price.value - 1)
+
 
 class Budget:
     def __init__(self, budget: float) -> None:
@@ -106,12 +113,15 @@ class Budget:
         self._began_s, self.age_s, self._begun = self.now_s, 0.0, True
         self.commands.unsettled.append(0)
         self.frames.unsettled.append(0)
-        self.queries.price.draw(self.queries.short > _RATIONED and self.period_s < _REST_S_MAX, urgent=True)
-        self.bulk.price.draw(self._bulk_moves, urgent=self.bulk.short > _RATIONED)
+        queries, bulk = self.queries, self.bulk
+        wanted = queries.short > _RATIONED or queries.risk > self.budget - self.overhead
+        queries.price.draw(self._odds(queries) if wanted and self.period_s < _REST_S_MAX else 0.0, 2)
+        bulk.price.draw(self._odds(bulk) if self._bulk_moves else 0.0, 2 if bulk.short > _RATIONED else 4)
 
     def settle(self, period: Period, collectives_s: float) -> None:
         """`collectives_s` is the time of those that commands and relays have added."""
         elapsed_s, bulk, queries = max(period.elapsed_s, 1e-9), self.bulk.price, self.queries.price
+        rested = bulk.rested
         costs = (
             period.commands_s + collectives_s,
             period.frames_s,
@@ -119,12 +129,12 @@ class Budget:
             period.queries_s * queries.value,
         )
         surprise_s = self._baseline.surprise_s(elapsed_s, period.ballots_s + sum(costs), period.steps, period.regrids)
-        bulk.learn(period.bulk_s, surprise_s, elapsed_s)
-        queries.learn(period.queries_s, surprise_s, elapsed_s)
+        bulk.learn(period.bulk_s, surprise_s, elapsed_s, period.guess)
+        queries.learn(period.queries_s, surprise_s, elapsed_s, period.guess)
         self.commands.learn(period.commands_s)
         self.frames.learn(period.frames_s)
         self._watched = period.watched > 0
-        self._bulk_moves = period.bulk_s > 0 or (self._bulk_moves and bulk.rested)
+        self._bulk_moves = period.bulk_s > 0 or (self._bulk_moves and rested)
         self._time(elapsed_s, period.steps)
         self._pay(elapsed_s, period.ballots_s, costs)
 
@@ -150,6 +160,11 @@ class Budget:
         self._frame_at = self.now_s
         self.frames.unsettled[-1] += 1
         return True
+
+    def _odds(self, account: Priced) -> float:
+        """Of a trial. They become rare once what is in doubt is a small part of the budget."""
+        doubt = account.spending * account.price.deviation / account.price.value
+        return 1.0 if max(doubt, account.risk / 2) > _SURE * self.budget else _ODDS_WHEN_SURE
 
     def _time(self, elapsed_s: float, steps: float) -> None:
         self._settled += 1

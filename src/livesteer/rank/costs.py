@@ -14,6 +14,7 @@ from livesteer.model.budget import PERIOD_S, Budget, Period
 
 _AGE, _WAIT, _QUERIES, _BUDGET, _NOTES = range(5)
 _BLANK = (0.0,) * (_NOTES - _BUDGET + len(Period._fields) - 1)
+_GUESS_LEAST = 0.1  # for a rank that has no agent yet
 _CALL_S_MAX = 3e-4  # a call that seems to take longer lost its core, or made a buffer that will be used for good
 
 
@@ -78,6 +79,7 @@ class Costs:
             0.0,
             0.0,
             -(floats[mailbox.WATCHED_UNTIL] > now),
+            -(floats[mailbox.GUESS] or _GUESS_LEAST),
             -self._calls_s * crowding,
             -max(self._own_commands_s, commands_s / cores),
             -max(self._own_frames_s, frames_s / cores) - reports_s * budget.queries.price.value,
