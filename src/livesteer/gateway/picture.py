@@ -14,6 +14,7 @@ from livesteer.wire import api, codec, tree
 
 _decode_spec = codec.decoder(ObjectSpec).decode
 _SETTLING_SILENCES, _GRACE_SILENCES = 30, 3
+_TOUCH_S = 0.05
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
     "silent": "it has fallen silent",
@@ -58,8 +59,10 @@ class Picture:
 
     @property
     def in_touch(self) -> bool:
-        """False while no station answers, since the newest step known here may then be an old one."""
-        return any(not (child.quiet or child.silent) for child in self._children.current)
+        """False once a later step is due and no station has just been heard, for the mark may then be an old one."""
+        since = self._clock() - _TOUCH_S
+        due = self.advanced_at + self.vitals.step_s < since
+        return not due or any(child.link.heard_at > since for child in self._children.current)
 
     def given_up(self, now: float) -> bool:
         """Whether ranks that are out of reach have had the time to come back by another way."""

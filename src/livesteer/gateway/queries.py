@@ -49,7 +49,9 @@ class Queries:
             self._newest = newest
             self.pace.adjust()
             self._flights.forget_step()
-            self._unpark()
+            parked, self._parked = self._parked, []
+            for waiter in parked:
+                self._admit(waiter)
 
     def close(self) -> None:
         for timer in (self._pump_timer, self._sweep_timer):
@@ -81,8 +83,6 @@ class Queries:
                 raise BadRequest(f"{spec.name} has no view {query.view[:100]!r}; it has {', '.join(spec.views)}")
             path = waiter.path or spec.views[query.view].path
             plan = load_view(path).plan(spec, query.args, self._nodes)
-            if plan.cover == 0 and not self._picture.in_touch:  # no node would notice that the step is old
-                return self._park(waiter)
             flight, cost_s = Flight(key, spec, path, plan, [waiter]), self.pace.estimate_s(path, plan.cost_s)
             queue.check(waiter, cost_s)
             if self._booked(flight, cost_s):
@@ -97,11 +97,6 @@ class Queries:
             raise Overloaded("too many queries are waiting for a later step", 1.0)
         self._parked.append(waiter)
         self._keep_sweeping()
-
-    def _unpark(self) -> None:
-        parked, self._parked = self._parked, []
-        for waiter in parked:
-            self._admit(waiter)
 
     def _booked(self, flight: Flight, cost_s: float) -> bool:
         """Whether it is so costly that it has been given a turn of its own."""
@@ -190,11 +185,8 @@ class Queries:
             self._parked = [waiter for waiter in self._parked if not (waiter.deadline < now or waiter.caller.gone)]
             fail(overdue, Unavailable(self._why_parked()), self._counters)
         self._sweeps += 1
-        if self._sweeps % 5 == 0:
-            if late := [flight.waiters[0] for flight in queue.remove_overdue()]:
-                fail(late, Overloaded(_TOO_LATE, queue.retry_s), self._counters)
-            if self._picture.in_touch:  # some may have waited only for that, while the step is stuck
-                self._unpark()
+        if self._sweeps % 5 == 0 and (late := [flight.waiters[0] for flight in queue.remove_overdue()]):
+            fail(late, Overloaded(_TOO_LATE, queue.retry_s), self._counters)
         self._refuse(queue.shed())
         self._flights.sweep(now)
         self._pump()

@@ -44,6 +44,7 @@ class Child:
         self.quiet = False  # it has left a question unanswered, and sent no parts since; sooner known than silence
         self.answered_at = 0.0
         self.rested_at = 0.0  # a child that is short of budget is sent nothing to do until then
+        self.rest_owed_s = 0.0  # cut from its rests by urgent questions
 
     @property
     def heard(self) -> int:

@@ -2,6 +2,9 @@
 
 Asking a child is always right. One is skipped only on its own summary of the very frame in question, and its
 ranks then count as ruled out. Questions that arrive together leave together, in one message a link.
+
+A child that is short of budget asks for rests between batches. A query's later rounds would each wait for a whole
+rest, so they cut it short, and the rests that follow are a little longer to make up for that.
 """
 
 from __future__ import annotations
@@ -15,6 +18,7 @@ from livesteer.tree.tally import Tally
 from livesteer.wire import tree
 
 OPEN_MAX = 16384
+_OWED_RESTS_MAX, _STRETCH = 2, 0.25
 
 
 class Fanout:
@@ -49,6 +53,8 @@ class Fanout:
                     self.skipped += 1
                     continue
             (tally.late if child.silent else tally.expected).add(child)
+            if ask.urgent:
+                self._wake(child)
             if not self._flushing:
                 self._flushing = True
                 self._loop.call_soon(self._flush)
@@ -61,7 +67,9 @@ class Fanout:
 
     def take(self, child: Child, message: tree.Parts) -> None:
         child.quiet, child.answered_at = False, self._loop.time()
-        child.rested_at = child.answered_at + message.rest_s
+        owed_s = min(child.rest_owed_s, _OWED_RESTS_MAX * message.rest_s)
+        repaid_s = min(owed_s, _STRETCH * message.rest_s)
+        child.rested_at, child.rest_owed_s = child.answered_at + message.rest_s + repaid_s, owed_s - repaid_s
         for part in message.parts:
             tally = self.open.get(part.id)
             if tally and (child in tally.expected or child in tally.late):
@@ -83,6 +91,10 @@ class Fanout:
         now = self._loop.time()
         for tally in [tally for tally in self.open.values() if tally.expires_at < now]:
             self._give_up(tally)
+
+    def _wake(self, child: Child) -> None:
+        if child.rested_at > (now := self._loop.time()):
+            child.rested_at, child.rest_owed_s = now, child.rest_owed_s + child.rested_at - now
 
     def _give_up(self, tally: Tally) -> None:
         self.close(tally)

@@ -1,0 +1,73 @@
+"""The real roles on virtual time, with more queries in a failover than the window holds."""
+
+from __future__ import annotations
+
+import asyncio
+from random import Random
+
+import pytest
+
+from livesteer.model.errors import SteeringError
+from tests.races.conftest import boot  # noqa: F401
+from tests.races.support import answered
+from tests.simulator.toy import PATCHES
+from tests.simulator.world import World
+
+
+class Load:
+    """Distinct probes from a few clients, in an open loop."""
+
+    def __init__(self, world: World, rate: float) -> None:
+        self.world, self.rate = world, rate
+        self.waits: list[float] = []
+        self.errors: list[SteeringError] = []
+        self._users, self._random = [world.user(f"user{number}").ready() for number in range(4)], Random(1)
+
+    def run(self, seconds: float) -> None:
+        for _ in range(round(seconds * self.rate)):
+            user = self._random.choice(self._users)
+            user.process.create_task(self._ask(user.run["row"]))
+            self.world.run(1 / self.rate)
+
+    async def _ask(self, row) -> None:
+        began = asyncio.get_running_loop().time()
+        try:
+            await row.probe("level", at=(self._random.uniform(0, PATCHES), 0.5), timeout=5)
+            self.waits.append(self.world.now - began)
+        except SteeringError as error:
+            self.errors.append(error)
+
+
+FAULTS = {
+    "frozen": lambda world: world.freeze("station0"),
+    "deaf": lambda world: world.cut("*", "station0", one_way=True),
+    "mute": lambda world: world.cut("station0", one_way=True),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_station_that_fails_under_load_delays_its_own_queries_by_under_a_second(boot, fault):  # noqa: F811
+    world = boot(nodes=4, move_every=1000)
+    load = Load(world, 5000)
+    load.run(0.2)
+    FAULTS[fault](world)
+    load.run(1.1)
+    world.run(0.3)
+    assert not load.errors
+    assert len(load.waits) == 6500
+    assert 0.6 < max(load.waits) < 0.95
+    assert sum(wait > 0.15 for wait in load.waits) < 0.7 * 5000 * 0.8  # the other station's went on being served
+
+
+def test_a_gateway_that_is_cut_from_the_tree_does_not_repeat_an_old_answer(boot):  # noqa: F811
+    world = boot()
+    user, mark = world.user("ann").ready(), world.roles["gateway0"].picture.mark
+    world.until(lambda: world.roles["gateway0"].picture.mark != mark, "no frame is published")
+    first = answered(world, user.ask()).reply
+    assert answered(world, user.ask()).reply.step == first.step
+    assert world.roles["gateway0"].counters["queries_shared"] == 1
+    mends = world.cut("station0", "gateway0"), world.cut("station1", "gateway0")
+    world.run(0.3)
+    step = world.job.step
+    world.scheduler.later(0.1, lambda: [mend() for mend in mends])
+    assert answered(world, user.ask()).reply.step >= step - 1 > first.step
