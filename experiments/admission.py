@@ -1,6 +1,9 @@
 """Overload a small cluster with a generator that is cheap enough to offer ten times its capacity.
 
-python experiments/admission.py PLACEMENT LOAD...; a load is MIX:RATE:CLIENTS[:RUNAWAY_RATE]. It needs 8 cores.
+python -m experiments.admission spare|shared|station|agent MIX:RATE:CLIENTS[:RUNAWAY_RATE]...
+
+It needs 8 cores. $PATCHES, $BUDGET and $SPAN_S change the mesh, the budget and each load's length. $MEANWHILE is a
+command, such as a profiler, in which {gateway0} stands for that process's id. Times are p50/p99/longest, in ms.
 """
 
 import asyncio
@@ -82,15 +85,12 @@ def spread(values):
 def report(name, rows, steps):
     served = [it[3] - it[1] for it in rows if not it[5] and not steps.stale(it[4], it[3])]
     stale = sum(not it[5] for it in rows) - len(served)
+    waits, refusals = [it[3] - it[1] for it in rows if not it[5]], [it[3] - it[2] for it in rows if it[5]]
     print(
         f"  {name}: offered {len(rows) / SPAN_S:.0f} fresh {len(served) / SPAN_S:.0f} stale {stale / SPAN_S:.0f}",
-        end="",
+        f"wait {spread(waits)} refusal {spread(refusals)} late {spread([it[2] - it[1] for it in rows])}",
+        dict(Counter(it[5] for it in rows if it[5])),
     )
-    print(
-        f" wait {spread([it[3] - it[1] for it in rows if not it[5]])} refusal {spread([it[3] - it[2] for it in rows if it[5]])}",
-        end="",
-    )
-    print(f" late {spread([it[2] - it[1] for it in rows])}", dict(Counter(it[5] for it in rows if it[5])))
 
 
 def run_load(cluster, text):
@@ -103,7 +103,7 @@ def run_load(cluster, text):
         context.Process(target=work, args=(CORES[5 + number % 3], out, cluster.connection, load, group, start)).start()
     roles = {name: psutil.Process(cluster.pid(name)) for name in ("gateway0", "station0", "agent0", "agent1")}
     start.wait()
-    acks, applied, pins = [], [], []
+    acks, applied = [], []
     with cluster.connect(timeout=10) as run:
         start.wait()
         time.sleep(WARM_S)

@@ -2,9 +2,11 @@
 
 import asyncio
 import datetime
+import gc
 import ipaddress
 import ssl
 import stat
+import weakref
 from contextlib import suppress
 
 import aiohttp
@@ -185,3 +187,15 @@ async def test_tls_covers_every_protocol_and_is_verified(tmp_path):
             await livesteer.aio.connect(served.url, served.token)
         with pytest.raises(livesteer.Unavailable, match="https://"):
             await livesteer.aio.connect(served.url.replace("https", "http"), served.token, timeout=1)
+
+
+async def test_a_closed_connection_is_freed_without_the_collector(served):
+    gc.disable()
+    try:
+        async with livesteer.aio.connect(served.urls, served.token) as run:
+            await run["water"].echo()
+            (door,) = map(weakref.ref, served.front.doors.open.values())
+            opened = weakref.ref(door()._inner)
+        await until(lambda: door() is None and opened() is None)
+    finally:
+        gc.enable()

@@ -91,12 +91,17 @@ class Conversation:
         self.hang_up()
 
 
+def _let_go(link: Link) -> None:
+    """So that a closed link and its conversation are freed at once, without the collector."""
+    link.on_message = lambda link, request: None
+
+
 class Native(Conversation):
     """The Python client's connection."""
 
     def __init__(self, front: Front, door: Door) -> None:
         super().__init__(front, door)
-        self.link = Link(_DECODER, self._on_message, lambda link: None, accepted=True)
+        self.link = Link(_DECODER, self._on_message, _let_go, accepted=True)
         self.link.farewell = lambda reason: api.Failure.of(0, BadRequest(reason))
 
     def send(self, response: Any) -> None:

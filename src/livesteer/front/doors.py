@@ -84,6 +84,8 @@ class Door(asyncio.Protocol):
         self._doors.leave(self)
         if self._inner:
             self._inner.connection_lost(exc)
+        # Both lead back here. The collector runs so rarely that closed connections would pile up for many minutes.
+        self._inner, self.on_revoked = None, lambda: None
 
     def drop(self) -> None:
         self._doors.leave(self)
