@@ -1,0 +1,34 @@
+# Where a command's steps go
+
+On 1,000 machines, confirmations took up to 3.2 s at 520 ms steps. To reproduce it we put four ranks and an agent on each
+core, and gave one node two cores so that it votes early:
+`python -m experiments.speed.confirm --uneven --work 28 --duration 50 --rate 200`. Each row is one run of the same 201
+commands on a busy machine, so its p99 is the third slowest.
+
+| | Step, ms | Applied at the 1st, 2nd, 3rd, 4th boundary | p50, p99, ms |
+|---|---|---|---|
+| 3f2bcd0 | 510 | 66, 105, 30, 0 | 665, 1,430 |
+| New rungs, and bursts sent together | 512 | 78, 93, 26, 4 | 618, 1,667 |
+| Those, three refines a step, and no timer in the agent | 492 | 103, 98, 0, 0 | 513, 1,023 |
+
+A trace of one rank's batches, in 106 steps, showed:
+
+| Suspect | Finding |
+|---|---|
+| A command arrives after the first rank has voted | The usual second boundary. The target allows for it |
+| A `refine` ends the batch | 14 times, with up to six commands behind it. This is most of the third and fourth boundaries |
+| The frontier is rounded down to a rung | 3 times. Rungs now start at the highest index of the ballot before |
+| The budget's estimate | Never the limit here: 0.3 to 2 ms a command, against 39 to 73 ms of credit |
+| Relays | None |
+| Asking for outcomes, and saving them | 10 to 27 ms at the median, and 70 at p99 |
+
+We had expected the budget. On the large run, with slower cores and relays, it may still have played a part.
+
+Carrying small entries in the ballot itself would remove the second boundary. It needs about 30 floats an entry on every
+step, so the ballot's width would have to follow the step time. It was not built.
+
+## Wakes
+
+An agent woke for each message of entries, for its own pacing timer, and for each gateway's question about outcomes. Now
+gateways do the pacing, and one of them asks. With three gateways, 460 ms steps, no queries and 4 commands a second, an
+agent woke 15.2 times a second before and 12.4 after, against 9.2 with no commands: from 1.5 wakes a command to 0.8.
