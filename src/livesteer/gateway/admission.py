@@ -28,7 +28,7 @@ from livesteer.gateway.pace import Pace
 from livesteer.model.errors import Overloaded
 
 QUEUED_MAX = 8192
-_STANDING_FOR_S = 2.0
+_STANDING_FOR_S, _DRAINED = 2.0, 0.75  # a backlog stands unless it falls to this much of its peak in that time
 _GREEDY_TIMES, _SLACK, _USUAL_FOR_S = 8, 0.05, 0.1
 _YIELD_OWN, _YIELD_ALL = 8, 1.5  # later queries may pass one for this long, in its caller's backlogs and in the whole
 _CALM_S = 2.0  # with no refusal, after which shedding ends
@@ -52,6 +52,7 @@ class Admission:
         self._clock, self._pace = clock, pace
         self._heap: list[tuple[float, int, float, Flight]] = []  # turn, order, cost
         self._order = count()
+        self._peak = 0
         self._queued_s = self._mean_s = 0.0
         self._short_at = self._shedding_until = self._booked_until = -math.inf
         self._level_s = 0.0  # the recent use of the heavier callers among those being refused
@@ -146,8 +147,9 @@ class Admission:
     def shed(self) -> list[Flight]:
         """If the backlog is too long, start shedding, and remove the queries of those who have had most."""
         now, backlog_s, limits = self._clock(), self.backlog_s, _LIMITS[self._pace.shared]
-        if backlog_s < limits.standing_s:
-            self._short_at = now
+        self._peak = max(self._peak, len(self._heap))
+        if backlog_s < limits.standing_s or len(self._heap) < _DRAINED * self._peak:
+            self._short_at, self._peak = now, len(self._heap)
         if (backlog_s < limits.burst_s and now < self._short_at + _STANDING_FOR_S) or len(self._heap) < 2:
             return []
         used_s: dict[Caller, float] = {}
