@@ -22,6 +22,8 @@ from livesteer.model.entries import Blob
 from livesteer.model.errors import Unavailable
 
 _BLOCK_BYTES = 256 << 10  # stays in a core's cache from the socket to the file
+_SENT_PER_SLICE = 4  # slices' worth of bytes that can be passed on in the time that it takes to receive one
+_DAWDLE_S = 1.0
 
 
 class Parcel:
@@ -36,7 +38,7 @@ class Parcel:
         self._pacer = pacer
         self._fd: int | None = None
         self._crc = self._files = 0
-        self._grown = threading.Condition()
+        self._grown, self._pacing = threading.Condition(), threading.Lock()
 
     @property
     def begun(self) -> bool:
@@ -50,7 +52,7 @@ class Parcel:
             self._open()
         while self.have < self.size:
             if room <= 0:
-                self._pacer.wait()
+                self._wait()
                 room = self._pacer.slice_bytes
             part = block[: self.size - self.have]
             wire.receive_into(stream, part.data)
@@ -59,7 +61,8 @@ class Parcel:
                 if os.pwrite(self._open(), part.data, self.have) != len(part):
                     raise Unavailable("the node's shared memory is full")
                 self.have, self._crc, room = self.have + len(part), crc, room - len(part)
-                self._grown.notify_all()
+                if self.have % self._batch_bytes < len(part):
+                    self._grown.notify_all()
         self._finish(stream)
 
     def serve(self, offset: int, stream: socket.socket) -> None:
@@ -73,12 +76,12 @@ class Parcel:
             while True:
                 with self._grown:
                     while self._is_current(number) and self.have <= offset and not self.whole:
-                        self._grown.wait()
+                        self._grown.wait(_DAWDLE_S)
                     if not self._is_current(number):
                         return
-                    if (count := min(self.have - offset, self._pacer.slice_bytes)) <= 0:
+                    if (count := min(self.have - offset, self._batch_bytes)) <= 0:
                         break
-                self._pacer.wait()
+                self._wait()
                 offset += stream.sendfile(file, offset, count)
         wire.send(stream, wire.Checked(self._crc))
 
@@ -87,6 +90,15 @@ class Parcel:
         with self._grown:
             self.dropped = True
             self._discard()
+
+    @property
+    def _batch_bytes(self) -> int:
+        return _SENT_PER_SLICE * self._pacer.slice_bytes
+
+    def _wait(self) -> None:
+        """Waking costs as much as a slice does, so only one thread at a time watches the budget."""
+        with self._pacing:
+            self._pacer.wait()
 
     def _is_current(self, number: int) -> bool:
         return self._files == number and (self.whole or self._fd is not None)
