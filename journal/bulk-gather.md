@@ -15,7 +15,7 @@ failover is just the same request through another one. Stations carry only the p
 
 The agent sends straight from the rank's buffer with `sendmsg`, then checks the buffer's generation, then sends the
 chunk's trailer. `sendfile` would save a copy, but was ruled out without a trial: it leaves references to the pages in
-the socket, so a rank could overwrite them after the check.
+the socket, so a rank could overwrite them after the check. `bulk-cost.md` has how that was later made safe.
 
 ## Rates
 
