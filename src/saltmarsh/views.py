@@ -22,7 +22,8 @@ class Volume(View):
     def evaluate(self, pieces: Any, args: dict[str, Any]) -> list[float]:
         volume = wet_area = 0.0
         for stack in pieces.stacks(args["region"]):
-            depth = np.maximum(stack["level"] - stack["bed"], 0)
+            depth = stack["level"]
+            np.maximum(np.subtract(depth, stack["bed"], out=depth), 0, out=depth)
             volume += float(depth.sum(where=stack.mask)) * stack.cell_area
             wet_area += int(np.count_nonzero((depth > DRY_M) & stack.mask)) * stack.cell_area
         return [volume, wet_area]

@@ -91,7 +91,18 @@ class Stack:
     @cached_property
     def mask(self) -> np.ndarray:
         """True for the cells that the region selects."""
-        return np.ones(self.shape, bool) if self._region is None else self._region.contains(*self.centres)
+        region = self._region
+        return np.ones(self.shape, bool) if region is None or self._held_by(region) else region.contains(*self.centres)
+
+    def _held_by(self, region: Region) -> bool:
+        """Whether the region is a box that holds every centre."""
+        grid, lows = grid_of(self._spec), self.lo.T.tolist()
+        box = grid.box(region.bounds)
+        first = grid.centre(self.level, list(map(min, lows)))
+        last = grid.centre(self.level, [max(lo) + size - 1 for lo, size in zip(lows, self.shape[:0:-1], strict=True)])
+        return region.is_box and all(
+            box[axis] <= first[axis] and last[axis] < box[axis + 3] for axis in range(grid.dim)
+        )
 
     def only(self, chosen: np.ndarray) -> Stack:
         """The patches for which `chosen` is true."""

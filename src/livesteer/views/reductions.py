@@ -53,7 +53,7 @@ class _Scan:
             memo = pieces.memo[self._field, sign] = _first_memo(pieces, self._field, sign)
         self._memo = memo
 
-    def run(self, floor: float) -> float:
+    def run(self, floor: float, batches: tuple[int, ...]) -> float:
         """Read what matters of the patches that may reach a floor. An infinite one is chosen here, and returned."""
         compiled, table = load_kernels(), self._pieces.table
         most = JOB_CELLS_MAX if table.cells_max > JOB_CELLS_MAX else 0
@@ -61,7 +61,7 @@ class _Scan:
             table.patches, table.groups, *self._masks, *self._region, self._memo, floor, most
         )
         self.state = (table.patches, jobs, found)
-        for most in _BATCHES if self._sign else _BATCHES[-1:]:
+        for most in batches:
             chosen = compiled.shortlist(table.patches, jobs, found, most)
             if not len(chosen):
                 break
@@ -180,10 +180,10 @@ class Max(Extreme, _OverCells):
     """The greatest finite value in a region, and where it is."""
 
     def body(self, scan: _Scan, pieces: MeshPieces) -> Any:
-        floor = scan.run(math.inf)
+        floor = scan.run(math.inf, _BATCHES)
         value, *place = load_kernels().best(*scan.state)
         if value < floor:  # so a patch that was left out may still win
-            scan.run(value)
+            scan.run(value, _BATCHES[1:])
             value, *place = load_kernels().best(*scan.state)
         return [-value, *place] if value > -math.inf else None
 
@@ -198,7 +198,7 @@ class Sum(Total, _OverCells):
     """The integral over a region: each finite value times its cell's area, or volume in 3-D."""
 
     def body(self, scan: _Scan, pieces: MeshPieces) -> Any:
-        scan.run(-math.inf)
+        scan.run(-math.inf, _BATCHES[-1:])
         count, pairs = load_kernels().total(*scan.state, pieces.grid.axes)
         return [count, *pairs.tolist()] if count else None
 

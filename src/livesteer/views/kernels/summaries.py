@@ -97,8 +97,8 @@ def survey(
 def _place(patches: IntTable, jobs: IntTable, job: int, at: float) -> tuple[int, int, int, int]:
     """A cell's centre in half finest cells, z first, and its level."""
     patch, width, rows = jobs[job, PATCH], jobs[job, END] - jobs[job, FIRST], jobs[job, END + 1] - jobs[job, FIRST + 1]
-    line, i = divmod(int(at), width)
-    k, j = divmod(line, rows)
+    line, i = divmod(int(at), width) if at else (0, 0)  # ties among unread jobs are common, as on dry land
+    k, j = divmod(line, rows) if line else (0, 0)
     return (
         2 * patches[LO + 2, patch] + (2 * (jobs[job, FIRST + 2] + k) + 1) * cell_width(patches, patch, 2),
         2 * patches[LO + 1, patch] + (2 * (jobs[job, FIRST + 1] + j) + 1) * cell_width(patches, patch, 1),
