@@ -75,3 +75,42 @@ The first run showed two gaps:
   waiting, because importing NumPy starts a spinning BLAS thread on every core, the ranks' included. It now asks for one thread, and
   uses 0.3 s. It no longer imports the launcher either. The median over all rows went from about 320 ms to 240 ms, though the
   machine was also less busy. NumPy is the largest import left, and the codec needs it.
+
+## When every query reaches the agents
+
+The script now nudges each request's position, and pins the roles to cores. 6 ms steps, a machine at a load near 15; 5 calls
+for commands. The command line and `parameters` are still answered from the gateway's memory when they can be.
+
+| Median ms | asyncio | blocking | HTTP | HTTP, binary | command line |
+|---|---|---|---|---|---|
+| probe | 0.27 | 0.27 | 0.46 | 0.47 | 229 |
+| line 800 | 0.34 | 0.37 | 0.60 | 0.56 | 243 |
+| line 60,000 | 1.11 | 1.17 | 3.80 | 1.35 | 250 |
+| window 20x32 | 0.33 | 0.35 | 0.63 | 0.64 | 250 |
+| window 200x320 | 0.63 | 0.64 | 4.35 | 1.15 | 250 |
+| window 1000x1600 | 8.34 | 8.50 | 138 | 27 | 258 |
+| max, box | 0.24 | 0.24 | 0.45 | 0.45 | 215 |
+| min, box | 0.28 | 0.28 | 0.49 | 0.47 | 215 |
+| sum, box | 0.24 | 0.27 | 0.47 | 0.45 | 216 |
+| mean, box | 0.26 | 0.28 | 0.65 | 0.46 | 227 |
+| max, domain | 0.26 | 0.28 | 0.48 | 0.47 | 216 |
+| sum, domain | 0.43 | 0.48 | 0.78 | 0.73 | 213 |
+| layout | 0.57 | 0.53 | 0.96 | 0.72 | 227 |
+| volume | 2.11 | 2.08 | 2.60 | 2.75 | 205 |
+| gauge rows | 0.78 | 0.83 | 0.99 | 0.87 | 235 |
+| gauge histories | 0.82 | 0.82 | 1.20 | 0.83 | 210 |
+| parameters | 0.06 | 0.08 | 0.20 | 0.20 | 198 |
+| set parameter | 0.55 | 0.63 | 0.87 | 0.73 | 175 |
+| set | 0.60 | 0.65 | 0.81 | 0.87 | 185 |
+| add | 0.61 | 0.69 | 0.89 | 0.96 | 190 |
+| scatter 8x8 | 0.83 | 0.71 | 1.02 | 0.89 | 195 |
+| scatter 100x100 | 1.43 | 1.42 | 2.75 | 2.84 | 203 |
+| refine | 0.55 | 0.57 | 1.27 | 0.82 | 201 |
+| release | 0.61 | 0.56 | 0.77 | 0.78 | 166 |
+| reset | 0.49 | 0.53 | 0.69 | 1.06 | 185 |
+
+With `--wide`, one node of 32 ranks, a probe took 0.3 to 0.5 ms through the Python clients, a 200x320 window 0.7 to 0.9 and
+`volume` 8 to 12. After a few dozen calls in a row `volume` rose to about 100 ms there, which I did not trace.
+
+The slowest view for its size was `volume`, which is NumPy over stacks. A stack that a box holds whole now skips the test of
+each cell, which took it from 3.2 ms to 2.1. JSON arrays and the command line's imports remain the largest gaps.

@@ -31,7 +31,8 @@ monotone along each axis, so it now covers the line with a chain of boxes, as ma
 ## Cold figures
 
 I tuned warm, which was the wrong case: an agent that shares a core runs after the solver has emptied every cache.
-`python -m experiments.views.cold` passes over 100 MB before each call. The first query of a frame then takes 120 to
+`experiments.views.cold`, as it was at b81dfb5, passed over 100 MB before each call (`views-cold.md` has today's
+figures). The first query of a frame then took 120 to
 330 microseconds (up to 510 in noisier runs), five to ten times the warm figure for the light views.
 No one thing dominates. Each distinct NumPy
 call that I timed cost 13 to 15 microseconds cold and about 1 warm.

@@ -31,7 +31,7 @@ def main(rate=400.0):
     *cores, tree, clients = sorted(os.sched_getaffinity(0))
     ranks = [cores[rank // 4 % len(cores)] for rank in range(16)]
     pins = Pins(ranks=ranks, agents="ranks", stations=[tree], gateways=[tree])
-    options = {"saltmarsh": ["--patches", "7800"], "pins": pins, "keep_checkpoints": False}
+    options = {"saltmarsh": ["--patches", "7800"], "pins": pins, "keep_checkpoints": False, "budget": 0.5}
     with (
         tempfile.TemporaryDirectory() as scratch,
         LocalCluster(Path(scratch, "run"), nodes=4, ranks=16, settings={"shared_cores": False}, **options) as cluster,
