@@ -48,6 +48,6 @@ held one query. So larger batches are the next gain, and not quicker views.
 | A kernel prefetching its own code | About 2% |
 | Queueing a window's reads cell by cell, not row by row | 61 against 38 microseconds, warm, on a Desk node |
 | Reading only the likeliest whole patch first | Within the noise with exact bounds, and 9% slower with loose ones |
-| Headers picked apart lazily in Python | Finding a frame's first field still took 296 microseconds on 32 ranks; the kernel takes 60 |
+| Headers picked apart lazily in Python | A frame's pieces and first field still took 362 microseconds on 32 ranks; with the kernel, 176 |
 
 I expected page faults and copies of windows to matter. They were 0.3% and 2% of the profile.
