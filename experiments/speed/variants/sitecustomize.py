@@ -1,4 +1,4 @@
-"""Changes the real roles into the variant that $LIVESTEER_VARIANT names. Python imports this from PYTHONPATH."""
+"""Changes the real roles into the variants, joined by +, that $LIVESTEER_VARIANT names. Python imports this from PYTHONPATH."""
 
 import math
 import os
@@ -83,9 +83,41 @@ def aligned() -> None:
     queries.Queries._pump, queries.Queries.picture_changed = after_a_frame, open_briefly
 
 
-if variant := os.environ.get("LIVESTEER_VARIANT"):
+def visit(milliseconds: str) -> None:
+    """An agent on its ranks' cores moves on after this much CPU time. With "inf" it stays where the kernel put it."""
+    from livesteer.agent import cores
+
+    cores._VISIT_S = float(milliseconds) / 1e3
+
+
+def rest(milliseconds: str) -> None:
+    """An agent that is short of credit has its questions held for at most this long."""
+    from livesteer.agent import meter
+
+    meter._REST_S_MAX = float(milliseconds) / 1e3
+
+
+def price(value: str) -> None:
+    """No trials: an agent's time is charged at this price."""
+    from livesteer.model.audit import Price
+
+    draw, learn = Price.draw, Price.learn
+    Price.draw = lambda self, odds, periods: draw(self, 0.0, periods)
+    Price.learn = lambda self, *figures: learn(self, *figures[:-1], float(value))
+
+
+def polite() -> None:
+    """An agent offers its core after every answer, in case a rank has a message to pass on."""
+    from livesteer.agent.answers import Answerer
+
+    answer = Answerer.answer
+    Answerer.answer = lambda self, ask: (answer(self, ask), os.sched_yield())
+
+
+if variants := os.environ.get("LIVESTEER_VARIANT"):
     from livesteer.launch.system import ONE_THREAD
 
     os.environ.update(ONE_THREAD)
-    name, *arguments = variant.split(":")
-    globals()[name](*arguments)
+    for variant in variants.split("+"):
+        name, *arguments = variant.split(":")
+        globals()[name](*arguments)
