@@ -91,6 +91,7 @@ class Conductor:
     name: str
     gatherer: Gatherer
     shown: list[float] = field(default_factory=list)
+    prices: dict[str, float] = field(default_factory=dict)  # as the budget had them at the end
 
     async def conduct(self, header: Header) -> None:
         plan, last = self.plan, 2 * (self.plan.lead_in + self.plan.turns)
@@ -108,6 +109,9 @@ class Conductor:
                 if turn >= 2 * plan.lead_in:
                     with suppress(SteeringError):
                         self.shown.append((await run.status(timeout=plan.turn_s / 2)).overhead)
+            with suppress(SteeringError):
+                detail = (await run.status(nodes=True)).nodes[0].detail
+                self.prices = {name: round(value, 3) for name, value in detail.items() if name.endswith("_price")}
             await asyncio.sleep(until - time.time())
 
 
@@ -157,7 +161,7 @@ def take_turns(
     steered, bare = ([turn for turn in some if turn] for some in (turns[1::2], turns[::2]))
     row = {"load": name, "seed": plan.seed, "turn_s": plan.turn_s} | added_time(turns)
     row["shown"] = round(statistics.fmean(conductor.shown) * 100, 1) if conductor.shown else None
-    row |= service(record, steps, steered, conductor.gatherer)
+    row |= conductor.prices | service(record, steps, steered, conductor.gatherer)
     row |= {"spans": [(it.begin, it.end) for it in steered], "bare_spans": [(it.begin, it.end) for it in bare]}
     verdict = check(record)
     verdict.faults += conductor.gatherer.faults

@@ -1,4 +1,7 @@
-"""Changes the real roles into the variants, joined by +, that $LIVESTEER_VARIANT names. Python imports this from PYTHONPATH."""
+"""Changes the real roles into the variants, joined by +, that $LIVESTEER_VARIANT names.
+
+Python imports this from PYTHONPATH.
+"""
 
 import math
 import os

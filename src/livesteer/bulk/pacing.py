@@ -34,7 +34,7 @@ class Pacer:
             time.sleep(_SHARED_NAP_S if meter.shared else _NAP_S)
 
     def send(self, stream: socket.socket, buffers: list[memoryview]) -> None:
-        """The kernel copies the bytes before this returns. So, unlike sendfile's, they can't change afterwards."""
+        """Send all of them, a slice at a time."""
         meter, pending, room = self._agent.meter, buffers[::-1], 0
         while pending:
             if room <= 0:

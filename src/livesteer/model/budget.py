@@ -24,7 +24,7 @@ _AIM = 0.76  # of the budget; the rest is slack for what nothing measures, such 
 _LEFT_LEAST = 0.5  # of that, for the accounts, if steps are so short that the ballots alone take more
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 _BATCH_INTERVAL_S = 0.25  # in a storm that leaves queries in debt: however small, a batch wakes every agent
-_SMOOTHING_S = 3.0
+_SMOOTHING_S, _LONGEST_PERIODS = 3.0, 3
 _SHORT_CREDIT, _RATIONED = 0.2, 0.6  # an account is rationed if it has lately been below the first for the second
 _SURE, _ODDS_WHEN_SURE = 0.08, 1 / 8
 _REST_S_MAX = 1.5  # with longer steps, queries are never held for an audit
@@ -92,7 +92,7 @@ class Budget:
     def __init__(self, budget: float) -> None:
         self.budget = budget
         self.commands, self.frames = Counted(3, 0.7, 1e-3), Counted(5, 0.35, 0.0)
-        self.bulk, self.queries = Priced(1, 0.6, 1), Priced(3, 1.0, 2)
+        self.bulk, self.queries = Priced(2, 0.6, 1), Priced(3, 1.0, 2)
         self.step_s = self.period_s = self.overhead = 0.0
         self.age_s = 0.0  # of the present period
         self._accounts = (self.commands, self.frames, self.bulk, self.queries)
@@ -135,6 +135,8 @@ class Budget:
         self.frames.learn(period.frames_s)
         self._watched = period.watched > 0
         self._bulk_moves = period.bulk_s > 0 or (self._bulk_moves and rested)
+        if self._settled > 2:  # a checkpoint or a pause earns little, and says nothing of the steps to come
+            elapsed_s = min(elapsed_s, _LONGEST_PERIODS * self.period_s + sum(costs))
         self._time(elapsed_s, period.steps)
         self._pay(elapsed_s, period.ballots_s, costs)
 
