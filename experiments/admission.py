@@ -2,8 +2,8 @@
 
 python -m experiments.admission spare|shared|station|agent MIX:RATE:CLIENTS[:RUNAWAY_RATE]...
 
-It needs 8 cores. $PATCHES, $BUDGET and $SPAN_S change the mesh, the budget and each load's length. $MEANWHILE is a
-command, such as a profiler, in which {gateway0} stands for that process's id. Times are p50/p99/longest, in ms.
+It needs 8 cores. $PATCHES, $NODES, $GATEWAYS, $BUDGET and $SPAN_S change the run. $MEANWHILE is a command, such as
+a profiler, in which {gateway0} stands for that process's id. Times are p50/p99/longest, in ms.
 """
 
 import asyncio
@@ -28,6 +28,7 @@ from livesteer.launch import LocalCluster, Pins
 from livesteer.wire import api
 
 CORES = sorted(os.sched_getaffinity(0))
+NODES, GATEWAYS = int(os.environ.get("NODES", 2)), int(os.environ.get("GATEWAYS", 1))
 WARM_S, SPAN_S, POOL = 2.0, float(os.environ.get("SPAN_S", 4)), 6000
 
 
@@ -134,13 +135,21 @@ def main(placement, *loads):
         ranks, agents = CORES[:2], "ranks"
     if placement == "station":  # it shares a core with the ranks, and is the limit
         station = ranks
+    if GATEWAYS > 1:
+        gateway = CORES[4:7]
     if placement == "agent":
         agents = agents[:1]
     pins = Pins(ranks=ranks, agents=agents, stations=station, gateways=gateway)
     with tempfile.TemporaryDirectory() as scratch:
         patches = os.environ.get("PATCHES", "1000")
         options = ["--patches", patches, "--patch-size", "32", "--regrid-every", "4", "--step-log", f"{scratch}/steps"]
-        size = {"nodes": 2, "ranks": 2, "keep_checkpoints": False, "settings": {"shared_cores": placement == "shared"}}
+        size = {
+            "nodes": NODES,
+            "ranks": NODES,
+            "gateways": GATEWAYS,
+            "keep_checkpoints": False,
+            "settings": {"shared_cores": placement == "shared"},
+        }
         with LocalCluster(
             Path(scratch), saltmarsh=options, pins=pins, budget=float(os.environ.get("BUDGET", 0.05)), **size
         ) as cluster:

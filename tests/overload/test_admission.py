@@ -158,3 +158,13 @@ def test_a_gather_gets_through_a_flood():
         if not model.waits[crowd[0]]:
             model.run(1, (crowd[1:], 10 / COST_S, COST_S))
         assert len(model.waits[crowd[0]]) == 1
+
+
+def test_a_few_costly_queries_at_once_are_delayed_and_not_refused():
+    model, light, (heavy,) = Model(shared=True), callers(1), callers(1)
+    model.run(3, (light, 10, 2e-4))
+    for _ in range(5):
+        model.ask(heavy, SHARE * 0.4)
+    assert not model.refusals
+    model.run(5, (light, 10, 2e-4))
+    assert len(model.waits[heavy]) == 5 and not model.refusals

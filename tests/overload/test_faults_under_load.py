@@ -7,9 +7,12 @@ from random import Random
 
 import pytest
 
+from livesteer.agent.answers import Answerer
 from livesteer.model.errors import SteeringError
+from livesteer.views.common import QUERY_S
 from tests.races.conftest import boot  # noqa: F401
 from tests.races.support import answered
+from tests.simulator.seams import watch
 from tests.simulator.toy import PATCHES
 from tests.simulator.world import World
 
@@ -71,3 +74,20 @@ def test_a_gateway_that_is_cut_from_the_tree_does_not_repeat_an_old_answer(boot)
     step = world.job.step
     world.scheduler.later(0.1, lambda: [mend() for mend in mends])
     assert answered(world, user.ask()).reply.step >= step - 1 > first.step
+
+
+def test_a_view_so_slow_that_its_node_seems_frozen_is_timed_and_its_flood_held_back(boot):  # noqa: F811
+    def slow(answerer, parts):
+        for part in parts:
+            part.cost_s = 0.3
+
+    world = boot(step_s=2.0)
+    load, gateway = Load(world, 1000), world.roles["gateway0"]
+    with watch(Answerer, "take_parts", after=slow):
+        thaws = [world.freeze(name) for name in world.names if name.startswith("agent")]
+        load.run(0.3)
+        assert gateway.fanout.asked < 10
+        for thaw in thaws:
+            thaw()
+        world.run(0.1)
+    assert gateway.queries.pace.estimate_s(gateway.picture.specs["row"].views["probe"].path, QUERY_S) > 0.25

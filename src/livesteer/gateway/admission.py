@@ -33,6 +33,7 @@ _GREEDY_TIMES, _SLACK, _USUAL_FOR_S = 8, 0.05, 0.1
 _YIELD_OWN, _YIELD_ALL = 8, 1.5  # later queries may pass one for this long, in its caller's backlogs and in the whole
 _CALM_S = 2.0  # with no refusal, after which shedding ends
 _COSTLY_S = 0.25  # how long a costly query holds the nodes, or the budget
+_BOOKED_AHEAD_S = 5.0  # by a caller that has a turn already, so that others can still get one in time
 _SHARERS_MAX, _SHARERS_MAX_CALM = 40, 4  # the most other callers that costly queries leave equal time to
 _TOO_MUCH = "more is being asked than steering can serve, and this client has had its share for now"
 
@@ -118,7 +119,10 @@ class Admission:
             return None
         sharers = 1 + (others if now < self._shedding_until else min(others, _SHARERS_MAX_CALM))
         turn_at = max(now, self._booked_until)
-        if caller.booked_at > now or turn_at - now > (waiter.deadline - now) / 2:
+        ahead_s = 0.0 if now < self._shedding_until else _BOOKED_AHEAD_S
+        if turn_at + hold_s > max(waiter.deadline, now + hold_s) or (
+            caller.booked_at > now and turn_at > now + ahead_s
+        ):
             reason = f"this query would hold other clients up for {hold_s:.1f} s, and such queries have had their share"
             raise Overloaded(reason, max(turn_at - now, _COSTLY_S))
         caller.booked_at, self._booked_until = turn_at, turn_at + sharers * hold_s

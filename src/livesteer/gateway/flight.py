@@ -47,8 +47,8 @@ class Flight:
     absent: int = 0  # the ranks that an earlier round went ahead without
     pin: bool = False
     launched_at: float = 0.0
-    cost_s: float = 0.0  # of this round, for as long as it has a place in the window
-    slot_s: float = 0.0  # the size of that place
+    cost_s: float = 0.0  # of this round
+    slot_s: float = 0.0  # the size of its place in the window, while it has one
     held_bytes: int = 0  # of the parts that it keeps while it is stranded
 
 

@@ -107,18 +107,18 @@ class Flights:
         tally = flight.tally = self._fanout.ask(ask, partial(self._news, flight))
         if tally.more != More.EXPECTED:
             self._loop.call_soon(self._news, flight, tally)
-        elif tally.stranded and flight.cost_s < WINDOW_S:
+        elif tally.stranded and self._is_quick(flight):
             self._stand_aside(flight, tally)
 
     def _news(self, flight: Flight, tally: Tally) -> None:
         if flight.tally is not tally:
             return
         if tally.more == More.EXPECTED:
-            if tally.stranded and flight.cost_s < WINDOW_S:
+            if tally.stranded and self._is_quick(flight):
                 self._stand_aside(flight, tally)
                 self._on_room()
             return
-        if tally.cost_s and flight.slot_s and not flight.rounds and not tally.lost:
+        if tally.cost_s and tally.more == More.NOTHING and not flight.rounds and not tally.lost:
             self._pace.learn(flight, tally.cost_s, sum(map(len, tally.partials)))
         if tally.error:
             self._fail(flight, BadRequest(tally.error))
@@ -133,6 +133,10 @@ class Flights:
         else:
             self._stand_aside(flight, tally)
         self._on_room()
+
+    def _is_quick(self, flight: Flight) -> bool:
+        """So it is not what keeps a quiet node busy."""
+        return flight.cost_s < WINDOW_S and self._pace.knows(flight.path)
 
     def _stand_aside(self, flight: Flight, tally: Tally) -> None:
         """It waits for a node that is frozen or cut off, not for CPU, so while memory allows it holds nobody up."""
@@ -149,7 +153,8 @@ class Flights:
         elif not tally:
             return
         elif tally.more == More.EXPECTED:
-            if flight.slot_s and now > flight.launched_at + _QUIET_S + 3 * flight.cost_s:
+            late = now > flight.launched_at + _QUIET_S + 3 * flight.cost_s
+            if late and flight.slot_s and self._pace.knows(flight.path):
                 tally.suspect(now - _QUIET_S)
                 if tally.stranded:
                     self._stand_aside(flight, tally)

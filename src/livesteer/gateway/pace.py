@@ -48,6 +48,10 @@ class Pace:
     def estimate_s(self, path: str, guess_s: float) -> float:
         return _PASSING_S + guess_s * self._scale.get(path, 1.0)
 
+    def knows(self, path: str) -> bool:
+        """A view that has not been timed could cost anything."""
+        return path in self._scale
+
     def learn(self, flight: Flight, node_s: float, size_bytes: int) -> None:
         """Put the caller's account right, and the view's estimate. Its first timing is a cold one, and is not kept."""
         path, now, cost_s = flight.path, self._clock(), node_s + _BYTE_S * size_bytes
@@ -57,8 +61,9 @@ class Pace:
             scale = self._scale.get(path, 0.0)
             self._scale[path] = scale + (cost_s / max(flight.plan.cost_s, 1e-6) - scale) / min(timed, _TIMINGS)
         self._timed[path] += 1
-        self._trips_s += now - flight.launched_at
-        self._trips += 1
+        if flight.slot_s:  # or it has waited for a failover
+            self._trips_s += now - flight.launched_at
+            self._trips += 1
 
     def pause(self, pause_s: float) -> None:
         self._paid_at = max(self._paid_at, self._clock() + pause_s)
@@ -93,25 +98,26 @@ class Pace:
         if now > self._sampled_at + _SAMPLE_S:
             self._end_sample(now)
         flight.cost_s = self.estimate_s(flight.path, flight.plan.cost_s)
-        if flight.path not in self._scale:  # it has not been timed, so it could cost anything
+        if not self.knows(flight.path):
             flight.slot_s = self.window_s / 4
         else:
             flight.slot_s = flight.cost_s if self.shared else min(flight.cost_s, self.window_s / 2)
         self.flying_s += flight.slot_s
 
     def vacate(self, flight: Flight) -> None:
-        self.flying_s = max(self.flying_s - flight.slot_s, 0.0)
-        self._landed_s += flight.cost_s
-        flight.cost_s = flight.slot_s = 0.0
+        if flight.slot_s:
+            self.flying_s = max(self.flying_s - flight.slot_s, 0.0)
+            self._landed_s += flight.cost_s
+            flight.slot_s = 0.0
 
     def adjust(self) -> None:
         """Until capacity has been measured, it is taken to be more than the nodes could possibly do."""
         vitals = self._vitals()
-        self.shared = vitals.shared
-        self.share = _AGENTS_SHARE * self._budget() if vitals.shared else 1.0
+        self.shared = vitals.shared and not vitals.ended
+        self.share = _AGENTS_SHARE * self._budget() if self.shared else 1.0
         # It takes several samples to lower the median, so one long pause or a frozen station does not.
         self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self.share * self._nodes
-        if vitals.shared:  # smaller batches would lower the capacity further
+        if self.shared:  # smaller batches would lower the capacity further
             wanted_s = max(self.capacity, self.share) * (_AHEAD_SHARED_S + 2 * self._trip_s)
         else:
             wanted_s = self.capacity * (_AHEAD_S + 2 * self._trip_s)
