@@ -21,6 +21,7 @@ from saltmarsh.stencil import VELOCITY_MAX
 from saltmarsh.turns import FOR_EVER, Timetable
 
 CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
+REFINES_PER_STEP = 3  # each takes a regrid, which the budget doesn't count
 
 _VELOCITY: dict[str, Any] = {"low": -VELOCITY_MAX, "high": VELOCITY_MAX, "effects": ("dt",)}
 _HEIGHT: dict[str, Any] = {"low": -100.0, "high": 100.0, "effects": ("dt",)}
@@ -111,7 +112,7 @@ class Steered:
             self._declare_turns(float(model.options.turn))
         self._declare_water_commands(model)
         self._declare_gauge_commands(model)
-        steering.react("regrid", self._refine)
+        steering.react("regrid", self._refine, per_step=REFINES_PER_STEP)
         self._show()
 
     def _declare_turns(self, seconds: float) -> None:

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections import Counter
+
 import numpy as np
 import pytest
 
@@ -15,6 +17,7 @@ from livesteer.tree import outcomes
 from livesteer.wire import codec
 from tests.races.support import outcome
 from tests.simulator.seams import watch
+from tests.simulator.toy import Toy
 
 
 def chained(count, forked_at=0):
@@ -68,3 +71,16 @@ def test_one_gateway_asks_for_outcomes_however_many_have_clients_waiting(boot):
     with watch(Answerer, "answer", before=lambda _, ask: asked.append(ask.view)):
         steps = {outcome(world, sent).step for sent in [user.send() for user in users]}
     assert asked == [outcomes.PATH] * len(steps) and len(steps) < 3
+
+
+@pytest.mark.parametrize(("per_step", "batches"), [(1, [1, 1, 1, 1, 1]), (3, [3, 2])])
+def test_a_reaction_ends_the_steps_commands_once_it_has_run_often_enough(boot, per_step, batches):
+    class Reacting(Toy):
+        def declare(self):
+            super().declare()
+            self.steering.react("regrid", lambda: None, per_step=per_step)
+
+    world = boot(toy=Reacting, step_s=0.5, unevenness=0)
+    user = world.user("ann").ready()
+    steps = Counter(outcome(world, sent).step for sent in [user.send("stir_last") for _ in range(5)])
+    assert list(steps.values()) == batches

@@ -54,7 +54,6 @@ class Agent:
         self._objects: list[bytes] = []
         self._reported = 0
         self._wanted: int | None = None
-        self._want_at = self._entries_at = 0.0
         self._placed: tuple[int, bytes] = (0, b"")
         self._ballots, self._moved_at, self._stall = 0, 0.0, ""
         self.bulk_address = ""
@@ -169,7 +168,7 @@ class Agent:
         if not self.frames.readers or not self._uplink.link:
             return
         stager.follow(self.frames.least(control.HAVE))
-        if stager.has_room and self._wanted != stager.last and self._loop.time() >= self._want_at:
+        if stager.has_room and self._wanted != stager.last:
             self._wanted = stager.last
             self._uplink.send(tree.Want(stager.last))
 
@@ -189,15 +188,7 @@ class Agent:
             self._bulk.staged(message.entries)
         if message.after == self._wanted:
             self._wanted = None
-        # Ranks look once a step, so in a storm of commands there is no point in waking much more often.
-        step_s = self.frames.readers[0].floats[control.STEP_S] if self.frames.readers else 0.0
-        gap_s = min(max(step_s / 4, 0.05), 0.2) if self.meter.shared else 0.004
-        now, before = self._loop.time(), self._entries_at
-        self._entries_at = now
-        if now - before > 2 * gap_s:
-            return self._want()
-        self._want_at = now + gap_s - 0.002
-        self._loop.call_later(gap_s, self._want)
+        self._want()
 
     def _take_asks(self, asks: list[tree.Ask]) -> None:
         self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + _WATCHED_S

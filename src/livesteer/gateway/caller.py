@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-from collections import deque
 from collections.abc import Callable
 
 from livesteer.wire import api
@@ -18,9 +17,6 @@ class Caller:
         self.gone = False
         self.queued_s = 0.0  # the cost of its queries that wait for their turns
         self.booked_at = -math.inf  # the turn of its latest costly query
-        self.committing = 0
-        self.unsaved: deque[int] = deque()  # its commands whose steps are not saved yet
-        self.saved_at: deque[float] = deque()  # when its latest commands were found to be saved
         self._used_s, self._used_at = 0.0, -math.inf
 
     def used_s(self, now: float) -> float:

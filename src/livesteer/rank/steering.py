@@ -79,6 +79,7 @@ class Steering:
         self._objects: dict[str, Steerable] = {}
         self._incarnations = dict(progress.incarnations)
         self._reactions: dict[str, Callable[[], Any]] = {}
+        self._reactions_max: dict[str, int] = {}
         self._time = 0.0
         self._layouts: dict[str, Any] = {}  # as they were at the last boundary
         self._shown = self._announced = self._ledger.applied
@@ -142,10 +143,13 @@ class Steering:
             self._publisher.forget(gone.key)
             self._layouts.pop(gone.key, None)
 
-    def react(self, effect: str, reaction: Callable[[], Any]) -> None:
-        """Run `reaction` on all ranks straight after a command with this effect. It ends that step's commands."""
-        self._reactions[effect] = reaction
-        self._voter.habits = crc_hqx(" ".join(sorted(self._reactions)).encode(), 0)
+    def react(self, effect: str, reaction: Callable[[], Any], per_step: int = 1) -> None:
+        """Run `reaction` on all ranks straight after a command with this effect.
+
+        Once it has run `per_step` times at a step, that step's commands end.
+        """
+        self._reactions[effect], self._reactions_max[effect] = reaction, per_step
+        self._voter.habits = crc_hqx(codec.encode(sorted(self._reactions_max.items())), 0)
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64) -> np.ndarray:
         """Borrow an array that can be published with no copy. Once it is published, its interiors must not change."""
@@ -273,10 +277,11 @@ class Steering:
     def _apply_batch(self, last: int, closing: bool) -> frozenset[str]:
         applier, ledger, costs, comm = self._applier, self._ledger, self._costs, self._commands_comm
         effects: set[str] = set()
+        left = dict(self._reactions_max)
         first, spent_s, comm.reductions = ledger.applied, 0.0, 0
         editing_s, started = self._publisher.take_editing_s(), thread_time()
         while applier.is_due(self.step) or (not applier.due and ledger.applied < last):
-            caused = applier.apply_next(self.step)
+            caused = applier.apply_until(self.step, last, self._reactions)
             effects.update(caused)
             if (
                 comm.reductions
@@ -288,7 +293,8 @@ class Steering:
                 if effect in self._reactions:
                     spent_s += thread_time() - started
                     self._reactions[effect]()
-                    last, started = last if closing else 0, thread_time()
+                    left[effect] -= 1
+                    last, started = last if closing or left[effect] > 0 else 0, thread_time()
         spent_s += thread_time() - started
         self._publisher.take_editing_s()  # what commands copied is in their own time
         started = monotonic()
