@@ -43,7 +43,8 @@ class Arena:
 
     def commit(self, offset: int, have: int, size: int) -> int:
         """Grow a buffer's pages from `have` bytes to at least `size`. Returns how many bytes it has then."""
-        page = HUGE_BYTES if size > HUGE_BYTES * 3 // 4 else mmap.PAGESIZE
+        worth_huge = HUGE_BYTES // 2 if size > HUGE_BYTES else HUGE_BYTES * 3 // 4  # of the last page
+        page = HUGE_BYTES if size % HUGE_BYTES > worth_huge else mmap.PAGESIZE
         size += -size % page
         self._collapse(offset + have - have % HUGE_BYTES, offset + size - size % HUGE_BYTES)
         os.posix_fallocate(self._fd, offset + have, size - have)
