@@ -193,19 +193,21 @@ class Steered:
     def apply_and_publish(self) -> None:
         """Collective, after `agree`."""
         model = self._model
-        self._show()
+        if looking := self._steering.looking:
+            self._show()
         effects = self._steering.apply(model.step)
         if effects:
             self._read_back()
         if "dt" in effects:
             model.refresh_dt()
         model.gauges.record(model.step)
-        if model.patches.full:
+        if looking and model.patches.full:
             self._water.set_bounds("speed", high=model.speed_bounds())
         self._steering.publish(model.step, model.time)
 
     def close(self) -> None:
         """End the run. Commands that were acked late apply now."""
+        self._show()
         self._steering.close()
         self._read_back()
         self._model.gauges.record(self._model.step)

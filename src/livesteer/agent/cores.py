@@ -15,7 +15,7 @@ import threading
 from livesteer.frames import control
 from livesteer.frames.reader import RankReader
 
-_VISIT_S = 3e-4  # a move costs about a tenth of this
+_VISIT_S = 1e-3  # after a move its caches are cold, so shorter visits cost more than they spread
 _current_core = ctypes.CDLL(None).sched_getcpu
 
 

@@ -101,7 +101,8 @@ class Budget:
         self._began_s = self._recent_s = self._ballots = 0.0
         self._settled = 0
         self._frame_at = self._batch_at = float("-inf")
-        self._watched = self._storming = self._bulk_moves = self._begun = False
+        self._watched = self._storming = self._bulk_moves = False
+        self.begun = False  # a period has, and it is still open whether its first step is kept
 
     @property
     def now_s(self) -> float:
@@ -110,7 +111,7 @@ class Budget:
 
     def next_period(self) -> None:
         """Begin a period, and draw what rests in it. The one that ends here is settled by the next ballot."""
-        self._began_s, self.age_s, self._begun = self.now_s, 0.0, True
+        self._began_s, self.age_s, self.begun = self.now_s, 0.0, True
         self.commands.unsettled.append(0)
         self.frames.unsettled.append(0)
         queries, bulk = self.queries, self.bulk
@@ -152,9 +153,9 @@ class Budget:
 
     def frame_due(self, news: bool) -> bool:
         """Whether to keep this step. `news` means that commands have applied since the last frame."""
-        if not (self._begun or news):  # frames begin periods, so that gateways hear of a rest as it starts
+        if not (self.begun or news):  # frames begin periods, so that gateways hear of a rest as it starts
             return False
-        self._begun, interval_s = False, PERIOD_S / 2
+        self.begun, interval_s = False, PERIOD_S / 2
         if not (news or self._watched):
             interval_s = min(self.frames.unit_s / _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S)
         if self.now_s < self._frame_at + interval_s or not self.frames.affordable():

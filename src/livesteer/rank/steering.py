@@ -34,6 +34,8 @@ from livesteer.wire import codec
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
+# On most steps `apply`, `publish` and the solver's own binding have little to do. They are not timed, but reckoned.
+_BOUNDARY_CASTS = 3
 _NOTHING: frozenset[str] = frozenset()
 
 
@@ -97,6 +99,12 @@ class Steering:
     @property
     def index(self) -> int:
         return self._ledger.applied
+
+    @property
+    def looking(self) -> bool:
+        """After `agree`: whether `apply` or `publish` may use the objects now. If not, they needn't be up to date."""
+        ledger = self._ledger
+        return not self._agreed or self._costs.budget.begun or bool(ledger.pending) or ledger.applied != self._shown
 
     def mesh(
         self,
@@ -174,8 +182,7 @@ class Steering:
         voter.finish()
         started = perf_counter()
         votes = voter.cast(value, self.step)
-        # `apply` and `publish` have little to do on most steps, and take about as long again as this.
-        self._costs.time_call(2 * (perf_counter() - started))
+        self._costs.time_call(_BOUNDARY_CASTS * (perf_counter() - started))
         self._comm.minimum(votes)
         started, self._agreed = perf_counter(), True
         value = voter.count()
