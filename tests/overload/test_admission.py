@@ -168,3 +168,15 @@ def test_a_few_costly_queries_at_once_are_delayed_and_not_refused():
     assert not model.refusals
     model.run(5, (light, 10, 2e-4))
     assert len(model.waits[heavy]) == 5 and not model.refusals
+
+
+def test_refusals_begin_soon_after_saved_credit_has_run_out():
+    model, crowd = Model(), callers(40)
+    model.pace = Pace(lambda: model.now, lambda: Vitals(shared=True), lambda: BUDGET, nodes=4)
+    model.queue = Admission(lambda: model.now, model.pace)
+    load = (crowd, 1.1 / COST_S, COST_S)
+    model.run(1, load)  # at a whole core's speed, with no pause
+    assert model.pace.capacity > 0.5 and not model.refusals
+    model.pace.pause(2.0)
+    model.run(0.4, load)
+    assert len(of(model.refusals, crowd)) > 100

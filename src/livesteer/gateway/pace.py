@@ -21,7 +21,7 @@ _PASSING_S, _BYTE_S = 1e-4, 1.5e-9  # what a query and its answer cost each proc
 _AHEAD_S, _AHEAD_SHARED_S = 0.01, 0.1
 _AGENTS_SHARE = 0.6  # roughly how much of the budget is left for agents on the ranks' cores
 _SAMPLE_S, _SAMPLES, _FORGET_S = 0.04, 5, 2.0
-_LONG_REST_S = 0.15
+_LONG_REST_S, _DEEP_DEBT_S = 0.15, 0.4
 _TIMINGS = 32
 
 
@@ -68,6 +68,10 @@ class Pace:
     def pause(self, pause_s: float) -> None:
         self._paid_at = max(self._paid_at, self._clock() + pause_s)
         self.resume_at = max(self.resume_at, self._paid_at)
+        # Rates that were reached on saved credit are over. Finding that out by samples would take several such pauses.
+        if self.shared and self._debt_s > _DEEP_DEBT_S and self.capacity > (most := self.share * self._nodes):
+            self._rates.extend([most] * _SAMPLES)
+            self.adjust()
 
     def rest(self, rest_s: float) -> None:
         """A pause that no query has caused. Nobody is refused for it, and a long one is left out of the sample."""
@@ -80,7 +84,11 @@ class Pace:
     @property
     def busy_s(self) -> float:
         """How long it will take to finish what has been sent, and to pay for it."""
-        return self.flying_s / self.capacity + max(self._paid_at - max(self._clock(), self._rested_at), 0.0)
+        return self.flying_s / self.capacity + self._debt_s
+
+    @property
+    def _debt_s(self) -> float:
+        return max(self._paid_at - max(self._clock(), self._rested_at), 0.0)
 
     @property
     def has_room(self) -> bool:
