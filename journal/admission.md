@@ -42,6 +42,11 @@ there are uneven: 100 a second alone had a p99 of 155 to 2,438 ms in different r
 overload, before shedding starts, is left out of the table: queries then wait up to the backlog's limit, and those cut
 from the queue are refused late.
 
+**That start is still poor on shared cores.** `python -m bench turns --placement shared --load tenfold`, with 2 ranks and
+3,000 a second, starts the overload afresh in each turn. Agents ran unpaused for up to 0.8 s and then called pauses of
+1.5 to 3 s. With 6 s turns 159 a second were served, at a p99 of 2.7 s, and refusals took 3 ms. With 3 s turns it was 33,
+and refusals took up to 1.7 s. It was none, and 3 s, until a deep debt made the gateway forget the rates before it.
+
 ## What failed
 
 | Tried | Result |
