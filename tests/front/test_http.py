@@ -43,6 +43,11 @@ async def test_a_large_array_is_written_in_slices_to_the_same_text(shape):
     np.testing.assert_array_equal(np.array(json.loads(written)["a"], float), array)
 
 
+async def test_a_nul_in_a_string_is_not_taken_for_an_arrays_place():
+    value = {"\0": "\0", "a": np.arange(9000), "b": "\0"}
+    assert json.loads(await text.to_json_gently(value)) == value | {"a": list(range(9000))}
+
+
 async def test_arguments_come_from_the_query_string_or_the_body(served, web):
     _, body = await ask(web, "GET", f"{ECHO}?region=0,-1,2.5,.5&text=area.geojson&seen=1,4,2&timeout=3")
     assert body["result"]["value"] == {"region": [0, -1, 2.5, 0.5], "text": "area.geojson"}

@@ -316,5 +316,6 @@ async def _failure(
     return _response(await text.to_json_gently(text.fields(failure) | more), status, wait | (headers or {}))
 
 
-def _response(body: bytes, status: int, headers: dict[str, str]) -> web.Response:
-    return web.Response(body=body + b"\n", status=status, headers=headers, content_type="application/json")
+def _response(body: bytes | bytearray, status: int, headers: dict[str, str]) -> web.Response:
+    body += b"\n"
+    return web.Response(body=body, status=status, headers=headers, content_type="application/json")

@@ -19,6 +19,7 @@ from livesteer.wire import api
 
 ALIGNMENT = 8
 SLICE_ITEMS = 8192  # about half a millisecond of encoding
+_GAP = b"\0"  # which JSON holds only as an escape
 
 
 def plain(value: Any, on_array: Callable[[np.ndarray], Any]) -> Any:
@@ -48,23 +49,28 @@ def to_json(value: Any) -> bytes:
     return msgspec.json.encode(plain(value, _lists))
 
 
-async def to_json_gently(value: Any) -> bytes:
-    """The same, but other requests get their turn between slices of a large array."""
-    large: list[tuple[np.ndarray, bytearray]] = []
+async def to_json_gently(value: Any) -> bytearray:
+    """The same, but other requests get their turn between slices of a large array.
+
+    It is written into one buffer, since each copy of a large text costs half as much as writing it.
+    """
+    large: list[np.ndarray] = []
 
     def defer(array: np.ndarray) -> Any:
         if array.size <= SLICE_ITEMS // 8:
             return _lists(array)
-        large.append((array, bytearray()))
-        return _Later(large[-1][1])
+        large.append(array)
+        return msgspec.Raw(_GAP)
 
-    outline = plain(value, defer)
-    for array, text in large:
+    first, *rest = msgspec.json.encode(plain(value, defer)).split(_GAP)
+    text = bytearray(first)
+    for array, after in zip(large, rest, strict=True):
         for piece in _slices(array):
             text += piece
             if len(piece) > 1:
                 await asyncio.sleep(0)
-    return msgspec.json.encode(outline, enc_hook=lambda later: msgspec.Raw(later.text))
+        text += after
+    return text
 
 
 def to_frame(value: Any, float32: bool = False) -> tuple[bytes, bool]:
@@ -87,11 +93,6 @@ def to_frame(value: Any, float32: bool = False) -> tuple[bytes, bool]:
         return head, False
     head += b" " * (-(4 + len(head)) % ALIGNMENT)
     return b"".join([struct.pack("<I", len(head)), head, *buffers]), True
-
-
-class _Later:
-    def __init__(self, text: bytearray) -> None:
-        self.text = text
 
 
 def _spell(number: float) -> str:
