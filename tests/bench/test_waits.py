@@ -11,6 +11,7 @@ from bench.desk import interval, search_capacity
 from bench.record import Asked, Header, Planned, Record, Writer, read_record
 from bench.waits import Steps, Waits
 from bench.workload import Grid, Load, Order, Question, Schedule
+from experiments.speed.twin import Runner
 
 GRID = Grid((0.0, 0.0, 12000.0, 8000.0), (384, 256))
 PROBE = Question("probe", "level", (1.0, 1.0, 2.0, 2.0))
@@ -97,3 +98,13 @@ def test_the_capacity_search_closes_in_from_either_side(limit):
 
     best = max(tried.load.rate for tried in search_capacity(Tried, 400) if tried.within_limits())
     assert limit / 1.2 < best <= limit
+
+
+def test_a_twins_clock_stands_still_while_it_is_frozen(tmp_path):
+    log = tmp_path / "steps"
+    log.write_text("".join(f"{step} {at} 0 0 0\n" for step, at in enumerate([9, 10.2, 10.6, 11, 15.4, 15.8, 17])))
+    runner = Runner([], log)
+    runner.turns = [(10, 11), (15, 16)]
+    steps = runner.own_steps()
+    assert steps.step.tolist() == [1, 2, 3, 4, 5]
+    assert steps.mean_ms(1, 5) == pytest.approx(400)
