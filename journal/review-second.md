@@ -5,7 +5,7 @@ Each fault was shown by a run, on six cores of a busy 32-core EPYC machine. The 
 
 ## Faults
 
-None gave a wrong answer or lost data. All were in the budget, and starved commands or frames.
+None gave a wrong answer or lost data. Those in the table were in the budget, and starved commands or frames.
 
 | Fault | Cause | How it was shown |
 |---|---|---|
@@ -14,6 +14,9 @@ None gave a wrong answer or lost data. All were in the budget, and starved comma
 | The same, if step numbers jump | A ballot's length is worked out in steps, and counted in calls | Steps numbered 0, 100, 200, 0.1 s apart: a ballot of over 1,600 calls |
 | Frames can stop for good | An idle agent's pulse, 0.15% of a core, is charged to frames. If their income is less, the debt only grows | A budget of 0.2% on a shared core, with no client: no frame in 24 s, and the debt rose by 0.9 ms a second |
 | `step_s` is too short if `agree` is called often | A period may hold no step, and is then counted as one | Ten calls in each 0.5 s step gave 0.05 s, where the old budget gave 0.50 |
+
+`Steering.looking` can differ between ranks, since one may hold an entry a ballot before another. With two ranks, of which one
+was handed an entry, it was true on that one alone for a step. A solver that runs a collective under it would hang.
 
 One oddity is older than these changes. While the step is stuck and 64 commands are open, a repeat of a logged command gets
 `overloaded` and not its index, and so does `void`. It is not final, and the right answer comes once steps go on.
@@ -43,6 +46,7 @@ floor, and frames take their share of that. The audit did not lower the price th
 | A stack's mask is skipped wrongly | Boxes within one unit in the last place of the outermost centres | The same masks |
 | Ranks' accounts differ | Three ranks, one with no shared memory, for 2,500 steps with audits running; `agree` never, twice a step, or at random | Credit, prices, rests and frames were equal at every step |
 | Order and exactly-once | `python -m tests.simulator --seeds 400 --first 770000` | No violation in 27,835 acks |
+| The same, with real processes | `python -m faults storm-lone resumes-lone singly-lone --lanes 3 --seed 77001` | No violation in 170 faults, 3,425 commands and 45,238 replayed replies |
 
 Batched writes, resumed scatters and admission were read, and no fault was found. Processors of different kinds were not tried.
 
