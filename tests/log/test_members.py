@@ -195,3 +195,14 @@ def test_a_missing_etcd_says_how_to_get_it(monkeypatch, tmp_path):
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(UsageError, match="apt install etcd-server"):
         require_etcd()
+
+
+@pytest.mark.parametrize(
+    ("version", "complaint"), [("3.3.27", "too old"), ("3.5.2", "lose a committed write"), ("x", "names no version")]
+)
+def test_an_etcd_that_is_not_safe_is_refused(monkeypatch, tmp_path, version, complaint):
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(UsageError, match=complaint):
+        require_etcd()

@@ -6,6 +6,7 @@ import asyncio
 import ctypes
 import logging
 import os
+import re
 import shutil
 import signal
 import socket
@@ -14,6 +15,7 @@ import sys
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from functools import cache
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -43,21 +45,41 @@ _SETTINGS = {
     "log-level": "warn",
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
-    # A peer's certificate admits it, from whichever of its addresses it connects.
-    "experimental-peer-skip-client-san-verification": "true",
 }
+_GET_ETCD = (
+    "Get one with `apt install etcd-server`, `conda install -c conda-forge etcd`, "
+    "or from https://github.com/etcd-io/etcd/releases"
+)
 
 logger = logging.getLogger(__name__)
 
 
 def require_etcd() -> str:
     """The path of the etcd program."""
-    if path := shutil.which("etcd"):
-        return path
-    raise UsageError(
-        "several gateways need etcd 3.4 or newer on the PATH. Get it with `apt install etcd-server`, "
-        "`conda install -c conda-forge etcd`, or from https://github.com/etcd-io/etcd/releases"
-    )
+    path = shutil.which("etcd")
+    if path is None:
+        raise UsageError(f"several gateways need etcd 3.4 or newer on the PATH. {_GET_ETCD}")
+    version = _version(path)
+    if version < (3, 4) or (3, 5) <= version < (3, 5, 6):
+        why = "is too old" if version < (3, 4) else "can lose a committed write in a crash; 3.5.6 mends that"
+        raise UsageError(f"{path} is etcd {'.'.join(map(str, version))}, which {why}. {_GET_ETCD}")
+    return path
+
+
+@cache
+def _version(path: str) -> tuple[int, ...]:
+    said = subprocess.run([path, "--version"], capture_output=True, text=True, env=_inherited(), check=False)
+    if found := re.search(r"Version: (\d+)\.(\d+)\.(\d+)", said.stdout):
+        return tuple(map(int, found.groups()))
+    raise UsageError(f"`{path} --version` names no version: {(said.stdout + said.stderr)[:200]!r}. {_GET_ETCD}")
+
+
+def _inherited() -> dict[str, str]:
+    """The caller's own ETCD_ and proxy variables must not reach etcd."""
+    inherited = {name: os.environ[name] for name in ("PATH", "TMPDIR", "LD_LIBRARY_PATH") if name in os.environ}
+    if os.uname().machine == "aarch64":
+        inherited["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # 3.4 asks for this
+    return inherited
 
 
 def member_folder(cluster: Cluster, folder: str | Path, index: int) -> Path:
@@ -204,6 +226,8 @@ class EtcdProcess:
         settings = {
             **_SETTINGS,
             **{side + name: self._home / file for side in ("", "peer-") for name, file in files.items()},
+            # A peer's certificate admits it, from whichever of its addresses it connects.
+            "experimental-" * (_version(self._program) < (3, 6)) + "peer-skip-client-san-verification": "true",
             "name": f"member{self._index}",
             "listen-client-urls": client_url or _listen_url(client, self._listen),
             "advertise-client-urls": client,
@@ -213,8 +237,4 @@ class EtcdProcess:
             "initial-cluster-token": self._cluster.run_id,
             **options,
         }
-        # The caller's own ETCD_ and proxy variables must not reach it.
-        inherited = {name: os.environ[name] for name in ("PATH", "TMPDIR", "LD_LIBRARY_PATH") if name in os.environ}
-        if os.uname().machine == "aarch64":
-            inherited["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # 3.4 asks for this
-        return inherited | {f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in settings.items()}
+        return _inherited() | {f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in settings.items()}
