@@ -111,7 +111,7 @@ class Conductor:
                         self.shown.append((await run.status(timeout=plan.turn_s / 2)).overhead)
             with suppress(SteeringError):
                 detail = (await run.status(nodes=True)).nodes[0].detail
-                self.prices = {name: round(value, 3) for name, value in detail.items() if name.endswith("_price")}
+                self.prices = {name: round(it, 4) for name, it in detail.items() if name.endswith(("_price", "_share"))}
             await asyncio.sleep(until - time.time())
 
 

@@ -115,10 +115,11 @@ class Agent:
             self._placed, self._reported, self._vitals = (frames.attempt, frames.ranks), 0, None
             self.meter.place(frames.readers)
         self._arm()
+        reported = self._reported
         if self._uplink.link:
             self._report()
             self._want()
-        self.meter.charge(mailbox.REPORTS_S)
+        self.meter.charge(mailbox.UPKEEP_S if self._reported == reported else mailbox.REPORTS_S)
 
     def _arm(self) -> None:
         """Ask the rank that is furthest behind to ring. Look again afterwards, in case it has just moved on."""
@@ -177,7 +178,7 @@ class Agent:
             self._take_asks(message.asks)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
-            self.meter.charge(mailbox.QUERIES_S)
+            self.meter.charge(mailbox.UPKEEP_S)
         elif isinstance(message, tree.Settings):
             self._box.floats[mailbox.BUDGET] = message.budget or 0.0
             self.frames.outlive(message.attempt)
@@ -205,15 +206,14 @@ class Agent:
         """Answer the oldest frame's questions first, since it expires first, and the cheap ones before the dear."""
         waiting, until = self._waiting, perf_counter() + _SLICE_S
         waiting.sort(key=lambda ask: (ask.serial, ask.cost_s), reverse=True)
-        answered = False
-        while waiting and not (answered and perf_counter() + waiting[-1].cost_s > until):
-            self.answerer.answer(waiting.pop())
-            self.meter.charge(mailbox.QUERIES_S)
-            answered = True
-        if answered:
-            meter, readers, parts = self.meter, self.frames.readers, self.answerer.take_parts()
+        meter, readers, total = self.meter, self.frames.readers, 0
+        while waiting and not (total and perf_counter() + waiting[-1].cost_s > until):
+            self.answerer.answer(ask := waiting.pop())
+            meter.charge(total := mailbox.QUERIES_S if ask.serial else mailbox.UPKEEP_S)
+        if total:
+            parts = self.answerer.take_parts()
             self._uplink.send(tree.Parts(parts, meter.pause_s(readers, mailbox.QUERIES_S), meter.rest_s(readers)))
-            meter.charge(mailbox.QUERIES_S)
+            meter.charge(total)
         if waiting:
             self._loop.call_later(0, self._work)
 
@@ -231,7 +231,7 @@ class Agent:
         assert link
         figures = details.process_figures() | {
             "shared_cores": self.meter.shared,
-            **self.meter.prices(self.frames.readers),
+            **self.meter.figures(self.frames.readers),
             "answered": self.answerer.answered,
             "frames_lost": self.answerer.lost,
             "dials": self._uplink.dials,

@@ -9,7 +9,7 @@ from livesteer.agent.cores import Cores
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
-from livesteer.model.budget import PERIOD_S
+from livesteer.model.budget import KINDS, PERIOD_S
 
 # How much of an agent's time the step is taken to feel, until the ranks have measured it, when the agent has a core to
 # itself. It still shares caches and memory with them.
@@ -73,10 +73,12 @@ class Meter:
         longest_s = min(max(floats[control.STEP_S], PERIOD_S) / 2, _REST_S_MAX)
         return longest_s * min(max(2 * (1 - credit_s / full_s) - 0.2, 0.0), 1.0)
 
-    def prices(self, readers: list[RankReader]) -> dict[str, float]:
-        """The step time that the ranks charge for a second of this agent's CPU time."""
-        weight, places = self._weight, {"query_price": control.QUERIES, "bulk_price": control.BULK}
-        return {name: weight * it.floats[at + control.PRICE] for it in readers[:1] for name, at in places.items()}
+    def figures(self, readers: list[RankReader]) -> dict[str, float]:
+        """The step time that a second of this agent's CPU time is charged, and the shares that the run is charged."""
+        words = {"query_price": control.QUERIES + control.PRICE, "bulk_price": control.BULK + control.PRICE}
+        prices = {name: self._weight * it.floats[at] for it in readers[:1] for name, at in words.items()}
+        shares = enumerate(KINDS, control.SHARES)
+        return prices | {f"{kind}_share": it.floats[at] for it in readers[:1] for at, kind in shares}
 
     @property
     def _weight(self) -> float:

@@ -28,9 +28,10 @@ COUNTED_AT, STEP_S, OVERHEAD, QUERIES_REST_UNTIL, BULK_REST_UNTIL = range(16, 21
 # this limit rises, the most credit that can be saved, and what a second of it is charged.
 QUERIES, BULK = ALLOWANCES = (22, 26)
 LIMIT_S, RATE, FULL_S, PRICE = range(4)
+SHARES = 30  # of step time, lately: one word for each of the budget's KINDS
 
 _OUTCOME = np.dtype([("hash", "<i8"), ("step", "<i8"), ("pieces", "<i4"), ("fate", "<i4")])
-_SIZES = [256, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]
+_SIZES = [512, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]
 CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536
 
 

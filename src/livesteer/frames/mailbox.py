@@ -24,7 +24,7 @@ EPOCH, END, STAGED, ARMED = range(4)
 WATCHED_UNTIL, BUDGET, CORES, CROWDING, GUESS = range(8, 13)
 # Running totals. The agent's are its CPU time, weighted by the most of it that a step is expected to feel. Crowded
 # ranks' costs add up, so they sum them here; an addition lost in a race does no harm.
-QUERIES_S, BULK_S, REPORTS_S, RANKS_COMMANDS_S, RANKS_FRAMES_S = range(16, 21)
+QUERIES_S, BULK_S, REPORTS_S, UPKEEP_S, RANKS_COMMANDS_S, RANKS_FRAMES_S = range(16, 22)
 TOTALS = slice(QUERIES_S, RANKS_FRAMES_S + 1)
 
 

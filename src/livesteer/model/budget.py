@@ -4,7 +4,8 @@ Every input comes from a ballot, so all ranks keep the same accounts and make th
 its slowest rank, so the cost that counts is the greatest anywhere. Accounts are settled once a period: a step, or as
 many as fill PERIOD_S.
 
-What the ballots themselves leave of the budget is shared by weight among the accounts that aren't full. So no kind of
+Upkeep can't be put off: the calls of every step, and what agents do for anything but queries, frames and bulk data.
+What it leaves of the budget is shared by weight among the accounts that aren't full. So no kind of
 work can starve another, and each gets what the others don't use. An account may go into debt for work that can't be
 split; nothing more is then spent from it until steps have paid that back.
 
@@ -20,10 +21,10 @@ from typing import NamedTuple
 from livesteer.model.audit import Baseline, Price
 
 PERIOD_S = 0.04
+KINDS = ("upkeep", "commands", "frames", "bulk", "queries")
 _AIM = 0.76  # of the budget; the rest is slack for what nothing measures, such as an idle agent's network traffic
-_LEFT_LEAST = 0.5  # of that, for the accounts, if steps are so short that the ballots alone take more
+_LEFT_LEAST = 0.5  # of that, for the accounts, if steps are so short that upkeep alone takes more
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
-_BATCH_INTERVAL_S = 0.25  # in a storm that leaves queries in debt: however small, a batch wakes every agent
 _SMOOTHING_S, _LONGEST_PERIODS = 3.0, 3
 _SHORT_CREDIT, _RATIONED = 0.2, 0.6  # an account is rationed if it has lately been below the first for the second
 _SURE, _ODDS_WHEN_SURE = 0.08, 1 / 8
@@ -43,7 +44,7 @@ class Period(NamedTuple):
     regrids: float  # of those steps
     watched: float  # whether any agent has been asked anything lately
     guess: float  # at the price of agents' time
-    ballots_s: float
+    upkeep_s: float
     commands_s: float
     frames_s: float
     bulk_s: float
@@ -98,16 +99,21 @@ class Budget:
         self._accounts = (self.commands, self.frames, self.bulk, self.queries)
         self.queries.credit_s = _AIM * budget * burst_s(0.0)  # an agent's first answers fault their pages in
         self._baseline = Baseline()
-        self._began_s = self._recent_s = self._ballots = 0.0
+        self._began_s = self._recent_s = self._upkeep = 0.0
         self._settled = 0
-        self._frame_at = self._batch_at = float("-inf")
-        self._watched = self._storming = self._bulk_moves = False
+        self._frame_at = float("-inf")
+        self._watched = self._bulk_moves = False
         self.begun = False  # a period has, and it is still open whether its first step is kept
 
     @property
     def now_s(self) -> float:
         """A clock that reads alike on all ranks."""
         return self._began_s + self.age_s
+
+    @property
+    def shares(self) -> list[float]:
+        """Of step time, that each of KINDS has taken lately."""
+        return [self._upkeep, *[account.spending for account in self._accounts]]
 
     def next_period(self) -> None:
         """Begin a period, and draw what rests in it. The one that ends here is settled by the next ballot."""
@@ -129,7 +135,7 @@ class Budget:
             period.bulk_s * bulk.value,
             period.queries_s * queries.value,
         )
-        surprise_s = self._baseline.surprise_s(elapsed_s, period.ballots_s + sum(costs), period.steps, period.regrids)
+        surprise_s = self._baseline.surprise_s(elapsed_s, period.upkeep_s + sum(costs), period.steps, period.regrids)
         bulk.learn(period.bulk_s, surprise_s, elapsed_s, period.guess)
         queries.learn(period.queries_s, surprise_s, elapsed_s, period.guess)
         self.commands.learn(period.commands_s)
@@ -139,17 +145,14 @@ class Budget:
         if self._settled > 2:  # a checkpoint or a pause earns little, and says nothing of the steps to come
             elapsed_s = min(elapsed_s, _LONGEST_PERIODS * self.period_s + sum(costs))
         self._time(elapsed_s, period.steps)
-        self._pay(elapsed_s, period.ballots_s, costs)
+        self._pay(elapsed_s, period.upkeep_s, costs)
 
     def commands_affordable(self, batch_s: float = 0.0) -> int:
         """`batch_s` is what a batch costs whatever its size. One that is worth that may go into debt."""
-        hurried = self.now_s < self._batch_at + _BATCH_INTERVAL_S
-        return 0 if self._storming and hurried and self.queries.credit_s < 0 else self.commands.affordable(batch_s)
+        return self.commands.affordable(batch_s)
 
     def count_commands(self, count: int) -> None:
-        if count:
-            self._storming, self._batch_at = count >= self.commands.affordable(), self.now_s
-            self.commands.unsettled[-1] += count
+        self.commands.unsettled[-1] += count
 
     def frame_due(self, news: bool) -> bool:
         """Whether to keep this step. `news` means that commands have applied since the last frame."""
@@ -177,19 +180,19 @@ class Budget:
         if gain > 1 / 4:
             self._baseline.start(self.step_s)
 
-    def _pay(self, elapsed_s: float, ballots_s: float, costs: tuple[float, ...]) -> None:
+    def _pay(self, elapsed_s: float, upkeep_s: float, costs: tuple[float, ...]) -> None:
         aim, burst = _AIM * self.budget, burst_s(self.step_s)
         self._recent_s = min(self._recent_s, max(_SMOOTHING_S, 2 * burst)) + elapsed_s
         gain = elapsed_s / self._recent_s
-        self._ballots += gain * (ballots_s / elapsed_s - self._ballots)
-        left, spending, weights = max(aim - self._ballots, _LEFT_LEAST * aim), 0.0, 0.0
+        self._upkeep += gain * (upkeep_s / elapsed_s - self._upkeep)
+        left, spending, weights = max(aim - self._upkeep, _LEFT_LEAST * aim), 0.0, 0.0
         for account, cost_s in zip(self._accounts, costs, strict=True):
             account.credit_s -= cost_s
             account.full_s = account.bursts * aim * burst
             account.spending += gain * (cost_s / elapsed_s - account.spending)
             account.short += gain * ((account.credit_s < _SHORT_CREDIT * account.full_s) - account.short)
             spending, weights = spending + account.spending, weights + account.weight
-        self.overhead = (spent := self._ballots + spending) / max(1 - spent, 0.01)
+        self.overhead = (spent := self._upkeep + spending) / max(1 - spent, 0.01)
         income_s, unpaid = left * elapsed_s, weights
         for account in sorted(self._accounts, key=_room):
             paid_s = min(income_s * account.weight / unpaid, account.full_s - account.credit_s)

@@ -6,6 +6,7 @@ next ballot combines those notes. The ballots between carry little, and cost lit
 
 from __future__ import annotations
 
+import operator
 from time import monotonic
 
 from livesteer.frames import control, mailbox
@@ -15,7 +16,18 @@ from livesteer.model.budget import PERIOD_S, Budget, Period
 _AGE, _WAIT, _QUERIES, _BUDGET, _NOTES = range(5)
 _BLANK = (0.0,) * (_NOTES - _BUDGET + len(Period._fields) - 1)
 _GUESS_LEAST = 0.1  # for a rank that has no agent yet
+_GAIN, _JUMP = 1 / 8, 4.0
 _CALL_S_MAX = 3e-4  # a call that seems to take longer lost its core, or made a buffer that will be used for good
+
+
+class _Usual:
+    """A cost that is much the same on all ranks. Its greatest reading anywhere would mostly be a hiccup."""
+
+    value = 0.0
+
+    def take(self, reading: float) -> float:
+        self.value += _GAIN * (min(reading, _JUMP * self.value) - self.value) if self.value else reading
+        return self.value
 
 
 class Costs:
@@ -26,7 +38,10 @@ class Costs:
         self.commands_s = self.frames_s = 0.0  # CPU time since the last ballot
         self.collectives = 0  # that commands and relays have added in this period
         self.collective_s = 0.0  # the least wait of any rank in a ballot, which is what one takes
-        self.regrids = self.steps = 0  # in this period
+        self.regrids = self._steps = 0  # in this period
+        self._stepped = False
+        self._upkeep, self._frame = _Usual(), _Usual()
+        self._unframed_s = 0.0  # what frames have cost since the last one was kept
         self._writer, self._first = writer, first
         self._floats = writer.mailbox.floats if writer else memoryview(bytearray(256)).cast("d")
         self._began_at = monotonic()
@@ -39,6 +54,9 @@ class Costs:
     def time_call(self, seconds: float) -> None:
         """Count a call that every step makes."""
         self._calls_s += seconds if seconds < _CALL_S_MAX else _CALL_S_MAX
+
+    def count_step(self) -> None:
+        self._steps, self._stepped = self._steps + 1, True
 
     def cast(self, now: float) -> tuple[float, ...]:
         """Votes, to be combined by minimum."""
@@ -53,7 +71,7 @@ class Costs:
         if self._notes is None:
             return votes + _BLANK
         # A solver shows the layout of a period's last step only after the ballot that ends it.
-        self._notes[1:3], self.steps, self.regrids = (-self.steps, -self.regrids), 0, 0
+        self._notes[1:3], self._steps, self.regrids = (-self._steps, -self.regrids), 0, 0
         return (*votes, self._floats[mailbox.BUDGET] or float("inf"), *self._notes)
 
     def count(self, votes: list[float], now: float, wait_s: float, spans_s: float) -> None:
@@ -66,27 +84,32 @@ class Costs:
         if self._notes is not None:
             self._settle(votes)
         self.budget.age_s = age_s = spans_s - votes[_AGE]
-        if age_s >= PERIOD_S or not self.budget.period_s:
+        if (age_s >= PERIOD_S and self._stepped) or not self.budget.period_s:
             self._end_period(now)
 
     def _end_period(self, now: float) -> None:
         floats, budget = self._floats, self.budget
         totals = floats[mailbox.TOTALS].tolist()
-        _, bulk_s, reports_s, commands_s, frames_s = [new - old for new, old in zip(totals, self._seen, strict=True)]
+        _, bulk_s, reports_s, upkeep_s, commands_s, frames_s = map(operator.sub, totals, self._seen)
         crowding, cores = floats[mailbox.CROWDING] or 1.0, floats[mailbox.CORES] or 1.0
+        price, frames = budget.queries.price.value, budget.frames.unsettled[-1]
+        self._unframed_s += max(self._own_frames_s, frames_s / cores) + reports_s * price
+        if frames:
+            self._frame.take(self._unframed_s / frames)
+            self._unframed_s = 0.0
         self._notes = [
             (self._began_at - now) * self._first,  # one rank's periods add up to the clock; the longest would not
             0.0,
             0.0,
             -(floats[mailbox.WATCHED_UNTIL] > now),
             -(floats[mailbox.GUESS] or _GUESS_LEAST),
-            -self._calls_s * crowding,
+            -self._upkeep.take(self._calls_s * crowding + upkeep_s * price),
             -max(self._own_commands_s, commands_s / cores),
-            -max(self._own_frames_s, frames_s / cores) - reports_s * budget.queries.price.value,
+            -self._frame.value * frames,
             -bulk_s,
         ]
         self._collectives_s, self.collectives = self.collectives * self.collective_s, 0
-        self._seen, self._began_at = totals, now
+        self._seen, self._began_at, self._stepped = totals, now, False
         self._calls_s = self._own_commands_s = self._own_frames_s = 0.0
         budget.next_period()
         if writer := self._writer:
@@ -109,3 +132,5 @@ class Costs:
                 floats[at + control.PRICE] = price
             floats[control.COUNTED_AT], floats[control.STEP_S] = self._began_at, budget.step_s
             floats[control.OVERHEAD] = budget.overhead
+            for at, share in enumerate(budget.shares, control.SHARES):
+                floats[at] = share

@@ -102,9 +102,15 @@ class Steering:
 
     @property
     def looking(self) -> bool:
-        """After `agree`: whether `apply` or `publish` may use the objects now. If not, they needn't be up to date."""
-        ledger = self._ledger
-        return not self._agreed or self._costs.budget.begun or bool(ledger.pending) or ledger.applied != self._shown
+        """After `agree`: whether `apply` or `publish` may use the objects now. If not, they needn't be up to date.
+
+        It is the same on all ranks.
+        """
+        return not self._agreed or self._costs.budget.begun or self._has_commands or self._ledger.applied != self._shown
+
+    @property
+    def _has_commands(self) -> bool:
+        return self._voter.ballot.frontier > self._ledger.applied or bool(self._applier.due)
 
     def mesh(
         self,
@@ -201,16 +207,18 @@ class Steering:
                 if self._closed
                 else f"apply({step}) follows step {self.step}; call it once a step, outside any rollback"
             )
-        self._costs.steps += step - self.step if self._begun else 1
+        self._costs.count_step()
         self.step, self._begun = step, True
         voter = self._voter
         self._counted, self._agreed = self._agreed or voter.vote_alone(step), False
         if voter.any_declared:
             voter.declared = voter.any_declared = False
             compare(self._comm, self._objects.values())
-        if not self._ledger.pending:
+        if not self._has_commands:
             return _NOTHING
         limit = self._costs.budget.commands_affordable(self._costs.collective_s)
+        if not (limit or self._applier.due):
+            return _NOTHING
         return self._apply_batch(min(voter.ballot.frontier, self._ledger.applied + limit), closing=False)
 
     def publish(self, step: int, time: float) -> None:
