@@ -72,6 +72,9 @@ second. Three served 10,000 with a p99 of 8 ms, and their station was at 71%. Th
   draining backlogs were exempt, was past capacity and did refuse.
 - **Stale replies when a gateway is cut off or killed** were all whole-domain layouts and maxima, and came at once. We
   first blamed regions that need no node. They were equal queries, answered from memory at the last step heard of.
+- **Partial replies after a lone gateway's cut had healed:** 8 in one trial, each naming a healthy node. They seem to have
+  used up their six tries as links came back and old reports arrived, and then waited out the grace. Tries now go on
+  during the grace. The case was not reproduced, so this cause is inferred.
 - **A station that can't receive** told its agents so only after silence had run out, and they wait to hear it twice. It
   now starts earlier: 1,017 ms before and 731 after, in one trial each.
 
@@ -79,4 +82,5 @@ second. Three served 10,000 with a p99 of 8 ms, and their station was at 71%. Th
 
 A closed connection was a reference cycle of 20 kB, and the collector ran once in 80 s of a soak with short spells. So
 a gateway held up to 500 dead links, and its heap spread around them. They are now freed at once. What still grows is
-the log's cache, by about 0.3 kB a command up to its bound of 16,384.
+the log's cache, up to its bound of 16,384 commands. In `python -m bench soak --minutes 16 --spell 3` the gateway grew by
+0.8 MB a minute until that was full, at 14 minutes, and then stayed at 85 MB. Two minutes is short evidence of a level.

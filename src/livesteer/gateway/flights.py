@@ -162,6 +162,8 @@ class Flights:
             self._retry(flight)
         elif picture.given_up(now):
             self._finish_in_part(flight, flight.waiters)
+        elif tally.lost and flight.mark != picture.mark:  # a failover uses tries up, on old steps and changing ways
+            self._retry(flight)
 
     def _finish(self, flight: Flight, tally: Tally) -> None:
         try:
