@@ -75,7 +75,7 @@ def test_a_flood_is_held_to_the_budget_whatever_it_really_costs(kind, price, see
     )
     run.steps(400)
     assert 0.5 * BUDGET < run.steps(2000)["added"] < BUDGET
-    assert run.budget.overhead == pytest.approx(0.76 * BUDGET, rel=0.25)
+    assert run.budget.overhead == pytest.approx(0.72 * BUDGET, rel=0.25)
 
 
 def test_light_work_is_never_held_or_made_to_rest():

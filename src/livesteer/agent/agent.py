@@ -96,12 +96,13 @@ class Agent:
     def _rung(self) -> None:
         if self.folder.answer_doorbell():
             self.frames.scan()
+        if self._stall:  # it is probably over, and work must be charged again
+            self._watch_for_stall()
         self._look()
 
     def _tick(self) -> None:
         self.frames.scan()
         self._watch_for_stall()
-        self.meter.stalled = bool(self._stall)
         self._look()
 
     def _look(self) -> None:
@@ -225,6 +226,7 @@ class Agent:
         elif now - self._moved_at > max(_STALL_S, _STALL_STEPS * readers[0].floats[control.STEP_S]):
             states = {_state(reader) for reader in readers}
             self._stall = next(state for state in ("dead", "stopped", "working", "waiting") if state in states)
+        self.meter.stalled = bool(self._stall)
 
     def _details(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
         link = self._uplink.link

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Callable
-from time import perf_counter
+from time import thread_time
 from typing import Any
 
 import numpy as np
@@ -43,7 +43,7 @@ class Answerer:
                 frame.pin(ask.key, min(lease_s, ask.timeout_s))
 
     def answer(self, ask: tree.Ask) -> None:
-        started, frame = perf_counter(), None
+        started, frame = thread_time(), None
         part = tree.Part(ask.id, b"")
         self._parts.append(part)
         self.answered += 1
@@ -71,7 +71,7 @@ class Answerer:
         except Exception as error:
             logger.debug("a view raised", exc_info=True)
             part.error = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]
-        part.cost_s = perf_counter() - started
+        part.cost_s = thread_time() - started
 
     def take_parts(self) -> list[tree.Part]:
         """The answers so far. Any that came from a frame which has since been overwritten is withdrawn."""

@@ -54,7 +54,7 @@ def crowd_settings(processes: int, cores: int) -> dict[str, Any]:
     """Cluster fields for a machine with far more processes than cores, and none for any other.
 
     There a healthy process can wait seconds for a core, which must not be taken for silence. Nor does step time
-    mean anything, so agents are not held to a share of it.
+    mean anything, so agents are charged as if they had cores of their own.
     """
     if processes < max(CROWD_PROCESSES_MIN, CROWD_PER_CORE_MIN * cores):
         return {}

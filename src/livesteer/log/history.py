@@ -15,7 +15,7 @@ from livesteer.log.store import Store
 from livesteer.model.entries import BACKLOG_MAX, Entry, Outcome, genesis
 from livesteer.model.errors import BadRequest
 
-CACHED_MAX = 4 * BACKLOG_MAX
+CACHED_MAX = BACKLOG_MAX
 CACHED_BYTES_MAX = 16 << 20
 MARKS_MAX = 256
 SCAN_RECORDS = 128  # bisection stops this near: one read of many records costs little more than a read of one

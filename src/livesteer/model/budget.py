@@ -22,7 +22,7 @@ from livesteer.model.audit import Baseline, Price
 
 PERIOD_S = 0.04
 KINDS = ("upkeep", "commands", "frames", "bulk", "queries")
-_AIM = 0.76  # of the budget; the rest is slack for what nothing measures, such as an idle agent's network traffic
+_AIM = 0.72  # of the budget; the rest is slack for what nothing measures, such as an idle agent's network traffic
 _LEFT_LEAST = 0.5  # of that, for the accounts, if steps are so short that upkeep alone takes more
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 _SMOOTHING_S, _LONGEST_PERIODS = 3.0, 3
@@ -92,7 +92,7 @@ class Priced(Account):
 class Budget:
     def __init__(self, budget: float) -> None:
         self.budget = budget
-        self.commands, self.frames = Counted(3, 0.7, 1e-3), Counted(5, 0.35, 0.0)
+        self.commands, self.frames = Counted(6, 0.7, 1e-3), Counted(5, 0.35, 0.0)
         self.bulk, self.queries = Priced(2, 0.6, 1), Priced(3, 1.0, 2)
         self.step_s = self.period_s = self.overhead = 0.0
         self.age_s = 0.0  # of the present period
