@@ -68,6 +68,6 @@ budget = click.option(
 shared_cores = click.option(
     "--shared-cores/--own-cores",
     default=None,
-    help="Whether agents take CPU from ranks, and so are held to the budget. By default this is worked out.",
+    help="Whether agents take CPU from ranks, and so are charged in full. By default this is worked out.",
 )
 shm_dir = click.option("--shm-dir", type=FOLDER, default="/dev/shm", help="Each node's shared memory.")
