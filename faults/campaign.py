@@ -26,6 +26,10 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "singly-tree": (3, partial(scenarios.singly, roles=("gateway", "station", "agent")), 1),
     "storm": (3, partial(scenarios.storm, faults=140), 3),
     "storm-lone": (1, partial(scenarios.storm, faults=140), 3),
+    "rush": (3, partial(scenarios.storm, faults=40), 1),
+    "rush-lone": (1, partial(scenarios.storm, faults=40), 1),
+    "rush-resumes": (3, partial(scenarios.resumes, rounds=2), 1),
+    "arrays": (3, partial(scenarios.storm, faults=40), 1),
     "repairs": (3, scenarios.interrupted_repairs, 1),
     "singly-lone": (1, partial(scenarios.singly, roles=("gateway",)), 1),
     "resumes": (3, scenarios.resumes, 1),
@@ -33,6 +37,7 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "resumes-stormy": (3, partial(scenarios.resumes, rounds=3, faults=20), 1),
     "paused": (3, scenarios.paused_node, 1),
     "blackout": (3, scenarios.blackout, 1),
+    "standstill": (3, scenarios.standstill, 1),
     "resume-on-old-log": (1, scenarios.resume_on_old_log, 1),
     "end-gateways-frozen": (3, partial(scenarios.ending, kind="freeze", role="gateway"), 1),
     "end-gateway-down": (1, partial(scenarios.ending, kind="down", role="gateway"), 1),
@@ -43,6 +48,9 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "minutes": (3, partial(scenarios.minutes, roles=("gateway", "station")), 0),
     "calm": (3, partial(scenarios.minutes, roles=(), length_s=15.0), 0),
 }
+
+# How some trials' load differs from the usual.
+CROWDS = {name: {"stormers": 4} for name in TRIALS if name.startswith("rush")} | {"arrays": {"scattered_side": 700}}
 
 
 class Result(Struct):
@@ -68,9 +76,12 @@ def run_trial(name: str, scenario: Scenario, setting: Setting, folder: Path) -> 
     else:
         counts = Counter({"faults": len(trial.faults), "replies replayed": verdict.replayed})
         counts["whole replies that no log can vouch for"] = verdict.unvouched
-        counts.update(f"queries {read.status}" for read in trial.reads)
+        counts.update(f"queries {read.status}" for read in trial.reads if not read.gathered)
         counts["of the queries, updates of a subscription"] = sum(read.watched for read in trial.reads)
         counts.update(f"commands {sent.status}" for sent in trial.sent)
+        counts["of the commands, refused as overloaded"] = sum(sent.code == "overloaded" for sent in trial.sent)
+        batches = Counter(entry.step for entry in trial.history if entry.status == "applied")
+        counts["of the commands, applied ten or more to a step"] = sum(n for n in batches.values() if n >= 10)
         result.violations, result.counts = verdict.violations, dict(counts) | recovery.commands_met(trial)
         result.costs, result.timings = list(recovery.costs(trial, steps, setting.gateways)), trial.timings
         result.timings |= recovery.spans(trial, steps)

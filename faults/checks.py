@@ -55,6 +55,8 @@ def logged_once(trial: Trial) -> Iterator[str]:
             yield f"{_name(sent)} was {sent.status} with index {sent.index}, and the log has it at {found}"
         if sent.code == "bad_request" and (sent.acked or "run has ended" not in sent.error):
             yield f"{_name(sent)} is valid and {sent.status}, yet got BadRequest: {sent.error}"
+        if sent.flaw:
+            yield f"{_name(sent)} is {sent.status}, and {sent.flaw}"
     for entries in places.values():
         yield f"no client sent entry {entries[0].index}"
 
@@ -119,7 +121,7 @@ def never_backwards(trial: Trial) -> Iterator[str]:
 def honest_gaps(trial: Trial) -> Iterator[str]:
     """An incomplete reply names real ranks on their real nodes. No fault is blamed on the request."""
     for read in trial.reads:
-        if read.status not in ("ok", "gathered", "incomplete", "unavailable", "overloaded"):
+        if read.status not in ("ok", "gathered", "streamed", "incomplete", "unavailable", "overloaded"):
             yield f"{_describe(read)} is valid, yet got {read.status}: {read.error}"
         elif read.flaw:
             yield f"{_describe(read)} is {read.status}, and {read.flaw}"

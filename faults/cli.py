@@ -16,7 +16,7 @@ from statistics import median
 import click
 import msgspec
 
-from faults.campaign import TRIALS, Result, run_trial
+from faults.campaign import CROWDS, TRIALS, Result, run_trial
 from faults.clients import Crowd
 from faults.recovery import Cost
 from faults.stage import Setting
@@ -63,7 +63,8 @@ def _report(results: list[Result]) -> None:
 @click.option("--lanes", type=click.IntRange(1), default=4, show_default=True, help="Clusters side by side.")
 @click.option("--rate", type=click.FloatRange(1), help="Queries a second in each lane. Default: 400, or 2,000 at peak.")
 @click.option("--peak", is_flag=True, help="Peak load, from 200 clients. Use one lane.")
-@click.option("--shared-cores", is_flag=True, help="Hold agents to the budget, so that faults meet its refusals.")
+@click.option("--shared-cores", is_flag=True, help="Charge agents' time in full, so that faults meet refusals.")
+@click.option("--budget", type=click.FloatRange(0, 1, min_open=True), default=Setting.budget, show_default=True)
 @click.option("--out", type=click.Path(path_type=Path), help="A new folder for records and logs. Default: temporary.")
 def main(
     names: tuple[str, ...],
@@ -72,6 +73,7 @@ def main(
     rate: float | None,
     peak: bool,
     shared_cores: bool,
+    budget: float,
     out: Path | None,
 ) -> None:
     """Inject seeded faults into local clusters under load, and check every reply and command.
@@ -91,7 +93,8 @@ def main(
     def play(name: str, seed: int) -> Result:
         gateways, scenario, _ = TRIALS[name]
         crowd = Crowd(seed, rate or 2000.0, 200, processes=6) if peak else Crowd(seed, rate or 400.0)
-        setting = Setting(crowd, gateways, core=free.get(), shared_cores=shared_cores)
+        crowd = msgspec.structs.replace(crowd, **CROWDS.get(name, {}))
+        setting = Setting(crowd, gateways, core=free.get(), shared_cores=shared_cores, budget=budget)
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
             result = process.submit(run_trial, name, scenario, setting, folder / f"{name}-{seed}").result()
         free.put(setting.core)

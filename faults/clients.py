@@ -2,8 +2,9 @@
 
 Most clients send the benchmark's standard load, half of them about witness fields. A few more are writers. They
 pipeline commands, some with deadlines so short that any fault leaves them in doubt; they settle or withdraw those,
-and read back what they wrote. So every fault meets commands at each stage of their way. The last client gathers a
-field, scatters arrays that are too large for the log, and keeps a subscription.
+and read back what they wrote. So every fault meets commands at each stage of their way. Stormers, if there are any,
+are writers that send more than can apply. The last client gathers fields, reads a stream slowly, scatters arrays that
+are too large for the log, and keeps a subscription.
 """
 
 from __future__ import annotations
@@ -14,7 +15,7 @@ import math
 import sys
 import time
 from collections.abc import Awaitable, Coroutine
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -26,19 +27,23 @@ from msgspec import Struct
 
 import livesteer
 import livesteer.aio
-from bench.answers import Patches, compact, digest, patch_keys
+from bench.answers import compact, digest
 from bench.load import ask, send
-from bench.promises import tiling
-from bench.record import Asked
 from bench.workload import Grid, Load, Order, Question, Schedule
+from faults import gathers
 from faults.record import Read, Sent
 
 ROUND_S = 2.0  # of schedule made at a time
 QUERY_S = 4.0
 PATIENT_S = 90.0
 WRITER_DEADLINES_S = (0.1, 0.4, PATIENT_S, PATIENT_S)
+STORMER_DEADLINES_S = (0.1, 0.4, 1.0, 3.0)
 WITHDRAWN_SHARE = 0.3
-SCATTERED_SHAPE = (150, 150)
+READ_BACK_RATE = 8.0  # a second, by each stormer
+GATHERED_FIELDS = ("age", "inflow", "age", "level")
+ALMOST_ALL = (1e-7, 2e-7, 1 - 3e-7, 1 - 5e-7)  # of the domain, so that no sample falls on a cell's edge
+GATHERED_SAMPLES = (200, 300)
+STREAM_CHUNK_BYTES, STREAM_PAUSE_S = 32 << 10, 0.08
 WATCHED_EVERY = 8
 
 
@@ -50,18 +55,24 @@ class Crowd(Struct, frozen=True):
     writers: int = 4
     writer_rate: float = 8.0  # commands a second from each
     processes: int = 2
+    stormers: int = 0
+    stormer_rate: float = 250.0
+    scattered_side: int = 150  # of a square array
 
 
 class Client:
+    _deadlines_s: tuple[float, ...] = WRITER_DEADLINES_S
+
     def __init__(self, crowd: Crowd, number: int, run: Any) -> None:
         self.reads: list[Read] = []
         self.sent: list[Sent] = []
         self._number, self._run, self._writes = number, run, number >= crowd.clients
+        self._crowd = crowd
         self._random = Random(f"{crowd.seed} {number}")
         self._tasks: set[asyncio.Task[None]] = set()
         load = Load(crowd.seed, ROUND_S, 0.0, crowd.rate, crowd.clients, crowd.command_rate, witness=number % 2 == 1)
         if self._writes:
-            load = Load(crowd.seed, ROUND_S, 0.0, 0.0, 1, crowd.writer_rate, "storm")
+            load = Load(crowd.seed, ROUND_S, 0.0, 0.0, 1, self._command_rate(), "storm")
         spec = run["water"].spec
         self._grid = Grid(tuple(spec.domain), tuple(spec.cells))
         self._schedule = Schedule(load, self._grid, number)
@@ -80,6 +91,12 @@ class Client:
             await asyncio.gather(*self._tasks)
         await self._run.close()
 
+    def _command_rate(self) -> float:
+        return self._crowd.writer_rate
+
+    def _reads_back(self) -> bool:
+        return self._writes
+
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         """A task that raises is kept, so that `finish` raises too."""
         task = asyncio.create_task(work)
@@ -95,8 +112,7 @@ class Client:
             reply = await asking
         except livesteer.SteeringError as error:
             read.status, read.error, reply = error.code, str(error)[:300], getattr(error, "reply", None)
-            if isinstance(error, livesteer.Overloaded) and not 0 < error.retry_after < math.inf:
-                read.flaw = f"it says to retry after {error.retry_after}"
+            read.flaw = flaw_in_refusal(error)
         read.done = time.time()
         self.reads.append(read)
         if reply is not None:
@@ -109,7 +125,7 @@ class Client:
     async def _order(self, order: Order, due: float) -> None:
         sent = Sent(self._number, len(self.sent) + 1, order, due)
         self.sent.append(sent)
-        deadline_s = self._random.choice(WRITER_DEADLINES_S) if self._writes else PATIENT_S
+        deadline_s = self._random.choice(self._deadlines_s) if self._writes else PATIENT_S
         try:
             ticket = await self._until_logged(sent, deadline_s)
             if ticket is None:
@@ -118,12 +134,12 @@ class Client:
             sent.acked, sent.status, sent.index = time.time(), "acked", ticket.index
             outcome = await ticket.wait(timeout=PATIENT_S)
         except livesteer.SteeringError as error:
-            sent.code, sent.error = error.code, str(error)[:300]
+            sent.code, sent.error, sent.flaw = error.code, str(error)[:300], flaw_in_refusal(error)
             if sent.acked is None and error.ticket is None:
                 sent.status = "refused"
             return
         sent.confirmed, sent.status, sent.step = time.time(), outcome.status, outcome.step
-        if self._writes:
+        if self._reads_back():
             await self._ask(Question("window", "inflow", inset(order), (7, 11)), time.time())
 
     def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
@@ -143,9 +159,49 @@ class Client:
         return ticket
 
 
+class Stormer(Client):
+    _deadlines_s = STORMER_DEADLINES_S
+
+    def _command_rate(self) -> float:
+        return self._crowd.stormer_rate
+
+    def _reads_back(self) -> bool:
+        return self._random.random() < READ_BACK_RATE / self._crowd.stormer_rate
+
+    async def _order(self, order: Order, due: float) -> None:
+        """So many random marks would now and then repeat, so the fraction is the command's own."""
+        mark = math.floor(order.mark) + (len(self.sent) << 10 | self._number) / 2**30
+        await super()._order(Order(order.kind, order.box, mark), due)
+
+
 class BulkClient(Client):
     async def keep_sending(self) -> None:
-        await asyncio.gather(self._keep_moving(), self._keep_watching())
+        await asyncio.gather(self._keep_moving(), self._keep_watching(), self._keep_streaming())
+
+    async def _keep_streaming(self) -> None:
+        while True:
+            await asyncio.sleep(ROUND_S)
+            read = Read(self._number, Question("gather", "age", self._grid.domain), time.time(), time.time())
+            try:
+                read.status, read.flaw = "streamed", await self._stream_slowly()
+            except livesteer.SteeringError as error:
+                read.status, read.error, read.flaw = error.code, str(error)[:300], flaw_in_refusal(error)
+            read.done = time.time()
+            self.reads.append(read)
+
+    async def _stream_slowly(self) -> str:
+        """Sockets hold the ranks' own pages, while the ranks go on for many steps."""
+        chunks = []
+        options = {"timeout": QUERY_S, "progress": False, "chunk_bytes": STREAM_CHUNK_BYTES, "streams": 1}
+        async with aclosing(self._run["water"].stream("age", **options)) as stream:
+            async for chunk in stream:
+                chunks.append((chunk.step, chunk.patches.copy(), chunk.value.copy()))
+                await asyncio.sleep(STREAM_PAUSE_S)
+        steps, patches, ages = zip(*chunks, strict=True)
+        if len(set(steps)) > 1:
+            return f"its chunks name steps {sorted(set(steps))}"
+        mixed = gathers.flaw_in_ages(np.concatenate(ages), steps[0])
+        return mixed or gathers.flaw_in_cover(self._grid, np.concatenate(patches))
 
     async def _keep_watching(self) -> None:
         box = self._grid.box([0.1 + 1e-7, 0.2 + 2e-7, 0.9 - 3e-7, 0.8 - 5e-7])
@@ -164,29 +220,37 @@ class BulkClient(Client):
         while True:
             box = self._grid.box([self._random.uniform(0.1, 0.3), 0.4, 0.5, 0.6])
             self._spawn(self._order(Order("scatter", box, box[0]), time.time()))
-            for _ in range(3):
-                self._spawn(self._gather())
-                await asyncio.sleep(ROUND_S / 3)
+            for field in GATHERED_FIELDS:
+                self._spawn(self._gather(field))
+                await asyncio.sleep(ROUND_S / len(GATHERED_FIELDS))
 
     def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
-        values = np.random.default_rng(self._random.getrandbits(64)).uniform(-0.1, 0.1, SCATTERED_SHAPE)
+        shape = (self._crowd.scattered_side,) * 2
+        values = np.random.default_rng(self._random.getrandbits(64)).uniform(-0.1, 0.1, shape)
         return self._run["water"].scatter("u", values, region=order.box, timeout=max(deadline_s, QUERY_S))
 
-    async def _gather(self) -> None:
-        read = Read(self._number, Question("gather", "age", self._grid.domain), time.time(), time.time())
+    async def _gather(self, field: str) -> None:
+        read = Read(self._number, Question("gather", field, self._grid.domain), time.time(), time.time())
         self.reads.append(read)
         try:
-            got = await self._run["water"].gather("age", timeout=QUERY_S, progress=False)
+            got = await self._run["water"].gather(field, timeout=QUERY_S, progress=False)
         except livesteer.SteeringError as error:
-            read.status, read.error = error.code, str(error)[:300]
-        else:
-            read.status, read.attempt, read.step, read.index = "gathered", got.attempt, got.step, got.index
-            level, lo, hi = (got.patches[column] for column in ("level", "lo", "hi"))
-            layout = Patches(len(level), patch_keys(level, lo, hi).tobytes(), b"")
-            whole = Asked(0, Question("layout", "", self._grid.domain, (len(level),), True), 0, 0, answer=layout)
-            mixed = (got.value != got.step).any() and f"its cells come from steps {np.unique(got.value).tolist()}"
-            read.flaw = mixed or tiling(self._grid, whole) or ""
-        read.done = time.time()
+            read.status, read.error, read.flaw = error.code, str(error)[:300], flaw_in_refusal(error)
+            read.done = time.time()
+            return
+        read.done, read.status = time.time(), "gathered"
+        read.attempt, read.step, read.index = got.attempt, got.step, got.index
+        mixed = field == "age" and gathers.flaw_in_ages(got.value, got.step)
+        read.flaw = mixed or gathers.flaw_in_cover(self._grid, got.patches)
+        question = Question("window", field, self._grid.box(ALMOST_ALL), GATHERED_SAMPLES)
+        sampled = {"question": question, "status": "ok", "answer": gathers.window_of(got, question), "gathered": True}
+        self.reads.append(msgspec.structs.replace(read, **sampled))
+
+
+def flaw_in_refusal(error: livesteer.SteeringError) -> str:
+    if isinstance(error, livesteer.Overloaded) and not 0 < error.retry_after < math.inf:
+        return f"it says to retry after {error.retry_after}"
+    return ""
 
 
 def inset(order: Order) -> tuple[float, float, float, float]:
@@ -210,10 +274,10 @@ def flaw_in_part(question: Question, reply: Any) -> str:
 
 
 async def serve(connection: Path, crowd: Crowd, part: int, out: Path) -> None:
-    last, clients = crowd.clients + crowd.writers, []
-    for number in range(part, last + 1, crowd.processes):
+    kinds, clients = [Client] * (crowd.clients + crowd.writers) + [Stormer] * crowd.stormers + [BulkClient], []
+    for number in range(part, len(kinds), crowd.processes):
         run = await livesteer.aio.connect(connection, timeout=PATIENT_S)
-        clients.append((BulkClient if number == last else Client)(crowd, number, run))
+        clients.append(kinds[number](crowd, number, run))
     digest([0.0])  # makes its table now
     gc.freeze()
     print("ready", flush=True)

@@ -10,17 +10,19 @@ from livesteer.wire.api import Gap
 
 
 class Read(Asked, tag="read"):
-    """A query. Its status is "ok", "gathered", "incomplete" or an error's code."""
+    """A query. Its status is "ok", "gathered", "streamed", "incomplete" or an error's code."""
 
     missing: list[Gap] = []  # noqa: RUF012
     flaw: str = ""  # what is wrong with a refusal, or with the pieces of a gather or an incomplete reply
     watched: bool = False  # an update of a subscription, which waits for its step
+    gathered: bool = False  # never asked: the answer was sampled from a gather
 
 
 class Sent(Ordered, tag="sent"):
     """A command. Its status is "refused" if the client was told that it will never apply."""
 
     code: str = ""  # of the error that ended the wait
+    flaw: str = ""  # what is wrong with a refusal
     doubted: bool = False  # its deadline passed with its fate open, and its ticket was asked later
 
 

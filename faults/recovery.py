@@ -42,7 +42,7 @@ def _longest(fault: Fault, requests: list[tuple[float, float, bool]]) -> float:
 
 def _queries(trial: Trial, steps: Steps) -> list[tuple[float, float, bool]]:
     """Gathers, subscriptions and large arrays are checked, but are no part of the standard load, and are not timed."""
-    reads = [it for it in trial.reads if it.question.kind != "gather" and not it.watched]
+    reads = [it for it in trial.reads if it.question.kind != "gather" and not (it.watched or it.gathered)]
     return [(it.due, it.done, it.status == "ok" and not steps.stale(it.step, it.sent)) for it in reads]
 
 

@@ -131,6 +131,24 @@ def blackout(stage: Stage) -> None:
             time.sleep(1.0)
 
 
+def standstill(stage: Stage, steps: int = 200) -> None:
+    """Every process of one role freezes, and then all of steering. None thaws before the ranks have made `steps`."""
+    roles = [role for role in _roles(stage) if role != "leader"]
+
+    def step() -> int:
+        return int(Steps.read(stage.folder / "steps").step[-1])
+
+    for frozen in (*([role] for role in roles), roles):
+        with ExitStack() as stack:
+            for role in frozen:
+                for name in stage.cluster.names(role):
+                    stack.enter_context(inflicted(stage, "freeze", role, name))
+            goal, stuck = step() + steps, f"the ranks wait while every {' and '.join(frozen)} is frozen"
+            stage.wait(lambda goal=goal, stuck=stuck: None if step() >= goal else stuck)
+        stage.wait(stage.ailment)
+        time.sleep(CALM_S)
+
+
 def interrupted_repairs(stage: Stage, rounds: int = 4) -> None:
     """All members of the log are killed, and again while the first of them is joining the one that restarted it."""
     names = stage.cluster.names("log")

@@ -45,6 +45,7 @@ class Setting:
     work: float = 10.0
     core: int | None = None  # that all ranks share
     shared_cores: bool = False  # the budget then turns much of the load away from so small a run
+    budget: float = LocalCluster.budget
 
     @property
     def problem(self) -> dict[str, Any]:
@@ -201,6 +202,7 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -
             gateways=setting.gateways,
             saltmarsh=["--witness", *(word for name, value in options.items() for word in (flag(name), str(value)))],
             pins=Pins(ranks=[] if setting.core is None else [setting.core]),
+            budget=setting.budget,
             settings={"shared_cores": setting.shared_cores},
             route=network.route,
         )

@@ -1,8 +1,10 @@
 """A short seeded batch of the fault harness under a light load, and proof that its checks can fail."""
 
 import copy
+from collections import Counter
 from functools import partial
 
+import msgspec
 import pytest
 
 from faults import checks, scenarios
@@ -25,6 +27,18 @@ def play(folder, setting, scenario):
 @pytest.mark.parametrize(("seed", "gateways"), [(1, 3), (2, 1)])
 def test_overlapping_faults_break_no_promise(tmp_path, seed, gateways):
     assert len(play(tmp_path, light(seed, gateways), partial(scenarios.storm, faults=25)).faults) >= 25
+
+
+def test_a_storm_of_writes_under_faults_applies_only_what_was_acked_and_in_order(tmp_path):
+    crowd = msgspec.structs.replace(light(9, 1).crowd, stormers=2)
+    trial = play(tmp_path, Setting(crowd, 1, work=1.0), partial(scenarios.storm, faults=10))
+    stormed = [sent for sent in trial.sent if sent.client in (6, 7)]
+    assert {"applied", "refused"} <= {sent.status for sent in stormed}
+    assert max(Counter(sent.step for sent in stormed if sent.status == "applied").values()) > 1
+
+
+def test_the_ranks_go_on_while_all_of_steering_is_frozen(tmp_path):
+    assert play(tmp_path, light(10, 1), partial(scenarios.standstill, steps=50)).faults
 
 
 def test_a_lone_gateway_with_an_old_empty_or_full_disk_never_forks(tmp_path):
@@ -70,6 +84,10 @@ def test_the_checks_catch_planted_violations(tmp_path):
     def swap(trial, writes, reads):
         writes[0].number, writes[1].number = writes[1].number, writes[0].number
 
+    def swap_gathers(trial, writes, reads):
+        first, second = [read for read in trial.reads if read.gathered][:2]
+        first.answer = second.answer
+
     def everything(trial):
         return checks.check(trial, setting).violations
 
@@ -82,4 +100,5 @@ def test_the_checks_catch_planted_violations(tmp_path):
     assert "was confirmed" in caught(checks.never_backwards, lambda trial, w, r: setattr(r[-1], "index", 0))
     assert "went backwards" in caught(checks.never_backwards, lambda trial, w, r: setattr(r[-1], "attempt", 0))
     assert "samples differ" in caught(everything, lambda trial, w, r: setattr(r[-1], "answer", r[0].answer))
+    assert "samples differ" in caught(everything, swap_gathers)
     assert "its replay" in caught(everything, lambda trial, w, r: setattr(trial.attempts[0], "steps", r[0].step))
