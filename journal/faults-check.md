@@ -123,3 +123,24 @@ measures the 5% budget on real machines.
 At ffee693, which charges an agent's time in full, a model that had written none of the code ran the campaign (seed
 625373382, 1,087 faults in 21 trials) and 3,000 simulator seeds (17,370 faults) once each, and neither found a violation.
 Neither run measures the 5% budget on real machines.
+
+## The fourth check
+
+At 91b6dca the budget, admission, the way into the log and gathers had all been rewritten. A model that had written none of
+it found five things that the manual promised and the campaign never tried, and added them: storms of writes that the
+turnstile refuses and the ranks batch, gathers' cells against the replay, a slow stream of lent pages, arrays of 4 MB,
+and steps while all of steering is frozen. All held. Each run below was made once.
+
+| Run | Result |
+|---|---|
+| The campaign, seed 26924 | 1,253 faults, 307,444 replayed replies, 28,288 commands applied and 34,196 refused as overloaded. **One violation** |
+| 5,000 simulator seeds from 95500 | 28,691 faults. **Two failed**, 98189 and 99316 |
+| `targets --seed 500`, on the default budget | No violation, but 36% of 400 queries a second were refused: none for 20 s on end, then half to three quarters |
+
+**A gap named the region that its node had held 10 s earlier** (`paused --seed 26941`). The node had left one station at
+the start, and then froze under the other. Once that one dropped it, both listed it as lost, and the tie went to the older
+record. 686 replies named 0 to 8,062 by 0 to 6,000 m, while the replay has the node across the whole domain. Their node
+and ranks were right.
+
+In both simulator seeds a slow node had started shedding among three light clients. The first query after healing was then
+refused in the client's own process, since it came before the last refusal's time to retry.
