@@ -68,3 +68,22 @@ def test_relaying_for_a_dead_agent_stays_within_the_budget(boot):
         world.run(0.01)
     assert (world.now - began) / (world.job.step - step) < bare_s * (1 + world.cluster.budget)
     assert user.call(lambda run: ticket.wait(1)).status == "applied"
+
+
+@pytest.mark.parametrize("node", [0, 2])  # one from each station, since their order once broke the tie
+def test_a_gap_has_the_region_of_the_nodes_last_station_and_not_of_one_that_it_left(boot, node):
+    world = boot(unevenness=0)
+    user, job, home = world.user("ann").ready(), world.job, f"station{node // 2}"
+    world.run(1)
+    heal = world.cut(f"node{node}", home)
+    world.run(5)
+    for rank in job.ranks:
+        world.freeze(f"rank{rank.rank}")
+    world.run(0.5)
+    world.kill(f"agent{node}")
+    heal()
+    world.run(0.5)
+    reply = answered(world, user.ask()).reply
+    held = [patch for patch, owner in enumerate(job.owners(reply.step)) if job.nodes[owner] == f"node{node}"]
+    (gap,) = reply.missing
+    assert gap.region[::2] == pytest.approx((min(held), max(held) + 1), abs=0.2)

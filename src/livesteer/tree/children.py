@@ -61,7 +61,12 @@ class Child:
         covers = {}
         if self.holdings and len(self.roster.members) == 1:
             covers = {key: bits.pack(cover) for key, cover in self.holdings[self.newest].covers.items()}
-        return [replace(it, state=state, covers=it.covers or covers) for it in self.roster.members]
+        return [
+            replace(it, state=state, covers=covers, serial=self.newest)
+            if it.state == "ok"
+            else replace(it, state=state)
+            for it in self.roster.members
+        ]
 
 
 class Owner(Protocol):
@@ -104,12 +109,10 @@ class Children:
             link.close()
 
     def members(self) -> list[tree.Member]:
-        """Every node of this attempt that has been heard of. One that has moved is listed where it is best off."""
+        """Every node of this attempt that has been heard of. One that has moved is listed as it was last heard."""
         found = dict(self.lost)
         for child in self.current:
-            for member in child.members("silent" if child.silent else "ok"):
-                if member.node not in found or _health(member) >= _health(found[member.node]):
-                    found[member.node] = member
+            _keep_latest(found, child.members("silent" if child.silent else "ok"))
         return list(found.values())
 
     def objects(self) -> list[bytes]:
@@ -211,7 +214,7 @@ class Children:
         del self.by_name[child.name]
         if child in self.current:
             logger.info("lost %s", child.name)
-            self.lost.update((member.node, member) for member in child.members("lost"))
+            _keep_latest(self.lost, child.members("lost"))
         self._sort(child)
 
     def _sort(self, changed: Child) -> None:
@@ -236,5 +239,11 @@ class Children:
                 link.close()
 
 
-def _health(member: tree.Member) -> int:
-    return ("lost", "silent", "ok").index(member.state)
+def _keep_latest(found: dict[str, tree.Member], members: list[tree.Member]) -> None:
+    """A station that a node has left goes on listing it, with the region that it held then."""
+    for member in members:
+        found[member.node] = max(member, found.get(member.node, member), key=_recency)
+
+
+def _recency(member: tree.Member) -> tuple[bool, int, bool]:
+    return member.state == "ok", member.serial, member.state == "silent"
