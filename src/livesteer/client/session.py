@@ -3,8 +3,8 @@
 Everything here runs on one event loop, and uses only that loop's clock, `wire.link.dial` and the `random` that it
 is given. One timer serves all deadlines, and runs only while something is unanswered.
 
-A program that goes on asking after a refusal, without waiting as it was told to, has its queries refused here until
-then. So a flood costs the gateway a few refusals a second, and not one for each query.
+A program that floods on after a refusal, without waiting as it was told to, has its queries refused here until then.
+So a flood costs the gateway a few refusals a second, and not one for each query.
 """
 
 from __future__ import annotations
@@ -26,6 +26,7 @@ TICK_S = 0.05
 MARGIN_S = 0.1  # a gateway is asked to answer this much before the deadline, so that what it has arrives in time
 OVERDUE_S_MIN = 1.0
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
+FLOOD_S = 0.02  # for three queries. A slower client is always heard by a gateway, which may have room again
 CALLS_MAX = 16384
 HOLD_S_MAX = 0.25  # after which the gateway is asked again, whatever it said
 
@@ -73,6 +74,7 @@ class Session:
         self._calls: dict[int, Call] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._ticked_at = 0.0
+        self._asked_at = (-FLOOD_S, -FLOOD_S)  # of the last two queries
         self._refusal = ""  # the latest of a query
         self._retry_at = self._held_until = self._heedless_until = float("-inf")
 
@@ -94,9 +96,12 @@ class Session:
         if len(self._calls) >= CALLS_MAX:
             raise Overloaded(f"this client already has {CALLS_MAX} requests unanswered; wait for some of them")
         now, id, future = self.loop.time(), next(self.ids), self.loop.create_future()
+        flooding = False
+        if type(message) is api.Query:
+            flooding, self._asked_at = now < self._asked_at[0] + FLOOD_S, (self._asked_at[1], now)
         if now < self._retry_at and type(message) is api.Query:
             self._heedless_until = self._retry_at + HOLD_S_MAX
-            if now < self._held_until:
+            if flooding and now < self._held_until:
                 error = Overloaded(
                     f"not sent, since the last refusal still holds: {self._refusal}", self._retry_at - now
                 )
