@@ -16,7 +16,7 @@ import numpy as np
 from bench.answers import Extreme, Patches, Samples, digest, patch_boxes
 from bench.oracle import inside
 from bench.record import Asked, Logged, Ordered, Record
-from bench.workload import Grid, Lattice, Question, sample_points
+from bench.workload import Grid, Lattice, Order, Question, sample_points
 
 
 def describe(asked: Asked) -> str:
@@ -34,12 +34,22 @@ def _numbers(value: Any) -> Iterator[float]:
 
 
 def entries_of(record: Record) -> list[tuple[Ordered, list[Logged]]]:
-    """Each command that was sent, with the entries of the log that bear its mark."""
+    """Each command that was sent, with the entries of the log that bear its mark.
+
+    In a storm two commands can draw the same mark, so a write's entry must have its box too.
+    """
     by_mark = defaultdict(list)
     for entry in record.logged:
         for number in set(_numbers(entry.args)):
             by_mark[number].append(entry)
-    return [(ordered, by_mark.get(ordered.order.mark, [])) for ordered in record.ordered]
+    return [
+        (ordered, [entry for entry in by_mark.get(ordered.order.mark, []) if _has_box(entry, ordered.order)])
+        for ordered in record.ordered
+    ]
+
+
+def _has_box(entry: Logged, order: Order) -> bool:
+    return order.kind not in ("add", "set") or set(order.box) <= set(_numbers(entry.args))
 
 
 def exactly_once(record: Record) -> Iterator[str]:
