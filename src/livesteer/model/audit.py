@@ -90,6 +90,6 @@ class Price:
         if self._on_work_s <= 0 or self._trials < _TRIALS_MIN:
             return 0.0, doubt
         measured, error = self._on_time_s / self._on_work_s, math.sqrt(self._noise) / self._on_work_s
-        doubt = max(doubt, measured - 2 * error)  # a first guess can be far too low
+        doubt = max(doubt, measured - 3 * error)  # a first guess can be far too low
         trust = doubt * doubt / (doubt * doubt + error * error)
         return trust * measured, error * math.sqrt(trust)
