@@ -113,3 +113,9 @@ def test_every_kind_of_work_gets_a_share_when_all_want_everything():
 def test_costly_frames_get_what_nothing_else_wants():
     done = Run(frame_s=0.01).steps(1000)
     assert 0.6 * BUDGET < done["added"] < BUDGET
+
+
+def test_from_the_start_no_frame_is_lost_to_the_savings_of_idle_accounts():
+    done = Run(queries=0.01, frame_s=0.002).steps(100)
+    assert (done["frames"], done["rests"]) == (100, 0)
+    assert done["queries_s"] == pytest.approx(0.01 * STEP_S * 100)

@@ -97,7 +97,8 @@ class Budget:
         self.step_s = self.period_s = self.overhead = 0.0
         self.age_s = 0.0  # of the present period
         self._accounts = (self.commands, self.frames, self.bulk, self.queries)
-        self.queries.credit_s = _AIM * budget * burst_s(0.0)  # an agent's first answers fault their pages in
+        for account in (self.frames, self.queries):  # the first frames and answers fault their pages in
+            account.credit_s = account.bursts * _AIM * budget * burst_s(0.0)
         self._baseline = Baseline()
         self._began_s = self._recent_s = self._upkeep = 0.0
         self._settled = 0
@@ -187,19 +188,30 @@ class Budget:
         self._upkeep += gain * (upkeep_s / elapsed_s - self._upkeep)
         left, spending, weights = max(aim - self._upkeep, _LEFT_LEAST * aim), 0.0, 0.0
         for account, cost_s in zip(self._accounts, costs, strict=True):
-            account.credit_s -= cost_s
             account.full_s = account.bursts * aim * burst
+            account.credit_s = min(account.credit_s - cost_s, account.full_s)
             account.spending += gain * (cost_s / elapsed_s - account.spending)
             account.short += gain * ((account.credit_s < _SHORT_CREDIT * account.full_s) - account.short)
             spending, weights = spending + account.spending, weights + account.weight
         self.overhead = (spent := self._upkeep + spending) / max(1 - spent, 0.01)
-        income_s, unpaid = left * elapsed_s, weights
-        for account in sorted(self._accounts, key=_room):
-            paid_s = min(income_s * account.weight / unpaid, account.full_s - account.credit_s)
-            account.credit_s += paid_s
-            income_s, unpaid = income_s - max(paid_s, 0.0), unpaid - account.weight
+        for account in self._accounts:
             account.income = max(left * account.weight / weights, left - spending + account.spending)
+        needs_s = [
+            cost_s + max(-it.credit_s, 0.0) + it.spending * elapsed_s
+            for it, cost_s in zip(self._accounts, costs, strict=True)
+        ]
+        # Savings come second, or an idle account's would be taken from one that is in use.
+        if income_s := self._share_out(left * elapsed_s, weights, needs_s):
+            self._share_out(income_s, weights, [income_s] * len(needs_s))
 
-
-def _room(account: Account) -> float:
-    return (account.full_s - account.credit_s) / account.weight
+    def _share_out(self, income_s: float, weights: float, wants_s: list[float]) -> float:
+        """By weight, with what one doesn't want or can't hold going to the others. Returns what is left."""
+        claims = [
+            (min(want_s, it.full_s - it.credit_s) / it.weight, place, it)
+            for place, (it, want_s) in enumerate(zip(self._accounts, wants_s, strict=True))
+        ]
+        for claim_s, _, account in sorted(claims):
+            paid_s = min(income_s / weights, claim_s) * account.weight
+            account.credit_s += paid_s
+            income_s, weights = income_s - paid_s, weights - account.weight
+        return max(income_s, 0.0)

@@ -17,16 +17,20 @@ _AGE, _WAIT, _QUERIES, _BUDGET, _NOTES = range(5)
 _BLANK = (0.0,) * (_NOTES - _BUDGET + len(Period._fields) - 1)
 _GUESS_LEAST = 0.1  # for a rank that has no agent yet
 _GAIN, _JUMP = 1 / 8, 4.0
+_UNUSUAL = 6  # the first readings include setting up, and are not remembered
 _CALL_S_MAX = 3e-4  # a call that seems to take longer lost its core, or made a buffer that will be used for good
 
 
 class _Usual:
     """A cost that is much the same on all ranks. Its greatest reading anywhere would mostly be a hiccup."""
 
-    value = 0.0
+    value, _taken = 0.0, 0
 
     def take(self, reading: float) -> float:
-        self.value += _GAIN * (min(reading, _JUMP * self.value) - self.value) if self.value else reading
+        self._taken += 1
+        if self._taken > _UNUSUAL and self.value:
+            reading = self.value + _GAIN * (min(reading, _JUMP * self.value) - self.value)
+        self.value = reading
         return self.value
 
 
