@@ -22,6 +22,7 @@ from livesteer.model.view import load_view
 
 OPTIONS = saltmarsh.Options(ranks=1, patches=64, patch_size=8, steps=7, witness=True, steering=False, seed=5)
 BOX = (0.001, 0.002, 11999.997, 7999.996)
+OTHER_BOX = (0.0, 0.0, 1000.0, 1000.0)
 COMMANDS = {2: [("set", 3.5), ("add", 1.25)], 5: [("add", 7.125)]}  # by step
 QUESTIONS = [
     *(Question("window", field, BOX, (50, 80)) for field in ("level", "age", "inflow")),
@@ -151,6 +152,11 @@ def log_a_refusal(record):
     record.ordered[0].status, record.ordered[0].acked = "refused", None
 
 
+def log_another_box(record):
+    entry = record.logged[-1]
+    entry.args = entry.args | {"region": list(OTHER_BOX)}
+
+
 def go_backwards(record):
     record.asked[0].sent = record.asked[0].done = 1.9
 
@@ -171,6 +177,7 @@ def list_twice(record):
         (log_swapped, "command 2 is in the log ahead of its command 1"),
         (log_a_refusal, "was refused, yet is in the log"),
         (lambda record: record.logged.pop(), "was acked as entry 3"),
+        (log_another_box, "client 0's command 3 (add)"),
         (go_backwards, "went backwards"),
         (miss_own_write, "misses the client's own command"),
         (list_twice, "overlap"),
@@ -179,3 +186,14 @@ def list_twice(record):
 def test_a_broken_promise_is_named(honest, tamper, symptom):
     tamper(honest)
     assert any(symptom in fault for fault in check(honest).faults)
+
+
+@pytest.mark.parametrize(("copies", "symptom"), [(0, "was acked as entry 4"), (1, None), (2, "more than once")])
+def test_commands_that_drew_the_same_mark_are_each_counted(honest, copies, symptom):
+    first, entry = honest.ordered[-1], honest.logged[-1]
+    order, args = replace(first.order, box=OTHER_BOX), entry.args | {"region": list(OTHER_BOX)}
+    honest.ordered.append(replace(first, client=1, order=order, index=4, step=9))
+    honest.logged += [replace(entry, index=4 + copy, args=args, step=9) for copy in range(copies)]
+    faults = check(honest).faults
+    assert len(faults) == bool(symptom)
+    assert all("client 1's" in fault and symptom in fault for fault in faults)
