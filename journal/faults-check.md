@@ -144,3 +144,29 @@ and ranks were right.
 
 In both simulator seeds a slow node had started shedding among three light clients. The first query after healing was then
 refused in the client's own process, since it came before the last refusal's time to retry.
+
+## The fifth check
+
+At 2717ecf, after fixes for those three findings, a model that had written none of the product ran each of these once.
+None found a violation.
+
+| Run | Result |
+|---|---|
+| The campaign, seed 987578 | 1,245 faults, 311,625 replayed replies, 31,270 commands applied |
+| `paused --seed 26941` | The node again left one station and froze under the other. All 875 gaps named one region, and it held the masked samples |
+| 5,000 simulator seeds from 95500, and 3,000 from 471080 | 45,817 faults. Seeds 98189 and 99316 pass |
+| `storm storm-lone --shared-cores`, seed 20230 | 283 faults. 95% of queries were refused, on cores shared with the simulator |
+| `targets --seed 500` | Nothing refused. The price of queries stayed at 0.1, and the run was charged 2 to 4.4%. One run can't show that the refusals are cured |
+| `targets --seed 712` and `minutes --seed 711`, at peak with the budget lifted | See [the guarantees](../docs/guarantees.md#recovery-times) |
+
+A first start was abandoned after 35 s, since it had begun on the code before the fixes. Its `paused` trial named an old
+region again, so that seed does reproduce the bug.
+
+Two misses are new, and their causes are not known: replies up to 154 ms old, in bursts, and 744 queries that gave up on a
+frozen agent together, 0.8 s after it froze. Arrays behind a frozen gateway now applied within 0.9 s, and a frozen station
+refused nothing. The figures for a cluster that is short of cores were not measured again.
+
+**307f9d3** made `bench/promises.py` match a write by its box as well as its mark. Planted faults show it as strict as
+before for a command that is logged twice, lost or reordered, and stricter for an acked one with the wrong box. It is
+weaker where an entry with the wrong box is a second copy, or belongs to a refused command: that passes as someone else's
+write. `faults/` has its own check, which reports any entry that no client sent.
