@@ -27,7 +27,7 @@ class Run:
 
     def __post_init__(self) -> None:
         self.budget, self._random = Budget(BUDGET), Random(self.seed)
-        self._unsettled = [Period(1.0, 1, 0, False, 1, 0, 0, 0, 0, 0)]  # the set-up
+        self._unsettled = [Period(STEP_S, 1, 0, False, 1, 0, 0, 0, 0, 0)]  # the set-up
         self._step, self._mood = 0, 1.0
 
     def steps(self, count: int) -> dict[str, float]:

@@ -36,6 +36,7 @@ _PRESSED_S, _PRESSED_STEPS = 1.5, 3
 _LOG_BACKLOG_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
 _RETRY_AFTER_S = 0.05
+_TOO_FAST = "commands are coming faster than they can apply, and many are waiting"
 
 
 class Entrant(NamedTuple):
@@ -51,7 +52,7 @@ class _Share:
         self.waiting: deque[tuple[float, Entrant]] = deque()  # with when each is refused
         self.open = 0
         self.turn = 0  # its last, counted among all callers'; the loop's clock would tie those of one round
-        self.pressed_until = -math.inf
+        self.pressed_until = self.refused_until = -math.inf
 
 
 class Turnstile:
@@ -71,6 +72,8 @@ class Turnstile:
 
     def offer(self, caller: Caller, entrant: Entrant) -> None:
         share, now = self._shares.get(caller) or self._shares.setdefault(caller, _Share()), self._loop.time()
+        if now < share.refused_until:  # it was on its way, and the log would find that its predecessor is missing
+            return entrant.refuse(Overloaded(_TOO_FAST, _RETRY_AFTER_S))
         if not self._queued and self._has_room(now):
             return self._let_in(share, entrant, side=False)
         modest = share.open < MODEST_OPEN and share.pressed_until < now
@@ -163,8 +166,9 @@ class Turnstile:
         self._timer = self._loop.call_at(min(due), self._expire) if due else None
 
     def _turn_away(self, caller: Caller) -> None:
-        self._queued[caller].pressed_until = self._lately_until(self._loop.time())
-        error = Overloaded("commands are coming faster than they can apply, and many are waiting", _RETRY_AFTER_S)
+        share, now = self._queued[caller], self._loop.time()
+        share.pressed_until, share.refused_until = self._lately_until(now), now + _RETRY_AFTER_S
+        error = Overloaded(_TOO_FAST, _RETRY_AFTER_S)
         while caller in self._queued:
             self._next_of(caller).refuse(error)
 
