@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 # Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
 SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 256 << 10
 _BUFFERS_MAX = 512
-_BYTE_S = 3e-10  # what a copy takes: bytes that are sent with none still cross the ranks' memory bus
+_BYTE_S = 6e-10  # what two copies take: bytes that are sent with none still cross the ranks' memory bus
 _NAP_S, _SHARED_NAP_S, _PAUSE_S_MAX = 0.004, 0.02, 1.0  # a rest can end early, so look again this often
 
 
