@@ -36,15 +36,21 @@ def _numbers(value: Any) -> Iterator[float]:
 def entries_of(record: Record) -> list[tuple[Ordered, list[Logged]]]:
     """Each command that was sent, with the entries of the log that bear its mark.
 
-    In a storm two commands can draw the same mark, so a write's entry must have its box too.
+    In a storm two commands can draw the same mark, so an entry with only the other's box is left out.
     """
     by_mark = defaultdict(list)
     for entry in record.logged:
         for number in set(_numbers(entry.args)):
             by_mark[number].append(entry)
+    drawn = defaultdict(list)
+    for ordered in record.ordered:
+        drawn[ordered.order.mark].append(ordered.order)
+
+    def is_of(entry: Logged, order: Order) -> bool:
+        return _has_box(entry, order) or not any(_has_box(entry, other) for other in drawn[order.mark])
+
     return [
-        (ordered, [entry for entry in by_mark.get(ordered.order.mark, []) if _has_box(entry, ordered.order)])
-        for ordered in record.ordered
+        (it, [entry for entry in by_mark.get(it.order.mark, []) if is_of(entry, it.order)]) for it in record.ordered
     ]
 
 
@@ -62,6 +68,8 @@ def exactly_once(record: Record) -> Iterator[str]:
             yield f"{name} was refused, yet is in the log at {indices}"
         elif ordered.acked is not None and indices != [ordered.index]:
             yield f"{name} was acked as entry {ordered.index}, but the log has it at {indices}"
+        elif entries and not _has_box(entries[0], ordered.order):
+            yield f"{name} is in the log with another box, at {indices}"
         elif ordered.step is not None and ordered.step != entries[0].step:
             yield f"{name} was confirmed at step {ordered.step}, but the log says {entries[0].step}"
         elif ordered.status in ("failed", "rejected", "deleted"):

@@ -157,6 +157,16 @@ def log_another_box(record):
     entry.args = entry.args | {"region": list(OTHER_BOX)}
 
 
+def log_again_with_another_box(record):
+    log_twice(record)
+    log_another_box(record)
+
+
+def log_a_refusal_with_another_box(record):
+    log_another_box(record)
+    record.ordered[-1].status, record.ordered[-1].acked = "refused", None
+
+
 def go_backwards(record):
     record.asked[0].sent = record.asked[0].done = 1.9
 
@@ -178,6 +188,8 @@ def list_twice(record):
         (log_a_refusal, "was refused, yet is in the log"),
         (lambda record: record.logged.pop(), "was acked as entry 3"),
         (log_another_box, "client 0's command 3 (add)"),
+        (log_again_with_another_box, "more than once"),
+        (log_a_refusal_with_another_box, "was refused, yet is in the log"),
         (go_backwards, "went backwards"),
         (miss_own_write, "misses the client's own command"),
         (list_twice, "overlap"),
