@@ -88,7 +88,7 @@ for commands. The command line and `parameters` are still answered from the gate
 | line 60,000 | 1.11 | 1.17 | 3.80 | 1.35 | 250 |
 | window 20x32 | 0.33 | 0.35 | 0.63 | 0.64 | 250 |
 | window 200x320 | 0.63 | 0.64 | 4.35 | 1.15 | 250 |
-| window 1000x1600 | 8.34 | 8.50 | 138 | 27 | 258 |
+| window 1000x1600 | 8.34 | 8.50 | 138; later 104 to 117 | 27 | 258 |
 | max, box | 0.24 | 0.24 | 0.45 | 0.45 | 215 |
 | min, box | 0.28 | 0.28 | 0.49 | 0.47 | 215 |
 | sum, box | 0.24 | 0.27 | 0.47 | 0.45 | 216 |

@@ -167,6 +167,18 @@ frozen agent together, 0.8 s after it froze. Arrays behind a frozen gateway now 
 refused nothing. The figures for a cluster that is short of cores were not measured again.
 
 **307f9d3** made `bench/promises.py` match a write by its box as well as its mark. Planted faults show it as strict as
-before for a command that is logged twice, lost or reordered, and stricter for an acked one with the wrong box. It is
-weaker where an entry with the wrong box is a second copy, or belongs to a refused command: that passes as someone else's
-write. `faults/` has its own check, which reports any entry that no client sent.
+before for a command that is logged twice, lost or reordered, and stricter for an acked one with the wrong box. It was
+weaker where an entry with the wrong box was a second copy, or belonged to a refused command. The checking model's own
+change mends that, with tests: an entry is left out only if it has the box of another command with the same mark.
+
+## The sixth check
+
+At ddc37fa, after the last change to the source, a model that had written none of the code ran each of these once. None
+found a violation.
+
+| Run | Result |
+|---|---|
+| The campaign, seed 479495 | 1,242 faults; 310,097 replayed replies; 33,131 commands applied, 43,633 refused, and 1,137 in doubt and settled |
+| 5,000 simulator seeds from 95500, and 2,000 from 24420000 | 40,262 faults |
+
+With a station that could not send, at least one query was stale, partial or refused. That was not traced.
