@@ -108,3 +108,34 @@ usual one. With both mended nothing failed there:
 | Third | 20 | 5.4 | 37; 0 |
 
 That host was busy, so the table shows little more than that agents take a third less CPU: 8 to 9% of a core against 12 to 15.
+
+## Desk, at ddc37fa
+
+One run each, on a 32-core machine with other work on it. `--work` is as given.
+
+| `python -m bench` | Step, ms | Result |
+|---|---|---|
+| `desk --work 5.6`, three times | 28 to 33 | p99 4.2, 6.5 and 4.3 ms |
+| `desk --work 27`, twice; `--work 220` | 127; 1,008 | p99 3.7 and 3.9; 3.9 ms |
+| `desk --work 1 --patches 5000` | 5.6 | 56 of 2,064 stale |
+| `compare --system in-band`, at `--work` 5.6 and 27 | 32; 131 | p99 57; 221 ms |
+| `desk --work 5.6 --rate 4000 --clients 400`, twice | 34, 38 | 1,760 and 2,020 a second served |
+| `turns --work 5.6 --turn 1 --turns 40` | 33 | 0.9 ± 5.1% added, 1.9% charged |
+| `turns --work 5.6 --turn 1.5 --turns 22 --rate 3000` | 32 | 8.0 ± 6.7% added, 3.8% charged, 2,583 a second served |
+| `crowd` | 337 | Ready in 30 s; 1,880 of 1,880 answers equal a replay; p99 after upheavals 1.02 times the steady one |
+
+## How fast a gather starts
+
+With a spare core, bytes that leave with no copy cost the agent almost nothing, but still cross the ranks' memory bus. They
+are charged a guess until trials have priced them, and most gathers end before that. At ddc37fa the guess was 0.3 s a GB.
+`bench.gather --one-field` then gave 4.9 GB/s for 3 GB, with 350 ms steps 22 ± 30% longer. It gave 3.1 GB/s for 20 GB (least
+1.2), with too few steps to time. We doubled the guess on that weak evidence, since the 5% is a promise and the rate a target.
+
+| Guess, s a GB | Added to 35 ms steps, % | GB/s |
+|---|---|---|
+| 0.3 | 3.2, 3.8, 5.1 | 0.38, 0.36, 0.33 |
+| 0.6 | 3.0 ± 3.3, 3.5 ± 2.5, 7.0 ± 5.2 | 0.23, 0.17, 0.44 |
+
+Those are `bench turns --load gather`, in turn on a slower machine: the standard load, and gathers of 64 MB back to back.
+**They show no gain from the change**, and a lower rate in two runs of three. The large gathers that prompted it were not timed
+again.

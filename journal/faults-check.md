@@ -173,7 +173,7 @@ change mends that, with tests: an entry is left out only if it has the box of an
 
 ## The sixth check
 
-At ddc37fa, after the last change to the source, a model that had written none of the code ran each of these once. None
+At ddc37fa, a model that had written none of the code ran each of these once. None
 found a violation.
 
 | Run | Result |
@@ -182,3 +182,16 @@ found a violation.
 | 5,000 simulator seeds from 95500, and 2,000 from 24420000 | 40,262 faults |
 
 With a station that could not send, at least one query was stale, partial or refused. That was not traced.
+
+## The seventh check
+
+At 8694dc7, after the last change to the source, a model that had written none of the code ran each of these once. None
+found a violation. Neither measures the fourth promise.
+
+| Run | Result |
+|---|---|
+| The campaign, seed 342993 | 1,249 faults; 308,538 replayed replies, and 2,397 that no log can vouch for; 32,835 commands applied, 35,413 refused, 1,224 in doubt and settled, and 89 reported as not applied |
+| 3,000 simulator seeds from 512308967 | 17,497 faults |
+
+It also read the README and the performance page against this journal, and found eleven claims that were too kind or had no
+source. One gave overruns as one case in six, by counting the standard load among the overloads.
