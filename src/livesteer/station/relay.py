@@ -8,6 +8,7 @@ later questions don't wait for it at all.
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 
 from msgspec import Raw
@@ -35,8 +36,10 @@ class Errand:
 
 
 class Relay:
-    def __init__(self, fanout: Fanout) -> None:
-        self._fanout = fanout
+    """`before_parts` is called before any go up."""
+
+    def __init__(self, fanout: Fanout, before_parts: Callable[[], None]) -> None:
+        self._fanout, self._before_parts = fanout, before_parts
         self._loop = asyncio.get_running_loop()
         self._errands: dict[Tally, Errand] = {}
         self._outbox: dict[Link, list[tree.Part]] = {}
@@ -94,6 +97,7 @@ class Relay:
         self._outbox.setdefault(errand.gateway, []).append(part)
 
     def _flush(self) -> None:
+        self._before_parts()
         outbox, self._outbox = self._outbox, {}
         pause_s = max(self._resume_at - self._loop.time(), 0.0)
         for gateway, parts in outbox.items():

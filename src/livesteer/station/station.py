@@ -36,7 +36,7 @@ class Station:
         cluster, self._loop = self._cluster, asyncio.get_running_loop()
         self._linked_at = self._loop.time() + cluster.silence_s
         self._fanout = Fanout(self._children)
-        self._relay = Relay(self._fanout)
+        self._relay = Relay(self._fanout, self._speak_first)
         await self._children.listen(cluster.stations[self._index], self._listen)
         self._uplinks = [
             Uplink(cluster, f"station{self._index}", [place.tree], self._opened, self._from_gateway, self._feed.forget)
@@ -88,6 +88,11 @@ class Station:
             self._settings = message
             for child in self._children.by_name.values():
                 child.link.send(message)
+
+    def _speak_first(self) -> None:
+        """A gateway that got parts without a node, before it heard of the loss, would give the node up at once."""
+        if self._roster_stale:
+            self._speak()
 
     def _speak(self) -> None:
         """Report a frame when all agents that can be heard have, or when a ballot has proved it."""
