@@ -3,6 +3,7 @@
 A flight asks about one frame. It is whole when every rank has answered or been ruled out, or when the areas add
 up. If a frame was lost, or missing ranks have come back, it starts again at the newest step and drops all that it
 had, so pieces of two steps never meet. Otherwise it waits while a failover is likely, and then names the gaps.
+One that a quiet node has held up until its step is old also starts again, once.
 """
 
 from __future__ import annotations
@@ -71,6 +72,7 @@ class Flights:
         assert picture.mark
         flight.plan, flight.rounds, flight.absent, flight.tries = flight.first_plan, 0, 0, flight.tries + 1
         flight.attempt, flight.mark, flight.epoch = picture.attempt, picture.mark, picture.epoch
+        flight.held_up = False
         self.open[flight] = None
         if not flight.waiters[0].path:
             self._joinable[flight.key] = flight
@@ -124,10 +126,12 @@ class Flights:
             self._fail(flight, BadRequest(tally.error))
         elif flight.absent & tally.ranks:  # they missed an earlier round, on which this one was built
             self._retry(flight)
-        elif (tally.proved and not flight.absent) or (
-            tally.ranks == self._picture.everyone and flight.attempt == self._picture.attempt
-        ):
-            self._finish(flight, tally)
+        elif self._is_whole(flight, tally):
+            if self._may_be_old(flight):  # the next sweep decides, since reports of later steps were held up too
+                flight.doubted = True
+                self._fanout.close(tally)
+            else:
+                self._finish(flight, tally)
         elif tally.lost and flight.mark != self._picture.mark and flight.tries < _TRIES_MAX:
             self._retry(flight)
         else:
@@ -138,11 +142,24 @@ class Flights:
         """So it is not what keeps a quiet node busy."""
         return flight.cost_s < WINDOW_S and self._pace.knows(flight.path)
 
+    def _is_whole(self, flight: Flight, tally: Tally) -> bool:
+        picture = self._picture
+        return (tally.proved and not flight.absent) or (
+            tally.ranks == picture.everyone and flight.attempt == picture.attempt
+        )
+
+    def _may_be_old(self, flight: Flight) -> bool:
+        """Whether a quiet node has held it up for long, and there is time for another trip that is just as slow."""
+        if not flight.held_up or flight.doubted or not self._is_quick(flight):
+            return False
+        now = self._loop.time()
+        return _QUIET_S < now - flight.launched_at < min(waiter.deadline for waiter in flight.waiters) - now
+
     def _stand_aside(self, flight: Flight, tally: Tally) -> None:
         """It waits for a node that is frozen or cut off, not for CPU, so while memory allows it holds nobody up."""
         size = sum(map(len, tally.partials))
         self._stranded_bytes += size - flight.held_bytes
-        flight.held_bytes = size
+        flight.held_bytes, flight.held_up = size, True
         if self._stranded_bytes < STRANDED_BYTES_MAX:
             self._pace.vacate(flight)
 
@@ -158,6 +175,11 @@ class Flights:
                 tally.suspect(now - _QUIET_S)
                 if tally.stranded:
                     self._stand_aside(flight, tally)
+        elif flight.doubted and self._is_whole(flight, tally):
+            if flight.mark == picture.mark:
+                self._finish(flight, tally)
+            else:
+                self._retry(flight)
         elif flight.epoch != picture.epoch or (tally.lost and flight.tries < _TRIES_MAX) or tally.expires_at < now:
             self._retry(flight)
         elif picture.given_up(now):
