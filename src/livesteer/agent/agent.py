@@ -132,7 +132,7 @@ class Agent:
             if _events(last) == events and all(_events(reader) >= events for reader in self.frames.readers):
                 return
 
-    def _report(self) -> None:
+    def _report(self, needs_proof: bool = False) -> None:
         frames, summaries = self.frames, []
         ended, applied = frames.least(control.ENDED), frames.least(control.APPLIED)
         newest = frames.least(control.NEWEST)
@@ -160,7 +160,7 @@ class Agent:
         )
         before = self._vitals
         # While steps finish, proofs and held entries can wait for the next frame.
-        proof = before and self._stall and (vitals.proved > before.proved or vitals.held > before.held)
+        proof = before and (needs_proof or self._stall) and (vitals.proved > before.proved or vitals.held > before.held)
         if summaries or not before or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
             self._vitals = vitals
             self._uplink.send(tree.Report(frames.attempt, summaries, vitals))
@@ -202,6 +202,9 @@ class Agent:
         self._waiting += asks[:room]
         if idle:
             self._work()
+        # A gateway that can't hear every node knows of a frame only by its proof, and till then asks about an old one.
+        if 0 < asks[-1].serial < self._reported and asks[-1].serial < self.frames.most(control.PROVED):
+            self._report(needs_proof=True)
 
     def _work(self) -> None:
         """Answer the oldest frame's questions first, since it expires first, and the cheap ones before the dear."""
