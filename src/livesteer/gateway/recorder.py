@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 async def ask_nodes(fanout: Fanout, attempt: int, path: str, args: dict[str, Any], timeout_s: float) -> tuple[Any, int]:
     """Put a question to every node that can be heard. Returns the merged answer, if any, and who gave it."""
     settled = asyncio.Event()
-    ask = tree.Ask(0, attempt, 0, "", path, Raw(codec.encode(args)), None, None, timeout_s)
+    ask = tree.Ask(0, attempt, 0, "", path, Raw(codec.encode(args)), None, None, timeout_s, urgent=True)
 
     def on_news(tally: Tally) -> None:
         if tally.more != tree.More.EXPECTED:
