@@ -9,7 +9,7 @@ import mmap
 from typing import Any, get_args
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from livesteer.model.entries import BACKLOG_MAX, Fate
 
@@ -55,14 +55,14 @@ class Share(Struct, array_like=True):
 
 
 class Head(Struct, array_like=True):
-    """A frame's header."""
+    """A frame's header. `shares` is a dict of Share by key, left encoded until a query needs it."""
 
     step: int
     time: float
     index: int
     catalogue: Ref  # a list of encoded ObjectSpecs
     tables: dict[str, tuple[Ref, ...]]
-    shares: dict[str, Share]
+    shares: Raw
 
 
 class Control:

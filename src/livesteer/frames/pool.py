@@ -20,7 +20,6 @@ from livesteer.frames.control import CONTROL_BYTES, SLOTS, Control, Ref
 from livesteer.frames.fence import fence
 
 PINNED_MAX = 6  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
-SMALL_BYTES = 1 << 16  # below this, copying an array twice costs less than setting up a view to copy it once
 _IDLE_S, _IDLE_FRAMES = 10.0, 32
 _code = lru_cache(64)(attrgetter("str"))  # NumPy formats a dtype's code anew each time
 
@@ -34,11 +33,6 @@ class Buffer:
         self.exposed = False  # some frame has named this generation
         self.freed = (0.0, 0)
         self.lent: np.ndarray | None = None
-
-
-def _start(buffer: Buffer, view: np.ndarray) -> int:
-    assert buffer.lent is not None
-    return view.ctypes.data - buffer.lent.ctypes.data if view.size else 0
 
 
 class Pool:
@@ -74,20 +68,17 @@ class Pool:
         buffer = self.take(sum([array.nbytes + 64 for array in arrays]))
         offset, refs = buffer.offset, []
         for array in arrays:
-            size, strides = array.nbytes, None
-            if size < SMALL_BYTES:
-                self._memory[offset : offset + size] = array.tobytes()
-            else:  # keeping the order of Fortran arrays makes their copy a plain memcpy too
-                strides = array.strides if array.flags.f_contiguous else None
-                np.ndarray(array.shape, array.dtype, self._memory, offset, strides)[...] = array
+            # Keeping the order of Fortran arrays makes their copy a plain memcpy too.
+            strides = array.strides if array.flags.f_contiguous and array.size else None
+            np.ndarray(array.shape, array.dtype, self._memory, offset, strides)[...] = array
             refs.append(Ref(buffer.slot, buffer.generation, offset, _code(array.dtype), array.shape, strides))
-            offset += size + -size % 64
+            offset += -(-array.nbytes // 64) * 64
         return buffer, tuple(refs)
 
-    def store_bytes(self, data: bytes) -> Buffer:
+    def store_bytes(self, data: bytes) -> tuple[Buffer, Ref]:
         buffer = self.take(len(data))
         self._memory[buffer.offset : buffer.offset + len(data)] = data
-        return buffer
+        return buffer, Ref(buffer.slot, buffer.generation, buffer.offset, "u1", (len(data),))
 
     def lend(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
         size = dtype.itemsize
@@ -117,22 +108,19 @@ class Pool:
             buffer.lent = None
             self.drop(buffer)
 
-    def show(self, array: np.ndarray, holds: list[Buffer]) -> tuple[Ref] | None:
-        """Name a lent array, or a view of one, and add a hold on its buffer to the list. None for any other array."""
-        buffer = self._lent.get(id(array)) or self._lent.get(id(array.base))
-        if buffer is None:
-            return None
-        buffer.holds += 1
-        buffer.exposed = True
-        holds.append(buffer)
-        offset = buffer.offset if array is buffer.lent else buffer.offset + _start(buffer, array)
-        return (Ref(buffer.slot, buffer.generation, offset, _code(array.dtype), array.shape, array.strides),)
+    def refer(self, buffer: Buffer, array: np.ndarray) -> Ref:
+        """Name a lent array, or a view of one, without copying it."""
+        assert buffer.lent is not None
+        offset = buffer.offset
+        if array is not buffer.lent and array.size:
+            offset += array.ctypes.data - buffer.lent.ctypes.data
+        return Ref(buffer.slot, buffer.generation, offset, _code(array.dtype), array.shape, array.strides)
 
     def same_view(self, old: Buffer, view: np.ndarray, fresh: np.ndarray) -> np.ndarray:
         """The view of the lent array `fresh` that `view` is of `old`."""
         if view is old.lent:
             return fresh
-        return np.ndarray(view.shape, view.dtype, fresh, _start(old, view), view.strides)
+        return np.ndarray(view.shape, view.dtype, fresh, self.refer(old, view).offset - old.offset, view.strides)
 
     def trim(self) -> None:
         """Count a frame, and now and then return the pages of buffers that have lain idle."""

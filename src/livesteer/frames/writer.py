@@ -51,17 +51,20 @@ class FrameWriter:
     def publish(self, serial: int, head: Head | None, buffers: list[Buffer]) -> None:
         """Keep a frame, taking over one hold on each buffer. With no head, this rank sits the frame out."""
         if head is not None:
-            data = codec.encode(head)
             try:
-                buffer = self.pool.store_bytes(data)
+                buffer, ref = self.pool.store_bytes(codec.encode(head))
             except OSError:
                 return self.publish(serial, None, buffers)
             buffers.append(buffer)
             frames, at = self.control.frames, serial % control.FRAME_RING * 5
             frames[at] = 0
             fence()
-            frames[at + 1], frames[at + 2] = buffer.slot, buffer.generation
-            frames[at + 3], frames[at + 4] = buffer.offset, len(data)
+            frames[at + 1], frames[at + 2], frames[at + 3], frames[at + 4] = (
+                ref.slot,
+                ref.generation,
+                ref.offset,
+                ref.shape[0],
+            )
             fence()
             frames[at] = serial
         fence()

@@ -186,21 +186,16 @@ class Budget:
         self._recent_s = min(self._recent_s, max(_SMOOTHING_S, 2 * burst)) + elapsed_s
         gain = elapsed_s / self._recent_s
         self._upkeep += gain * (upkeep_s / elapsed_s - self._upkeep)
-        left, spending, weights, room_s = max(aim - self._upkeep, _LEFT_LEAST * aim), 0.0, 0.0, 0.0
+        left, spending, weights = max(aim - self._upkeep, _LEFT_LEAST * aim), 0.0, 0.0
         for account, cost_s in zip(self._accounts, costs, strict=True):
             account.full_s = account.bursts * aim * burst
             account.credit_s = min(account.credit_s - cost_s, account.full_s)
             account.spending += gain * (cost_s / elapsed_s - account.spending)
             account.short += gain * ((account.credit_s < _SHORT_CREDIT * account.full_s) - account.short)
             spending, weights = spending + account.spending, weights + account.weight
-            room_s += account.full_s - account.credit_s
         self.overhead = (spent := self._upkeep + spending) / max(1 - spent, 0.01)
         for account in self._accounts:
             account.income = max(left * account.weight / weights, left - spending + account.spending)
-        if room_s <= left * elapsed_s:
-            for account in self._accounts:
-                account.credit_s = account.full_s
-            return
         needs_s = [
             cost_s + max(-it.credit_s, 0.0) + it.spending * elapsed_s
             for it, cost_s in zip(self._accounts, costs, strict=True)

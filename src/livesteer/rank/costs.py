@@ -78,7 +78,7 @@ class Costs:
         self._notes[1:3], self._steps, self.regrids = (-self._steps, -self.regrids), 0, 0
         return (*votes, self._floats[mailbox.BUDGET] or float("inf"), *self._notes)
 
-    def count(self, votes: tuple[float, ...], now: float, wait_s: float, spans_s: float) -> None:
+    def count(self, votes: list[float], now: float, wait_s: float, spans_s: float) -> None:
         """`spans_s` is how long the steps usually take that have passed since these votes were cast."""
         self._wait_s, self.collective_s = wait_s, votes[_WAIT]
         # Every step waits for the node that was busiest in it, and that may be another node each time.
@@ -120,7 +120,7 @@ class Costs:
             writer.floats[control.QUERIES_REST_UNTIL] = now + budget.period_s * budget.queries.price.resting
             writer.floats[control.BULK_REST_UNTIL] = now + 2 * budget.period_s * budget.bulk.price.resting
 
-    def _settle(self, votes: tuple[float, ...]) -> None:
+    def _settle(self, votes: list[float]) -> None:
         budget = self.budget
         if votes[_BUDGET] < float("inf"):
             budget.budget = votes[_BUDGET]

@@ -81,14 +81,10 @@ class Steerable:
 class Fielded(Steerable):
     """An object with fields, bound as `object[name] = array`."""
 
-    _patch_dim: int | None = None
-
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         super().__init__(spec, rank, publisher)
         self.stored = {name: field for name, field in spec.fields.items() if not field.derive}
         self.arrays: dict[str, Any] = {}
-        self.count = 0  # patches or points in the table
-        self.fitting: tuple[int, ...] | None = None  # the shape of an array that has been checked against the table
         self.unchanged: set[str] = set()  # static fields whose last copy still stands
         self.bounds: dict[str, tuple[np.ndarray | None, np.ndarray | None]] = {}
         self._dtypes = {name: np.dtype(field.dtype) for name, field in self.stored.items()}
@@ -101,10 +97,7 @@ class Fielded(Steerable):
         if field not in self.stored:
             raise UsageError(f"{self.spec.name} stores no field {field!r}; it has {', '.join(self.stored)}")
         if isinstance(array, np.ndarray):
-            if array.dtype is not self._dtypes[field]:
-                self._check_dtype(field, array)
-            if array.ndim == self._patch_dim:  # a rank's only patch is a stack of one, and still not a copy
-                array = array[None]
+            self._check_dtype(field, array)
         elif not isinstance(array, Sequence) or not all(isinstance(patch, np.ndarray) for patch in array):
             raise self._misfit(field, "must be a NumPy array or a list of them, so that commands can write to it")
         else:
@@ -134,11 +127,6 @@ class Fielded(Steerable):
 
     def check(self, field: str) -> None:
         """Raise UsageError unless the field's array, which is about to be published, fits the table."""
-        raise NotImplementedError
-
-    def copied(self, field: str) -> None:
-        """A static field's copy stands from now on."""
-        self.unchanged.add(field)
         self._samples.pop(field, None)
 
     def check_unchanged(self, field: str) -> None:
@@ -172,8 +160,13 @@ class Fielded(Steerable):
 class Mesh(Fielded):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         super().__init__(spec, rank, publisher)
-        self._vetted, self._patch_dim = False, spec.dim
+        self._vetted = False
         self.set_layout([], [], [])
+
+    def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray]) -> None:
+        """A rank with one patch may bind its array as it is. It is then a stack of one, and still not a copy."""
+        alone = isinstance(array, np.ndarray) and array.ndim == self.spec.dim
+        super().__setitem__(field, array[None] if alone else array)  # type: ignore[call-overload]
 
     def set_layout(self, level: Any, lo: Any, hi: Any, row: Any = None) -> None:
         """Say which patches this rank owns now: x first, in cells of each patch's level, `hi` exclusive.
@@ -193,7 +186,7 @@ class Mesh(Fielded):
         if count and not self._vetted:  # agents check every layout; this tells the modeller at once about the first
             check_layout(self.spec, layout, given)
             self._vetted = True
-        self.layout, self.count, self.fitting = layout, count, None
+        self.layout = layout
         self._extent: tuple[int, tuple[int, ...] | None] | None = None
         self.unchanged.clear()
         self.bounds = {}
@@ -214,22 +207,20 @@ class Mesh(Fielded):
         return [self.layout.level, self.layout.lo, self.layout.hi, self.layout.row]
 
     def check(self, field: str) -> None:
+        super().check(field)
         array, layout = self.arrays[field], self.layout
+        if not len(layout.row):
+            return
         if self._extent is None:
             sizes = layout.hi - layout.lo
-            alike = sizes.tobytes() == sizes[0].tobytes() * self.count
-            shape = tuple([size + 2 * self.spec.ghosts for size in sizes[0].tolist()[::-1]]) if alike else None
-            self._extent = (layout.row.item(layout.row.argmax()) + 1, shape)
+            shape = tuple((sizes[0, ::-1] + 2 * self.spec.ghosts).tolist()) if (sizes == sizes[0]).all() else None
+            self._extent = (int(layout.row.max()) + 1, shape)
         rows, shape = self._extent
         if len(array) < rows:
             raise self._misfit(field, f"has {len(array)} rows, and the layout needs {rows}")
-        if isinstance(array, np.ndarray):
-            if array.shape[1:] != shape:
-                wanted = (
-                    f"{shape}, with ghosts and with x last" if shape else "a list, since its patches differ in size"
-                )
-                raise self._misfit(field, f"has patches of shape {array.shape[1:]}, and the layout needs {wanted}")
-            self.fitting = array.shape
+        if isinstance(array, np.ndarray) and array.shape[1:] != shape:
+            wanted = f"{shape}, with ghosts and with x last" if shape else "a list, since its patches differ in size"
+            raise self._misfit(field, f"has patches of shape {array.shape[1:]}, and the layout needs {wanted}")
 
     def interiors(self, field: str) -> list[np.ndarray]:
         """Each patch of a listed field, without ghosts."""
@@ -259,7 +250,7 @@ class Points(Fielded):
             ghost = np.zeros(len(ids), bool) if ghost is None else np.array(ghost, bool).reshape(len(ids))
         except ValueError as error:
             raise UsageError(f"{self.spec.name} needs an id, a position and a ghost flag for each point") from error
-        self.rows, self.count, self.fitting = Rows(ids, positions, ghost), len(ids), None
+        self.rows = Rows(ids, positions, ghost)
         self.unchanged.clear()
 
     def part(self) -> PointsPart:
@@ -272,10 +263,10 @@ class Points(Fielded):
         return [self.rows.ids, self.rows.positions, self.rows.ghost]
 
     def check(self, field: str) -> None:
+        super().check(field)
         array = self.arrays[field]
         if not isinstance(array, np.ndarray) or len(array) != len(self.rows.ids):
             raise self._misfit(field, f"must be an array with a row for each of the {len(self.rows.ids)} points")
-        self.fitting = array.shape
 
     def _interior(self, field: str) -> np.ndarray:
         """The owned rows before the first ghost."""

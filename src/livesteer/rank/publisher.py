@@ -3,25 +3,25 @@
 from __future__ import annotations
 
 import logging
-from collections.abc import Collection
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Raw
 
 from livesteer.frames.control import Head, Ref, Share
-from livesteer.frames.pool import SMALL_BYTES, Buffer
+from livesteer.frames.pool import Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
 from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Mesh, Parameters, Steerable
 from livesteer.wire import codec
 
-_CATALOGUE = ("", "")
+_SMALL_BYTES = 1 << 16
 logger = logging.getLogger(__name__)
 
 
-class Copy(Struct, frozen=True):
+class Copy(NamedTuple):
     """A copy that later frames can use again."""
 
     source: Any
@@ -63,7 +63,7 @@ class Publisher:
         return spent_s
 
     def redeclare(self) -> None:
-        self._forget(_CATALOGUE)
+        self._forget(("", ""))
 
     def forget(self, key: str) -> None:
         if self._editor:
@@ -75,104 +75,106 @@ class Publisher:
         self._writer = self._editor = None
         self._copies.clear()
 
-    def publish(self, serial: int, step: int, time: float, index: int, objects: Collection[Steerable]) -> None:
+    def publish(self, serial: int, step: int, time: float, index: int, objects: Iterable[Steerable]) -> None:
         if not self._writer:
             return
-        if self._sentinel:
-            self._check_sentinel()
-        holds: list[Buffer] = []
-        head = None
+        self._check_sentinel()
+        buffers: list[Buffer] = []
+        head, objects = None, list(objects)
         try:
-            catalogue = self._use(self._copies.get(_CATALOGUE) or self._catalogue(objects), holds)[0]
+            if ("", "") not in self._copies:
+                buffer, ref = self._writer.pool.store_bytes(codec.encode([codec.encode(it.spec) for it in objects]))
+                self._copies["", ""] = Copy(None, buffer, (ref,))
+            catalogue = self._use(self._copies["", ""], buffers)[0]
             tables: dict[str, tuple[Ref, ...]] = {}
             shares = {}
             for it in objects:
                 if isinstance(it, Fielded):
-                    tables[it.key] = self._table(it, holds)
-                    shares[it.key] = Share(self._fields(it, serial, holds) if it.count else {}, it.bounds)
+                    tables[it.key] = self._table(it, buffers)
+                    shares[it.key] = Share(self._fields(it, serial, buffers), it.bounds)
                 elif isinstance(it, Parameters):
                     tables[it.key], shares[it.key] = (), Share(values=it.values)
-            head = Head(step, time, index, catalogue, tables, shares)
+            head = Head(step, time, index, catalogue, tables, Raw(codec.encode(shares)))
         except OSError as error:
             self._warn(error)
-        self._writer.publish(serial, head, holds)
+        self._writer.publish(serial, head, buffers)
 
-    def _catalogue(self, objects: Collection[Steerable]) -> Copy:
-        assert self._writer
-        data = codec.encode([codec.encode(it.spec) for it in objects])
-        return self._copy(_CATALOGUE, None, [np.frombuffer(data, np.uint8)])
-
-    def _table(self, owner: Fielded, holds: list[Buffer]) -> tuple[Ref, ...]:
+    def _table(self, owner: Fielded, buffers: list[Buffer]) -> tuple[Ref, ...]:
         name, table = (owner.key, ""), owner.table()
-        copy = self._copies.get(name)
-        return self._use(copy if copy and copy.source is table else self._copy(name, table, owner.columns()), holds)
+        if name not in self._copies or self._copies[name].source is not table:
+            self._copy(name, table, owner.columns())
+        return self._use(self._copies[name], buffers)
 
-    def _fields(self, owner: Fielded, serial: int, holds: list[Buffer]) -> dict[str, tuple[Ref, ...]]:
+    def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer]) -> dict[str, tuple[Ref, ...]]:
         assert self._writer
-        pool, small = self._writer.pool, {}
-        fields: dict[str, tuple[Ref, ...]] = {}
+        pool, fields, small = self._writer.pool, {}, {}
+        if not len(owner.columns()[0]):
+            return {}
         for turn, (field, declared) in enumerate(owner.stored.items(), serial):
             array, name = owner.arrays.get(field), (owner.key, field)
             if array is None:
                 raise UsageError(f"{owner.spec.name}[{field!r}] must be bound to an array before it is published")
             if field in owner.unchanged:
                 owner.check_unchanged(field)
-                fields[field] = self._use(self._copies[name], holds)
+                fields[field] = self._use(self._copies[name], buffers)
                 continue
+            owner.check(field)
             stacked = isinstance(array, np.ndarray)
-            if not stacked or array.shape != owner.fitting:
-                owner.check(field)
-            if stacked and (refs := pool.show(array, holds)):
-                fields[field] = refs
+            if stacked and (buffer := pool.find(array)):
                 if name in self._copies:
                     self._forget(name)
-                if not turn % len(owner.stored) and isinstance(owner, Mesh):
-                    self._post_sentinel(owner, field, holds[-1])
-            elif stacked and not declared.static and array.nbytes < SMALL_BYTES:
+                buffer.holds += 1
+                buffer.exposed = True
+                buffers.append(buffer)
+                fields[field] = (pool.refer(buffer, array),)
+                if isinstance(owner, Mesh) and not turn % len(owner.stored):
+                    self._post_sentinel(owner, field, buffer)
+                continue
+            if stacked and not declared.static and array.nbytes < _SMALL_BYTES:
                 small[field] = array
+                continue
+            self._copy(name, None, [array] if stacked else _packed(owner, field))
+            fields[field] = self._use(self._copies[name], buffers)
+            if declared.static:
+                owner.unchanged.add(field)
             else:
-                fields[field] = self._use(self._copy(name, None, [array] if stacked else _packed(owner, field)), holds)
-                if declared.static:
-                    owner.copied(field)
-                else:
-                    self._forget(name)
+                self._forget(name)
         if small:  # these share a buffer, since taking one costs more than filling it
-            buffer, stored = pool.store(list(small.values()))
-            holds.append(buffer)
-            fields.update(zip(small, zip(stored, strict=True), strict=True))
+            buffer, refs = pool.store(list(small.values()))
+            buffers.append(buffer)
+            fields.update(zip(small, zip(refs, strict=True), strict=True))
         return fields
 
     def _post_sentinel(self, mesh: Mesh, field: str, buffer: Buffer) -> None:
         """Remember one line of cells, to catch a solver that writes to what it has published."""
         ghosts, array = mesh.spec.ghosts, mesh.arrays[field]
-        middle = [extent // 2 for extent in array.shape[1:-1]]
-        line = array[(mesh.layout.row.item(0), *middle, slice(ghosts, -ghosts or None))]
+        middle = tuple(extent // 2 for extent in array.shape[1:-1])
+        line = array[(mesh.layout.row[0], *middle, slice(ghosts, -ghosts or None))]
         self._sentinel = (mesh.spec.name, field, buffer, buffer.generation, line, line.tobytes())
 
     def _check_sentinel(self) -> None:
-        assert self._sentinel
-        (name, field, buffer, generation, line, before), self._sentinel = self._sentinel, None
-        if buffer.generation == generation and line.tobytes() != before:
-            raise UsageError(
-                f"{name}[{field!r}] was written to after it was published; "
-                f"write to a new array from steering.empty, or call {name}.edit first"
-            )
+        if self._sentinel:
+            (name, field, buffer, generation, line, before), self._sentinel = self._sentinel, None
+            if buffer.generation == generation and line.tobytes() != before:
+                raise UsageError(
+                    f"{name}[{field!r}] was written to after it was published; "
+                    f"write to a new array from steering.empty, or call {name}.edit first"
+                )
 
-    def _copy(self, name: tuple[str, str], source: Any, arrays: list[np.ndarray]) -> Copy:
+    def _copy(self, name: tuple[str, str], source: Any, arrays: list[np.ndarray]) -> None:
         assert self._writer
         self._forget(name)
-        copy = self._copies[name] = Copy(source, *self._writer.pool.store(arrays))
-        return copy
+        self._copies[name] = Copy(source, *self._writer.pool.store(arrays))
 
     def _forget(self, name: tuple[str, str]) -> None:
         if self._writer and (copy := self._copies.pop(name, None)):
             self._writer.pool.drop(copy.buffer)
 
     @staticmethod
-    def _use(copy: Copy, holds: list[Buffer]) -> tuple[Ref, ...]:
+    def _use(copy: Copy, buffers: list[Buffer]) -> tuple[Ref, ...]:
         copy.buffer.holds += 1
         copy.buffer.exposed = True
-        holds.append(copy.buffer)
+        buffers.append(copy.buffer)
         return copy.refs
 
     def _warn(self, error: OSError) -> None:

@@ -22,7 +22,7 @@ from livesteer.rank.ledger import Ledger
 
 _VALUE, _FIRST, _LAST, _DECLARED, _BLOCKED, _COSTS = range(6)
 _OWN = _COSTS + Costs.WIDTH
-_FIGURES, _BALLOT = struct.Struct(f"{_OWN}d"), struct.Struct(f"{Ballot.WIDTH}d")
+_VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
 _HABITS = 1 << 16
 _RELAY_SHARE = 0.4  # of the budget
 # A ballot of the library's own is given more steps while any rank is blocked for over this share of the budget.
@@ -37,10 +37,7 @@ class Voter:
         self.declared = self.any_declared = False  # something that the ranks have not compared yet
         self._ledger, self._comm, self._writer, self._costs = ledger, comm, writer, costs
         self._votes = np.zeros(_OWN + Ballot.WIDTH)
-        self._bytes = self._votes.data.cast("B")
-        self._ballot_bytes = self._bytes[_FIGURES.size :]
-        # While no entry is under way: how many this rank holds, its ballot, and the count that they all add up to.
-        self._quiet_at, self._cast, self._counted = -1, b"", b""
+        self._words: Any = self._votes.data
         self._cast_at = monotonic()
         self._cast_published = 0
         self._relayed_s = self._take_at = -math.inf
@@ -56,8 +53,8 @@ class Voter:
                 self._take_staged(writer.mailbox)
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
         place, self._cast_at = step * _HABITS + self.habits, monotonic()
-        _FIGURES.pack_into(
-            self._bytes,
+        _VOTES.pack_into(
+            self._words,
             0,
             value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
             place,
@@ -65,10 +62,8 @@ class Voter:
             -self.declared,
             -self.blocked_s,
             *self._costs.cast(self._cast_at),
+            *self.ballot.cast(),
         )
-        if ledger.have != self._quiet_at:
-            self._cast, self._quiet_at = _BALLOT.pack(*self.ballot.cast()), -1
-        self._ballot_bytes[:] = self._cast
         self._cast_published, self.blocked_s = self.published, 0.0
         return self._votes
 
@@ -77,7 +72,7 @@ class Voter:
 
         `late` is the steps that a reduction has been left to run for, if it didn't block.
         """
-        votes, now = _FIGURES.unpack_from(self._bytes), monotonic()
+        votes, now = self._words.tolist(), monotonic()
         if votes[_FIRST] != -votes[_LAST]:
             first, last = int(votes[_FIRST] // _HABITS), int(-votes[_LAST] // _HABITS)
             raise UsageError(
@@ -87,27 +82,17 @@ class Voter:
             )
         self.any_declared = votes[_DECLARED] < 0
         if late is None:
-            self._costs.count(votes[_COSTS:], now, now - self._cast_at, 0.0)
+            self._costs.count(votes[_COSTS:_OWN], now, now - self._cast_at, 0.0)
         else:
-            self._costs.count(votes[_COSTS:], now, 0.0, late * self._costs.budget.step_s)
-        if (counted := self._ballot_bytes.tobytes()) != self._counted or self._quiet_at < 0:
-            self._count_entries(counted)
+            self._costs.count(votes[_COSTS:_OWN], now, 0.0, late * self._costs.budget.step_s)
+        if self.ballot.count(votes[_OWN:]):
+            self._relay()
         if writer := self._writer:
             ints = writer.ints
-            ints[control.PROVED], ints[control.VOTING] = self._cast_published, 0
+            ints[control.PROVED], ints[control.HELD_ANYWHERE] = self._cast_published, self.ballot.highest
+            ints[control.VOTING], ints[control.FORKED] = 0, self.ballot.forked
             ints[control.BALLOTS] += 1
         return votes[_VALUE] if votes[_VALUE] > -math.inf else math.nan
-
-    def _count_entries(self, counted: bytes) -> None:
-        """Once all ranks hold just what is agreed, the same ballot would change nothing, so it isn't counted again."""
-        ballot = self.ballot
-        frontier = ballot.frontier
-        if ballot.count(list(_BALLOT.unpack(counted))):
-            self._relay()
-        quiet = frontier == ballot.frontier == ballot.highest == self._ledger.have and not ballot.forked
-        self._counted, self._quiet_at = counted, frontier if quiet and counted == self._counted else -1
-        if writer := self._writer:
-            writer.ints[control.HELD_ANYWHERE], writer.ints[control.FORKED] = ballot.highest, ballot.forked
 
     def _take_staged(self, box: Mailbox) -> None:
         if (now := monotonic()) < self._take_at:
