@@ -13,6 +13,7 @@ import click
 
 from bench import desk as benchmark
 from bench import report
+from bench.awake import kept_awake
 from bench.check import Verdict
 from bench.check import check as check_record
 from bench.crowd import crowd
@@ -260,9 +261,12 @@ def compare(names: list[str], rates: list[float], rounds: int, plot: Path, overh
 @click.option("--out", type=click.File("a"), help="Add each row to this file too, as JSON with more figures.")
 @click.option("--keep", type=FOLDER, help="Keep the step log, the records and the roles' output in this new folder.")
 @click.option("--seed", type=click.IntRange(0), help="Fresh unless given.")
+@click.option("--awake", is_flag=True, help="Keep idle cores from halting: on a VM, wake-ups slow other cores.")
 @turn_options
 @setting_options
-def turns(names: list[str], system: str, out: Any, keep: Path | None, seed: int | None, **given: Any) -> None:
+def turns(
+    names: list[str], system: str, out: Any, keep: Path | None, seed: int | None, awake: bool, **given: Any
+) -> None:
     """Measure added step time in one run that is steered and bare by turns, under each load.
 
     The load `control` has both kinds of turn bare, and should read 0. Waits are in ms, and rates are a second.
@@ -270,6 +274,8 @@ def turns(names: list[str], system: str, out: Any, keep: Path | None, seed: int 
     if system != "livesteer" and (lacking := {"control", "gather", "gathers"}.intersection(names)):
         raise click.UsageError(f"the load {min(lacking)} needs --system livesteer")
     seed = benchmark.fresh_seed() if seed is None else seed
+    if awake:
+        click.get_current_context().with_resource(kept_awake())
     setting, verdict, rows = _setting(given, seed), Verdict(), []
     cores = setting.cores()
     if any(set(cores["ranks"]) & set(some) for role, some in cores.items() if role != "ranks"):
@@ -279,7 +285,7 @@ def turns(names: list[str], system: str, out: Any, keep: Path | None, seed: int 
         report.print_turns(row, heading=not rows)
         rows.append(row)
         if out:
-            print(json.dumps(row | {"setting": dataclasses.asdict(setting)}), file=out, flush=True)
+            print(json.dumps(row | {"setting": dataclasses.asdict(setting), "awake": awake}), file=out, flush=True)
     _conclude([verdict], {"rows": rows, "setting": setting, "plan": plan}, added_percent=rows[-1]["added"])
 
 
