@@ -1,4 +1,4 @@
-"""Keeps every core from halting, as `idle=poll` does.
+"""Keeps the cores that no rank uses from halting, as `idle=poll` does.
 
 A virtual machine's core that halts must be woken by the host, which may then run it beside a rank's. So a load on
 other cores slows even a run that it never touches (`experiments.speed.neighbour`). These loops run in bare and
@@ -10,16 +10,16 @@ from __future__ import annotations
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 
 _SPIN = "import os; parent = os.getppid()\nwhile os.getppid() == parent: pow(3, 1 << 4096, 1000003)"
 
 
 @contextmanager
-def kept_awake() -> Iterator[None]:
+def kept_awake(cores: Iterable[int]) -> Iterator[None]:
     with ExitStack() as stack:
-        for core in os.sched_getaffinity(0):
+        for core in cores:
             loop = stack.enter_context(subprocess.Popen([sys.executable, "-S", "-c", _SPIN]))
             stack.callback(loop.kill)
             os.sched_setaffinity(loop.pid, {core})

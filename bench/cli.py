@@ -274,10 +274,10 @@ def turns(
     if system != "livesteer" and (lacking := {"control", "gather", "gathers"}.intersection(names)):
         raise click.UsageError(f"the load {min(lacking)} needs --system livesteer")
     seed = benchmark.fresh_seed() if seed is None else seed
-    if awake:
-        click.get_current_context().with_resource(kept_awake())
     setting, verdict, rows = _setting(given, seed), Verdict(), []
     cores = setting.cores()
+    if awake:
+        click.get_current_context().with_resource(kept_awake(os.sched_getaffinity(0) - set(cores["ranks"])))
     if any(set(cores["ranks"]) & set(some) for role, some in cores.items() if role != "ranks"):
         click.echo("There are too few cores: other roles or the load share the ranks', and that will count.", err=True)
     plan = Plan(**_take(Plan, given) | {"seed": seed, "cycle": setting.regrid_every, "peer": system != "livesteer"})

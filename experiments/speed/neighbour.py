@@ -10,7 +10,6 @@ import os
 import subprocess
 import sys
 import tempfile
-from contextlib import nullcontext
 from pathlib import Path
 
 from bench.awake import kept_awake
@@ -52,5 +51,6 @@ def measure(folder: Path, rate: str = "2000", turns: str = "30") -> dict:
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as scratch, kept_awake() if "--awake" in sys.argv else nullcontext():
+    awake = sorted(os.sched_getaffinity(0))[-6:] if "--awake" in sys.argv else []
+    with tempfile.TemporaryDirectory() as scratch, kept_awake(awake):
         print(json.dumps(measure(Path(scratch), *[word for word in sys.argv[1:] if word != "--awake"])))
