@@ -29,6 +29,9 @@ livesteer init "${options[@]}"
 # Slurm's name for a node need not be its host name, so each task is told it.
 as_node=(sh -c 'LIVESTEER_NODE=$SLURMD_NODENAME exec "$@"' task)
 
+# A job that is cancelled or out of time can start no step to clean up, so the agents' tasks do it as they end.
+tidily=(sh -c 'tidy() { kill $! 2> /dev/null; wait; rm -rf "$0"; }; "$@" & trap tidy TERM; wait $!' "$shm")
+
 # Runs one task on each host of a role, beside the ranks. A task that is lost takes no other with it.
 on_hosts() {
     local hosts="$LIVESTEER_DIR/hosts/$1" count
@@ -48,8 +51,9 @@ trap finish EXIT
 
 (on_hosts agent mkdir -p -m 700 "$shm")
 for role in gateway station agent; do
-    on_hosts "$role" --output="$LIVESTEER_DIR/$role.log" --open-mode=append --label \
-        "${as_node[@]}" livesteer "$role" --supervise &
+    task=(livesteer "$role" --supervise)
+    [ "$role" != agent ] || task=("${tidily[@]}" "${task[@]}")
+    on_hosts "$role" --output="$LIVESTEER_DIR/$role.log" --open-mode=append --label "${as_node[@]}" "${task[@]}" &
     steps+=($!)
 done
 
