@@ -27,15 +27,21 @@ def test_queries_wait_for_a_lost_agent_however_the_gateways_sweeps_fall(boot, hu
     assert answered(world, asked).reply.complete
 
 
-def test_an_answer_that_the_network_held_up_is_asked_for_again_at_the_newest_step(boot):
-    world = boot(step_s=0.15)
-    user = world.user("ann").ready()
+def held_up(world, user):
+    """A query whose view has been timed, and which has waited over two steps for one node."""
     for _ in range(3):
         answered(world, user.ask())
         world.run(0.3)
     heal = world.cut("node1", one_way=True)
     asked = user.ask()
     world.run(0.4)
+    return heal, asked
+
+
+def test_an_answer_that_the_network_held_up_is_asked_for_again_at_the_newest_step(boot):
+    world = boot(step_s=0.15)
+    user = world.user("ann").ready()
+    heal, asked = held_up(world, user)
     heal()
     assert answered(world, asked).reply.complete
     assert asked.reply.step >= world.job.step - 1
@@ -52,3 +58,13 @@ def test_with_an_agent_dead_replies_are_not_a_frame_behind(boot):
         world.run(0.003)
         behind.append(voter.published - gateway.picture.mark.serial)
     assert sum(behind) < len(behind) / 2
+
+
+def test_an_answer_that_was_held_up_stands_while_queries_are_in_debt(boot):
+    world = boot(step_s=0.15)
+    user, gateway = world.user("ann").ready(), world.roles["gateway0"]
+    heal, asked = held_up(world, user)
+    gateway.queries.pace.pause(2.0)
+    heal()
+    assert answered(world, asked).reply.complete
+    assert asked.finished - asked.began < 1 and not gateway.counters["queries_retried"]

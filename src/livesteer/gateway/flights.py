@@ -149,11 +149,11 @@ class Flights:
         )
 
     def _may_be_old(self, flight: Flight) -> bool:
-        """Whether a quiet node has held it up for long, and there is time for another trip that is just as slow."""
+        """Whether a quiet node has held it up, and there is time for another trip that is just as slow."""
         if not flight.held_up or flight.doubted or not self._is_quick(flight):
             return False
         now = self._loop.time()
-        return _QUIET_S < now - flight.launched_at < min(waiter.deadline for waiter in flight.waiters) - now
+        return now - flight.launched_at < min(waiter.deadline for waiter in flight.waiters) - now
 
     def _stand_aside(self, flight: Flight, tally: Tally) -> None:
         """It waits for a node that is frozen or cut off, not for CPU, so while memory allows it holds nobody up."""
@@ -176,7 +176,7 @@ class Flights:
                 if tally.stranded:
                     self._stand_aside(flight, tally)
         elif flight.doubted and self._is_whole(flight, tally):
-            if flight.mark == picture.mark:
+            if flight.mark == picture.mark or self._pace.busy_s > _QUIET_S:  # a second trip could get others refused
                 self._finish(flight, tally)
             else:
                 self._retry(flight)
