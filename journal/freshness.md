@@ -1,0 +1,67 @@
+# Why replies were stale or partial
+
+A stale, partial or refused reply counts as an infinite wait. We logged when rank 0 kept each frame and when the gateway
+learned of it, and matched both against the clients' records. All runs had 7 cores of a busy 32-core machine.
+
+## With no fault: frames that the budget skips
+
+`python -m bench desk --no-overhead --rounds 1 --work 1 --patches 1250 --nodes 1 --ranks-per-node 3 --duration 20` has
+5 ms steps. A gateway learned of a frame in 0.8 ms (p99 1.5), and the stale replies had waited 1 to 2 ms. So neither the
+tree nor a queue made them old.
+
+A frame cost 0.7 ms, and its account earned 1.1% of the time: one frame in 62 ms, which is enough. But the account spent
+whatever it had, and frames begin periods. The gaps were therefore 44, 88 and sometimes 130 ms.
+
+The cure that we tried changes no account's income. Below half its savings, or a quarter after a command, the frames'
+account pays only for a frame that can't wait another period without passing 100 ms. At 8f80d6d, in turn:
+
+| Seeds 21, 22, 23 | Stale of 8,000 | Longest gap, ms | Query p99, ms |
+|---|---|---|---|
+| Spend at once | 147, 431, 103 | 132, 179, 134 | Infinite |
+| Keep a reserve | 0, 0, 0 | 100, 101, 102 | 5.3, 4.9, 4.9 |
+
+It can't help where income buys fewer than one frame in 88 ms. With gaps near 88 ms, a trip of over 20 ms can still be stale.
+
+## Around a silent node
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Hundreds of queries gave up together, 0.7 s after an agent froze | The station sent its parts, and then its roster. A sweep between the two measured the 2.1 s of grace from an earlier loss. The gaps' reason gave it away: "did not answer in time", not "has fallen silent" | The roster goes first |
+| With a node out of reach, every reply was one frame behind | The gateway then needs a ballot's proof, and agents sent that with the next frame | An agent that is asked about an older frame than it can prove sends the proof |
+| After a stall, replies were as old as the stall | The late parts completed the query at its old step | A quick query that a quiet node held up is asked again, once, unless the nodes are busy or in debt |
+
+Asking again at once did not work: reports of the later steps are queued behind the late parts. The next sweep decides.
+Asking again only after a wait of 100 ms did no better (38, 351 and 68 stale on the seeds below), and was dropped.
+
+The fault harness froze, cut or muted an agent six times in each run at 400 queries a second, and froze or killed one four
+times at 4,000 with the budget lifted. Stale is judged on arrival, as the benchmark does. Neither side has the reserve, and
+the rows for 400 are from before the exception for busy nodes.
+
+| Three seeds each | Stale | Partial | Refused |
+|---|---|---|---|
+| 400 a second, e931819 | 545, 403, 962 | 24, 84, 112 | 0, 0, 223 |
+| With the three changes | 82, 22, 90 | 0, 0, 0 | 0, 0, 0 |
+| 4,000 a second, e931819 | 1,616, 381, 1,284 | 853, 0, 0 | 2,145, 8,689, 10,566 |
+| With the three changes | 306, 815, 110 | 0, 0, 0 | 0, 8,072, 5,797 |
+
+The refusals follow a node's return, when all that waited is asked at once. They are not cured: other runs at 400 a second
+had 106 to 965, with the changes in place. `faults targets --peak --rate 4000 --budget 1 --seed 712` had no violation and no
+partial reply, and 4,774 refusals after five of its six faults of agents.
+
+One cut station gave 25 stale replies, which were skipped frames as above. Nothing failed behind a station that could not send.
+
+## Not shown
+
+- **The 21 stale replies on 64 machines** were not traced, since their record is gone. A stall of one link for a step or two
+  gives the same picture in the simulator, and such a query is now asked again.
+- **The first query after a minute with none** gets a frame that was kept for nobody. From the code, that can be 500 times a
+  frame's cost old, and 5 s at most. Holding the query for a new frame would take two or three steps, and was not built.
+
+## The gateway's memory
+
+A soak's gateway keeps growing for two reasons. The log's table of clients takes 16,384 of them to fill, and a soak makes a
+few thousand. And glibc keeps the heap at its highest mark until the process passes 110 MB. In eight minutes of
+`bench soak --spell 2`, free heap grew from 20 to 33 MB, and what malloc had in use from 14 to 17.
+
+`python -m experiments.speed.gateway_memory --rounds 50 --commands 32` fills every bound of the log. The gateway had 111 MB
+after 20,000 clients, and 112.6 MB from 44,000 to 200,000, after over 6 million commands. Nothing was changed.
