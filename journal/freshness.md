@@ -22,6 +22,14 @@ account pays only for a frame that can't wait another period without passing 100
 
 It can't help where income buys fewer than one frame in 88 ms. With gaps near 88 ms, a trip of over 20 ms can still be stale.
 
+At 56b1eea the accounts are left a quarter of the aim at least, where they had half. That takes such steps below the line:
+
+| Seeds 31, 32, 33, for 15 s | Stale or refused of 6,000 |
+|---|---|
+| A quarter | 3,207, 180, 3,708 |
+| A quarter, with the reserve | 233, 518, 416 |
+| Half, with the reserve, run just afterwards | 12, 0, 0 |
+
 ## Around a silent node
 
 | Symptom | Cause | Change |
