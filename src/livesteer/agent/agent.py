@@ -157,6 +157,7 @@ class Agent:
             first.floats[control.STEP_S],
             first.floats[control.OVERHEAD],
             max(first.floats[control.QUERIES_REST_UNTIL] - monotonic(), 0.0),
+            *self.meter.income(frames.readers),
         )
         before = self._vitals
         # While steps finish, proofs and held entries can wait for the next frame.
@@ -216,7 +217,7 @@ class Agent:
             meter.charge(total := mailbox.QUERIES_S if ask.serial else mailbox.UPKEEP_S)
         if total:
             parts = self.answerer.take_parts()
-            self._uplink.send(tree.Parts(parts, meter.pause_s(readers, mailbox.QUERIES_S), meter.rest_s(readers)))
+            self._uplink.send(tree.Parts(parts, *meter.terms(readers)))
             meter.charge(total)
         if waiting:
             self._loop.call_later(0, self._work)

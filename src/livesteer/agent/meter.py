@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import threading
 from time import monotonic, thread_time
 
@@ -16,13 +17,15 @@ from livesteer.model.budget import KINDS, PERIOD_S
 SPARE_WEIGHT = 0.1
 _PAUSE_S_MAX = 30.0
 _REST_S_MAX = 0.05
+_EARNING_PERIODS = 4  # the ranks pay no more for a checkpoint or a pause, however long
 
 
 class Meter:
     """The ranks put the greatest charge on any node into the ballot, and all agents see the credit that is left.
 
     An agent never holds a query back, since its frames would expire and its bursts would miss those of other nodes.
-    It says how long the debt takes to pay, and the gateway waits that long before it sends more.
+    It says how long the debt takes to pay, and the gateway waits that long before it sends more. It also
+    says what queries earn and have saved, so that the gateway can refuse what would wait too long.
     """
 
     def __init__(self, box: Mailbox, shared: bool | None) -> None:
@@ -57,21 +60,26 @@ class Meter:
         """How long until the work behind QUERIES_S or BULK_S may go on."""
         if not self._bound(readers):
             return 0.0
-        floats, now = readers[0].floats, monotonic()
         at, rest = _ALLOWANCES[total]
-        debt_s = self._floats[total] - floats[at + control.LIMIT_S]
-        until = max(floats[control.COUNTED_AT] + debt_s / floats[at + control.RATE], floats[rest])
-        return min(max(until - now, 0.0), _PAUSE_S_MAX)
+        return max(-self._saved_s(readers[0], total, at), readers[0].floats[rest] - monotonic(), 0.0)
 
-    def rest_s(self, readers: list[RankReader]) -> float:
-        """Waking is dearer than answering, so as credit runs low the agent asks for fewer and larger batches."""
-        if not self.shared or not self._bound(readers):
-            return 0.0
-        floats = readers[0].floats
-        limit_s, rate, full_s = floats[control.QUERIES : control.QUERIES + control.PRICE]
-        credit_s = limit_s + rate * (monotonic() - floats[control.COUNTED_AT]) - self._floats[mailbox.QUERIES_S]
-        longest_s = min(max(floats[control.STEP_S], PERIOD_S) / 2, _REST_S_MAX)
-        return longest_s * min(max(2 * (1 - credit_s / full_s) - 0.2, 0.0), 1.0)
+    def income(self, readers: list[RankReader]) -> tuple[float, float]:
+        """The share of a core that queries earn, and how many seconds of that they can save."""
+        if not self._bound(readers):
+            return math.inf, 0.0
+        return readers[0].floats[control.QUERIES + control.RATE] / self._weight, _saves_s(readers[0])
+
+    def terms(self, readers: list[RankReader]) -> tuple[float, float, float]:
+        """The pause, the rest and the savings that go up with answers.
+
+        Waking is dearer than answering, so as credit runs low the agent asks for fewer and larger batches.
+        """
+        if not self._bound(readers):
+            return 0.0, 0.0, math.inf
+        saved_s = self._saved_s(readers[0], mailbox.QUERIES_S, control.QUERIES)
+        longest_s = min(_period_s(readers[0]) / 2, _REST_S_MAX) * self.shared
+        rest_s = longest_s * min(max(2 * (1 - saved_s / _saves_s(readers[0])) - 0.2, 0.0), 1.0)
+        return self.pause_s(readers, mailbox.QUERIES_S), rest_s, saved_s
 
     def figures(self, readers: list[RankReader]) -> dict[str, float]:
         """The step time that a second of this agent's CPU time is charged, and the shares that the run is charged."""
@@ -84,11 +92,25 @@ class Meter:
     def _weight(self) -> float:
         return 1.0 if self.shared else SPARE_WEIGHT
 
+    def _saved_s(self, reader: RankReader, total: int, at: int) -> float:
+        floats = reader.floats
+        credit_s = floats[at + control.LIMIT_S] - self._floats[total]
+        earned_s = min(monotonic() - floats[control.COUNTED_AT], _EARNING_PERIODS * _period_s(reader))
+        return max(credit_s / floats[at + control.RATE] + earned_s, -_PAUSE_S_MAX)
+
     def _bound(self, readers: list[RankReader]) -> bool:
         """Whether there is a step to protect. The ranks write COUNTED_AT after the allowances."""
         if not readers or self.stalled:
             return False
         return readers[0].floats[control.COUNTED_AT] > 0 and not readers[0].ints[control.ENDED]
+
+
+def _saves_s(reader: RankReader) -> float:
+    return float(reader.floats[control.QUERIES + control.FULL_S] / reader.floats[control.QUERIES + control.RATE])
+
+
+def _period_s(reader: RankReader) -> float:
+    return max(float(reader.floats[control.STEP_S]), PERIOD_S)
 
 
 _ALLOWANCES = {

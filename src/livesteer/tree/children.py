@@ -136,6 +136,8 @@ class Children:
             newest.step_s,
             newest.overhead,
             newest.rest_s,
+            min(it.income for it in heard),
+            newest.saves_s,
         )
 
     def _accept(self) -> Link:

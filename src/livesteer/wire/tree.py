@@ -6,6 +6,7 @@ attempt and alike on all ranks.
 
 from __future__ import annotations
 
+import math
 from enum import IntEnum
 
 from msgspec import Raw, Struct
@@ -74,6 +75,8 @@ class Vitals(Struct, frozen=True, array_like=True):
     step_s: float = 0.0
     overhead: float = 0.0
     rest_s: float = 0.0  # the ranks are timing the step after this frame with no queries, so send none for this long
+    income: float = math.inf  # the share of a core that the budget gives each agent for queries
+    saves_s: float = 0.0  # how many seconds of that income can be saved
 
     @property
     def progress(self) -> tuple[int, int, bool, bool]:
@@ -131,6 +134,7 @@ class Parts(Message):
     parts: list[Part]
     pause_s: float = 0.0  # how long the budget needs before more work is sent
     rest_s: float = 0.0  # how long this child would like to be left, so that its next batch is larger
+    saved_s: float = math.inf  # the queries' credit, in seconds of their income; below 0 in debt
 
 
 class Want(Message):
