@@ -13,34 +13,44 @@ import pytest
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.flight import Flight, Waiter
+from livesteer.gateway.flights import SWEEP_S
 from livesteer.gateway.pace import Pace
 from livesteer.model.errors import Overloaded
 from livesteer.model.view import Plan
 from livesteer.wire.tree import Vitals
 
-COST_S, TICK_S, BUDGET, SHARE = 2e-3, 2e-3, 0.05, 0.03
+COST_S, TICK_S, SHARE = 2e-3, 2e-3, 0.03
 
 
 class Model:
-    """With `shared`, work is done at once, and then paid for by a pause."""
+    """With `shared`, work is done at once, and paid for from an account that saves for `saves_s`, or by a pause."""
 
-    def __init__(self, shared: bool = False) -> None:
-        self.now, self.shared = 0.0, shared
-        self.pace = Pace(lambda: self.now, lambda: Vitals(shared=shared), lambda: BUDGET, nodes=4)
+    def __init__(self, shared: bool = False, saves_s: float = 1.0) -> None:
+        self.now, self.shared, self.saves_s = 0.0, shared, saves_s * shared
+        vitals = Vitals(shared=True, income=SHARE, saves_s=saves_s) if shared else Vitals()
+        self.pace = Pace(lambda: self.now, lambda: vitals, nodes=4)
         self.queue = Admission(lambda: self.now, self.pace)
         self.waits, self.refusals = defaultdict(list), defaultdict(list)  # by caller
         self._flying, self._booked, self._order = deque(), [], count()
-        self._free_at, self._random = 0.0, Random(1)
+        self.free_at, self._random, self.frame_s = -self.saves_s, Random(1), 0.04
+        self.speed = SHARE if shared else 1.0
+        self._frame_at, self.ages = 0.0, []  # of the frames that queries were launched at
 
     def run(self, seconds: float, *loads: tuple[list[Caller], float, float]) -> None:
         """A load is its callers, their rate together, and a query's cost. Records start afresh."""
         self.waits.clear()
         self.refusals.clear()
+        self.ages.clear()
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
             for callers, rate, cost_s in loads:
                 for _ in range(int(rate * TICK_S + self._random.random())):
                     self.ask(self._random.choice(callers), cost_s)
+            if (tick := round(self.now / TICK_S)) % round(self.frame_s / TICK_S) == 0:
+                self._frame_at = self.now
+                self.pace.note_frame()
+            for shed in self.queue.shed() if tick % round(SWEEP_S / TICK_S) == 0 else []:
+                self.refusals[shed.waiters[0].caller].append(self.now - shed.waiters[0].query)
             self._serve()
 
     def ask(self, caller: Caller, cost_s: float, path: str | None = None) -> None:
@@ -55,8 +65,7 @@ class Model:
             return self.refusals[caller].append(0.0)
         if turn_at is not None:
             return heapq.heappush(self._booked, (turn_at, next(self._order), flight))
-        for shed in self.queue.put(flight, estimate_s):
-            self.refusals[shed.waiters[0].caller].append(self.now - shed.waiters[0].query)
+        self.queue.put(flight, estimate_s)
 
     def _serve(self) -> None:
         pace = self.pace
@@ -65,18 +74,18 @@ class Model:
             pace.learn(flight, flight.plan.cost_s, 0)
             pace.vacate(flight)
             if self.shared:
-                pace.pause(self._free_at - self.now)
+                pace.note_credit(self.now - self.free_at)
+                pace.pause(self.free_at - self.now)
             self.waits[flight.waiters[0].caller].append(self.now - flight.waiters[0].query)
         while pace.has_room and self.now >= pace.resume_at:
             if self._booked and self._booked[0][0] <= self.now:
                 flight = heapq.heappop(self._booked)[2]
-            elif self.queue:
-                flight = self.queue.take()
-            else:
+            elif not (flight := self.queue.take()):
                 return pace.note_idle()
             pace.occupy(flight)
-            self._free_at = max(self._free_at, self.now) + flight.plan.cost_s / (SHARE if self.shared else 1)
-            self._flying.append((self.now if self.shared else self._free_at, flight))
+            self.ages.append(self.now - self._frame_at)
+            self.free_at = max(self.free_at, self.now - self.saves_s) + flight.plan.cost_s / self.speed
+            self._flying.append((self.now if self.shared else self.free_at, flight))
 
 
 def callers(number: int) -> list[Caller]:
@@ -111,13 +120,12 @@ def test_a_burst_is_delayed_and_not_refused():
     assert max(of(model.waits, crowd)) > 0.5
 
 
-@pytest.mark.parametrize("kind", ["rest", "pause"])
-def test_a_second_of_rest_at_half_the_capacity_refuses_nothing(kind):
+def test_a_second_of_rest_at_half_the_capacity_refuses_nothing():
     model, crowd = Model(), callers(40)
     load = (crowd, 0.5 / COST_S, COST_S)
     for _ in range(3):
         model.run(1, load)
-        getattr(model.pace, kind)(1.0)
+        model.pace.pause(1.0)
         model.run(2.5, load)
         assert not model.refusals
         assert max(of(model.waits, crowd)) > 0.95
@@ -170,13 +178,86 @@ def test_a_few_costly_queries_at_once_are_delayed_and_not_refused():
     assert len(model.waits[heavy]) == 5 and not model.refusals
 
 
-def test_refusals_begin_soon_after_saved_credit_has_run_out():
+@pytest.mark.parametrize("number", [1, 40, 400])
+@pytest.mark.parametrize("times", [3, 20])
+def test_a_flood_on_shared_cores_spends_the_budget_with_short_waits_from_its_start(number, times):
+    model, crowd = Model(shared=True, saves_s=2.0), callers(number)
+    model.run(5, (crowd, times * SHARE / 2e-4, 2e-4))
+    waits, refusals = of(model.waits, crowd), of(model.refusals, crowd)
+    assert model.free_at > model.now - 1.1  # a lone caller leaves a reserve
+    assert len(waits) > 5 * SHARE / 2.3e-4
+    assert max(waits) < 0.45 and sorted(waits)[len(waits) // 2] < 0.25
+    assert max(refusals) < 0.4 and refusals.count(0.0) > 0.9 * len(refusals)
+
+
+def test_a_load_just_over_the_income_is_trimmed_with_short_waits():
+    model, crowd = Model(shared=True, saves_s=0.5), callers(40)
+    model.run(30, (crowd, 1.05 * SHARE / 2e-4, 2e-4))
+    waits = sorted(of(model.waits, crowd))
+    assert len(waits) > 0.98 * 30 * SHARE / 2.3e-4
+    assert waits[len(waits) * 99 // 100] < 0.3
+
+
+def test_a_runaway_that_begins_with_dear_queries_leaves_the_others_no_debt_to_wait_for():
+    model, light, runaway = Model(shared=True, saves_s=2.0), callers(39), callers(1)
+    modest = (light, SHARE / 2 / 2e-4, 2e-4)
+    model.run(3, modest)
+    model.run(5, modest, (runaway, 1500, 1e-3), (runaway, 500, SHARE * 0.5))
+    assert not of(model.refusals, light)
+    assert max(of(model.waits, light)) < 0.05
+    assert model.waits[runaway[0]]
+
+
+def test_one_callers_burst_beyond_the_credit_is_delayed_and_holds_nobody_up():
+    model, light, (heavy,) = Model(shared=True, saves_s=2.0), callers(10), callers(1)
+    modest = (light, 20, 2e-4)
+    model.run(1, modest)
+    for _ in range(round(2.2 * SHARE / 2.3e-4)):
+        model.ask(heavy, 2e-4)
+    model.run(4, modest)
+    assert not model.refusals and not model.queue
+    assert max(model.waits[heavy]) > 0.3 and max(of(model.waits, light)) < 0.05
+
+
+def test_dear_queries_get_a_share_in_a_flood_of_cheap_ones():
+    model, cheap, dear = Model(shared=True, saves_s=2.0), callers(200), callers(200)
+    loads = (cheap, 1000, 1e-4), (dear, 1000, 1e-3)
+    model.run(3, *loads)
+    model.run(10, *loads)
+    assert 0.15 < len(of(model.waits, dear)) * 1e-3 / (10 * SHARE) < 0.75
+
+
+def test_a_flood_is_served_only_from_fresh_frames_unless_none_comes():
+    model, crowd = Model(shared=True, saves_s=2.0), callers(40)
+    model.frame_s, load = 0.2, (crowd, 10 * SHARE / 2e-4, 2e-4)
+    model.run(2, load)
+    model.run(5, load)
+    assert max(model.ages) < 0.06
+    assert len(model.ages) > 0.9 * 5 * SHARE / 2.3e-4
+    model.frame_s = 100
+    model.run(5, load)
+    assert len(model.ages) > 0.9 * 5 * SHARE / 2.3e-4
+
+
+def test_a_debt_that_a_runaway_caused_by_surprise_only_delays_the_others():
+    model, light, runaway = Model(shared=True), callers(39), callers(1)
+    loads = (light, SHARE / 3 / 2e-4, 2e-4), (runaway, 2000, 6e-4)
+    model.run(3, *loads)
+    model.free_at = model.now + 0.7
+    model.pace.note_credit(-0.7)
+    model.pace.pause(0.7)
+    model.run(3, *loads)
+    assert not of(model.refusals, light)
+    assert max(of(model.waits, light)) > 0.6
+
+
+def test_a_second_in_which_a_frozen_node_lets_only_a_trickle_land_refuses_nothing():
     model, crowd = Model(), callers(40)
-    model.pace = Pace(lambda: model.now, lambda: Vitals(shared=True), lambda: BUDGET, nodes=4)
-    model.queue = Admission(lambda: model.now, model.pace)
-    load = (crowd, 1.1 / COST_S, COST_S)
-    model.run(1, load)  # at a whole core's speed, with no pause
-    assert model.pace.capacity > 0.5 and not model.refusals
-    model.pace.pause(2.0)
-    model.run(0.4, load)
-    assert len(of(model.refusals, crowd)) > 100
+    load = (crowd, 0.4 / COST_S, COST_S)
+    model.run(1, load)
+    model.speed = 0.03
+    model.run(1, load)
+    assert model.pace.capacity < 0.1 and not model.refusals
+    model.speed = 1.0
+    model.run(3, load)
+    assert not model.refusals and len(model.queue) < 20

@@ -47,7 +47,7 @@ class Gateway:
         self.children = Children(cluster, self, self._called)
         self.picture = Picture(self.children, cluster)
         self.fanout = Fanout(self.children)
-        self.queries = Queries(len(cluster.nodes), self.picture, self.fanout, self.budget, self.counters)
+        self.queries = Queries(len(cluster.nodes), self.picture, self.fanout, self.counters)
         self.recorder = Recorder(log, self.picture, self.fanout, 2 * cluster.silence_s, len(cluster.gateways) == 1)
         self.commands = Commands(log, self.picture, self.recorder, self.counters)
         self._desk = Desk(log, self.recorder, cluster.run_id)
@@ -114,13 +114,14 @@ class Gateway:
         self.picture.take_reports()
         after = self.picture.vitals
         if after.rest_s and self.picture.mark != shown:
-            self.queries.pace.rest(after.rest_s)
+            self.queries.pace.pause(after.rest_s)
         self.queries.picture_changed()
         if after.progress != before.progress or not shown:
             self.recorder.poke()
 
     def received(self, child: Child, message: Any) -> None:
         if isinstance(message, tree.Parts):
+            self.queries.pace.note_credit(message.saved_s)
             if message.pause_s:
                 self.queries.pace.pause(message.pause_s)
             self.fanout.take(child, message)

@@ -1,8 +1,9 @@
 """How fast queries may go down the tree: what each will cost, how much may be in flight, and when to pause.
 
-The limit may be this gateway's CPU, a station's, an agent's or the budget. They are not told apart. While the window
-is full or the budget has called a pause, the cost that lands in a second is the capacity, whatever sets it. The
-window then holds just enough to keep that stage busy, so queries wait in the fair queue, where they can't go stale.
+There are two limits. The budget's is told to the gateway: an income, and the credit that is left. The other is the CPU
+of this gateway, a station or an agent, and those are not told apart: while the window is full, the cost that lands in
+a second is the capacity. The window holds just enough to keep that stage busy, so queries wait in the fair queue,
+where they can't go stale.
 """
 
 from __future__ import annotations
@@ -16,29 +17,32 @@ from livesteer.gateway.flight import Flight
 from livesteer.wire.tree import Vitals
 
 WINDOW_S, WINDOW_S_MAX = 0.03, 0.05  # the most cost in flight; it must be well under the life of a frame
-_PASSING_S, _BYTE_S = 1e-4, 1.5e-9  # what a query and its answer cost each process on the way
+# What a query and its answer cost each process on the way. On shared cores it is the agent's part that is scarce.
+_PASSING_S, _PASSING_SHARED_S, _BYTE_S = 1e-4, 3e-5, 1.5e-9
 # How much work to keep in flight beyond two round trips. On shared cores waking is dear, so batches are larger.
-_AHEAD_S, _AHEAD_SHARED_S = 0.01, 0.1
-_AGENTS_SHARE = 0.6  # roughly how much of the budget is left for agents on the ranks' cores
+_AHEAD_S, _AHEAD_SHARED_S = 0.01, 0.3
+_TRUSTED_S = 0.5  # on shared cores this much credit may be in flight too, for this long after it was heard of
 _SAMPLE_S, _SAMPLES, _FORGET_S = 0.04, 5, 2.0
-_LONG_REST_S, _DEEP_DEBT_S = 0.15, 0.4
+_LOW_S, _GAP_S = 0.4, 0.2  # as the credit falls from the first to 0, the time between batches grows to the second
+_STUCK_S = 0.05
+_FRESH_S, _FRAME_DUE_S = 0.05, 0.5  # beyond a step: a frame's age while it is fresh, and while another is expected
 _TIMINGS = 32
 
 
 class Pace:
-    def __init__(
-        self, clock: Callable[[], float], vitals: Callable[[], Vitals], budget: Callable[[], float], nodes: int
-    ) -> None:
-        self.resume_at = self.flying_s = self._paid_at = self._rested_at = 0.0
+    def __init__(self, clock: Callable[[], float], vitals: Callable[[], Vitals], nodes: int) -> None:
+        self.resume_at = self.flying_s = 0.0
         self.saturated = False  # in the latest sample
         self.shared = False
-        self.share = 1.0  # of a core, for each agent
-        self.capacity = self.window_s = math.inf  # cost a second; cost in flight
-        self._clock, self._vitals, self._budget, self._nodes = clock, vitals, budget, nodes
+        self.capacity = self.income = math.inf  # cost a second: what CPUs can do, and what the budget pays for
+        self.saves_s = 0.0  # the most seconds of income that can be saved
+        self._clock, self._vitals, self._nodes = clock, vitals, nodes
+        self._window_s = self._step_s = self._passing_s = 0.0
+        self._even_at = self._told_at = -math.inf  # when the credit was 0 or will be, and when that was last heard
         self._scale: dict[str, float] = {}  # measured cost over estimated, by view
         self._timed: Counter[str] = Counter()
         self._rates: deque[float] = deque(maxlen=_SAMPLES)
-        self._sampled_at = self._saturated_at = clock()
+        self._sampled_at = self._saturated_at = self._moved_at = self._frame_at = clock()
         self._idle_at = math.inf
         self._idle_s = self._landed_s = self._trips_s = 0.0
         self._trips = 0
@@ -46,7 +50,7 @@ class Pace:
         self.adjust()
 
     def estimate_s(self, path: str, guess_s: float) -> float:
-        return _PASSING_S + guess_s * self._scale.get(path, 1.0)
+        return self._passing_s + guess_s * self._scale.get(path, 1.0)
 
     def knows(self, path: str) -> bool:
         """A view that has not been timed could cost anything."""
@@ -55,8 +59,8 @@ class Pace:
     def learn(self, flight: Flight, node_s: float, size_bytes: int) -> None:
         """Put the caller's account right, and the view's estimate. Its first timing is a cold one, and is not kept."""
         path, now, cost_s = flight.path, self._clock(), node_s + _BYTE_S * size_bytes
-        flight.waiters[0].caller.charge(_PASSING_S + cost_s - flight.cost_s, now)
-        flight.cost_s = _PASSING_S + cost_s
+        flight.waiters[0].caller.charge(self._passing_s + cost_s - flight.cost_s, now)
+        flight.cost_s = self._passing_s + cost_s
         if timed := self._timed[path]:
             scale = self._scale.get(path, 0.0)
             self._scale[path] = scale + (cost_s / max(flight.plan.cost_s, 1e-6) - scale) / min(timed, _TIMINGS)
@@ -66,29 +70,53 @@ class Pace:
             self._trips += 1
 
     def pause(self, pause_s: float) -> None:
-        self._paid_at = max(self._paid_at, self._clock() + pause_s)
-        self.resume_at = max(self.resume_at, self._paid_at)
-        # Rates that were reached on saved credit are over. Finding that out by samples would take several such pauses.
-        if self.shared and self._debt_s > _DEEP_DEBT_S and self.capacity > (most := self.share * self._nodes):
-            self._rates.extend([most] * _SAMPLES)
-            self.adjust()
-
-    def rest(self, rest_s: float) -> None:
-        """A pause that no query has caused. Nobody is refused for it, and a long one is left out of the sample."""
+        """For a debt, or a trial's rest. It says nothing of the capacity, so it is left out of the sample."""
         now = self._clock()
-        if rest_s > _LONG_REST_S:
-            self._sampled_at += max(now + rest_s - max(self.resume_at, now), 0.0)
-        self._rested_at = max(self._rested_at, now + rest_s)
-        self.resume_at = max(self.resume_at, self._rested_at)
+        self._sampled_at += max(now + pause_s - max(self.resume_at, now), 0.0)
+        self.resume_at = max(self.resume_at, now + pause_s)
+
+    def note_credit(self, saved_s: float) -> None:
+        """Waking is dearer than answering, so before anything is refused for lack of credit, batches move apart."""
+        if saved_s < math.inf:
+            self._told_at = self._clock()
+            self._even_at = max(self._even_at, self._told_at - saved_s)
+            if self.shared and saved_s < _LOW_S:
+                self.pause(self._moved_at + _GAP_S * min(1 - saved_s / _LOW_S, 1) - self._told_at)
+
+    def note_frame(self) -> None:
+        self._frame_at = self._clock()
+        self.adjust()
+
+    @property
+    def saved_s(self) -> float:
+        """The credit, in seconds of income."""
+        return min(self._clock() - self._even_at, self.saves_s)
 
     @property
     def busy_s(self) -> float:
         """How long it will take to finish what has been sent, and to pay for it."""
-        return self.flying_s / self.capacity + self._debt_s
+        paused_s = max(self.resume_at - self._clock(), 0.0)
+        return max(self.flying_s / self.capacity + paused_s, self.flying_s / self.income - self.saved_s)
 
     @property
-    def _debt_s(self) -> float:
-        return max(self._paid_at - max(self._clock(), self._rested_at), 0.0)
+    def awaits_frame(self) -> bool:
+        """Whether the newest frame is going stale, and the next should come soon."""
+        return _FRESH_S < self._clock() - self._frame_at - self._step_s < _FRAME_DUE_S
+
+    @property
+    def stuck(self) -> bool:
+        """Whether queries are held up by something other than each other."""
+        now = self._clock()
+        return now < self.resume_at or now > self._moved_at + _STUCK_S
+
+    @property
+    def window_s(self) -> float:
+        """The cost that may be in flight."""
+        if not self.shared:
+            return self._window_s
+        trusted_s = min(max(self.saved_s, 0.0), _TRUSTED_S) if self._clock() < self._told_at + _TRUSTED_S else 0.0
+        covered_s = _AHEAD_SHARED_S + 2 * min(self._trip_s, _AHEAD_SHARED_S) + trusted_s
+        return min(self._window_s, self.income * covered_s)  # so that a wrong estimate leaves no deep debt
 
     @property
     def has_room(self) -> bool:
@@ -101,6 +129,8 @@ class Pace:
     def occupy(self, flight: Flight) -> None:
         """Give a flight its place. A slow view leaves room for others, unless they would only add to its debt."""
         now = flight.launched_at = self._clock()
+        if flight.tries <= 1 and not flight.rounds:  # second tries go before the queue
+            self._moved_at = now
         self._idle_s += max(now - max(self._idle_at, self.resume_at), 0.0)
         self._idle_at = math.inf
         if now > self._sampled_at + _SAMPLE_S:
@@ -122,14 +152,12 @@ class Pace:
         """Until capacity has been measured, it is taken to be more than the nodes could possibly do."""
         vitals = self._vitals()
         self.shared = vitals.shared and not vitals.ended
-        self.share = _AGENTS_SHARE * self._budget() if self.shared else 1.0
-        # It takes several samples to lower the median, so one long pause or a frozen station does not.
-        self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self.share * self._nodes
-        if self.shared:  # smaller batches would lower the capacity further
-            wanted_s = max(self.capacity, self.share) * (_AHEAD_SHARED_S + 2 * self._trip_s)
-        else:
-            wanted_s = self.capacity * (_AHEAD_S + 2 * self._trip_s)
-        self.window_s = min(wanted_s, max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
+        self.income, self.saves_s, self._step_s = vitals.income, vitals.saves_s, vitals.step_s
+        self._passing_s = _PASSING_SHARED_S if self.shared else _PASSING_S
+        # It takes several samples to lower the median, so a frozen station does not.
+        self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self._nodes
+        wanted_s = self.capacity * ((_AHEAD_SHARED_S if self.shared else _AHEAD_S) + 2 * self._trip_s)
+        self._window_s = min(wanted_s, max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
 
     def _end_sample(self, now: float) -> None:
         elapsed_s = now - self._sampled_at

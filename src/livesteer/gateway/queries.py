@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Iterator
 
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.caller import Caller, Respond
@@ -23,12 +23,10 @@ _TOO_LATE = "the query waited for its turn until its deadline"
 
 
 class Queries:
-    def __init__(
-        self, nodes: int, picture: Picture, fanout: Fanout, budget: Callable[[], float], counters: Counter[str]
-    ) -> None:
+    def __init__(self, nodes: int, picture: Picture, fanout: Fanout, counters: Counter[str]) -> None:
         self._nodes, self._picture, self._counters = nodes, picture, counters
         self._loop = asyncio.get_running_loop()
-        self.pace = Pace(self._loop.time, lambda: picture.vitals, budget, nodes)
+        self.pace = Pace(self._loop.time, lambda: picture.vitals, nodes)
         self._queue = Admission(self._loop.time, self.pace)
         self._flights = Flights(picture, fanout, self.pace, counters, self._pump)
         self._parked: list[Waiter] = []
@@ -47,11 +45,12 @@ class Queries:
         newest = (self._picture.attempt, self._picture.mark)
         if newest != self._newest or self._picture.vitals.ended or self._picture.cut_off:
             self._newest = newest
-            self.pace.adjust()
+            self.pace.note_frame()
             self._flights.forget_step()
             parked, self._parked = self._parked, []
             for waiter in parked:
                 self._admit(waiter)
+            self._pump()
 
     def close(self) -> None:
         for timer in (self._pump_timer, self._sweep_timer):
@@ -89,7 +88,7 @@ class Queries:
                 return
         except Exception as error:
             return fail([waiter], error, self._counters)
-        self._refuse(queue.put(flight, cost_s))
+        queue.put(flight, cost_s)
         self._pump()
 
     def _park(self, waiter: Waiter) -> None:
@@ -130,23 +129,30 @@ class Queries:
         self._pump()
 
     def _launch_round(self) -> None:
-        queue, flights, now = self._queue, self._flights, self._loop.time()
+        flights, now = self._flights, self._loop.time()
+        wanted = self._wanted(now)
         while self._picture.mark and self.pace.has_room:
-            if flights.ready:
-                flight = flights.ready.popleft()
-                if flight not in flights.open:
-                    continue
-            elif queue and len(flights.open) < FLIGHTS_MAX:
-                flight = queue.take()
-                if not self._still_wanted(flight, now):
-                    continue
-            else:
-                break
+            if (flight := next(wanted, None)) is None:
+                return self.pace.note_idle()
             if self._still_fresh(flight):
                 flights.launch(flight)
                 # In a large tree a round of messages costs more than the queries in it, so let a few gather.
                 if self._nodes * _ROUND_S_PER_NODE > _ROUND_S_MIN:
                     self._next_round_at = now + min(self._nodes * _ROUND_S_PER_NODE, _ROUND_S_MAX)
+
+    def _wanted(self, now: float) -> Iterator[Flight]:
+        """The flights that may go, in order. A second try must leave its caller's reserve, as the first did."""
+        queue, flights = self._queue, self._flights
+        for _ in range(len(flights.ready)):
+            if (flight := flights.ready.popleft()) not in flights.open:
+                continue
+            if flight.tries and not queue.may_go(flight, 0.0):
+                flights.ready.append(flight)
+            else:
+                yield flight
+        while len(flights.open) < FLIGHTS_MAX and (queued := queue.take()):
+            if self._still_wanted(queued, now):
+                yield queued
 
     def _still_wanted(self, flight: Flight, now: float) -> bool:
         """Its view may have been found to be costly while it waited."""
