@@ -3,16 +3,15 @@
     python -m bench.gather --gb 2 --witness
     python -m bench.gather --connection run/connection.json --step-log steps --witness
 
-Quiet spans and gathering spans alternate within one run and one load, which has no commands, since those would change
-the solver's work. Every gather is checked: its patches must tile
-the domain, and with --witness every cell must hold the number of the gather's step.
+Spans of gathers back to back alternate with pauses, within one run and one load. The load has no commands, since those
+would change the solver's work. `bench.spans` has the arithmetic for step time. Every gather is checked: its patches
+must tile the domain, and with --witness every cell must hold the number of the gather's step.
 """
 
 from __future__ import annotations
 
 import asyncio
 import json
-import math
 import os
 import secrets
 import tempfile
@@ -31,15 +30,16 @@ import psutil
 
 import livesteer
 import livesteer.aio
-from bench.desk import interval, livesteer_system
-from bench.load import run_load
+from bench.desk import livesteer_system
+from bench.load import CONNECT_S, run_load
 from bench.record import Header
-from bench.setting import Setting
+from bench.setting import WARM_UP_STEPS, Setting
+from bench.spans import Span, lost_time
 from bench.waits import Steps, Waits, spread
 from bench.workload import Load
 
-Span = tuple[float, float]
-RETRY_S = 0.1
+RETRY_S, WARM_UP_S = 0.1, 3.0
+SCATTER_SHAPE, SCATTER_S_MAX = (4096, 8192), 600.0
 
 
 @dataclass
@@ -87,26 +87,52 @@ class Gatherer:
 
 @dataclass
 class Trial:
+    """`does` is "gather", "scatter", or "nothing", which should measure no added time."""
+
     connection: Path
     gatherer: Gatherer
+    does: str
     span_s: float
-    rounds: int
+    pause_s: float
     quiet: list[Span] = field(default_factory=list)
     busy: list[Span] = field(default_factory=list)
+    charged: dict[str, float] = field(default_factory=dict)  # as the budget had it at the end of the last span
 
-    async def alternate(self, until: float = float("inf")) -> None:
-        """Stops early if the load would end before another round does."""
+    async def alternate(self, rounds: int, until: float) -> None:
+        """Begins and ends with a pause. Stops early if the load would end before another round does."""
         async with livesteer.aio.connect(self.connection, timeout=30) as run:
-            for _ in range(self.rounds):
+            await self._pause()
+            for _ in range(rounds):
                 begin = time.time()
-                await asyncio.sleep(self.span_s)
-                middle = time.time()
-                while time.time() < middle + self.span_s:
-                    await self.gatherer.once(run["water"])
-                self.quiet.append((begin, middle))
-                self.busy.append((middle, time.time()))
-                if time.time() + 2 * self.span_s > until:
+                while time.time() < begin + self.span_s:
+                    await self._once(run["water"])
+                self.busy.append((begin, time.time()))
+                detail = (await run.status(nodes=True)).nodes[0].detail
+                self.charged = {name: round(it, 4) for name, it in detail.items() if name.startswith("bulk_")}
+                await self._pause()
+                if 2 * time.time() - begin > until:
                     break
+
+    async def _once(self, water: Any) -> None:
+        if self.does == "gather":
+            await self.gatherer.once(water)
+        elif self.does == "scatter":
+            array = np.full(SCATTER_SHAPE, 1e-3 * len(self.busy))  # equal arrays would be stored once
+            await (await water.scatter("inflow", array)).wait(timeout=SCATTER_S_MAX)
+        else:
+            await asyncio.sleep(self.span_s)
+
+    async def _pause(self) -> None:
+        begin = time.time()
+        await asyncio.sleep(self.pause_s)
+        self.quiet.append((begin, time.time()))
+
+
+def warm_up(connection: Path) -> None:
+    """A run's first steps make its buffers, and would flatter those that follow."""
+    with livesteer.connect(connection, timeout=CONNECT_S) as run:
+        while run["water"].layout(limit=1).step <= WARM_UP_STEPS:
+            time.sleep(RETRY_S)
 
 
 def tiles(spec: Any, patches: np.ndarray) -> bool:
@@ -141,27 +167,25 @@ def cpu_seconds(pids: list[int]) -> float:
     return round(sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids), 1)
 
 
-def step_ms(steps: Steps, span: Span, cycle: int) -> float:
-    """Over whole regrid cycles, where the span holds one. NaN if it holds no whole step."""
-    try:
-        first, last = steps.between(*span)
-    except ValueError:
-        return math.nan
-    return steps.mean_ms(first, last - (last - first) % cycle if last - first >= cycle else last)
+def rates(gatherer: Gatherer) -> dict[str, Any]:
+    each = [round(it["bytes"] / it["seconds"] / 1e9, 3) for it in gatherer.whole]
+    if not each:
+        return {}
+    size, seconds = (sum(it[name] for it in gatherer.whole) for name in ("bytes", "seconds"))
+    return {
+        "gathers": len(each),
+        "gb": round(gatherer.whole[-1]["bytes"] / 1e9, 3),
+        "gb_per_s": {"in_all": round(size / seconds / 1e9, 3), "first": each[0], "median": float(np.median(each))},
+        "streams_resumed": sum(it["resumed"] for it in gatherer.whole),
+    }
 
 
 def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str, Any]:
-    rates = [it["bytes"] / it["seconds"] / 1e9 for it in trial.gatherer.whole]
-    spans = {"quiet": trial.quiet, "gathering": trial.busy}
-    times = {name: [step_ms(steps, span, cycle) for span in some] for name, some in spans.items()}
-    added = [(busy / quiet - 1) * 100 for quiet, busy in zip(*times.values(), strict=True) if busy + quiet > 0]
-    return {
-        "gathers": len(rates),
-        "gb": round(trial.gatherer.whole[-1]["bytes"] / 1e9, 3),
-        "gb_per_s": {name: round(float(how(rates)), 3) for name, how in (("least", min), ("median", np.median))},
-        "streams_resumed": sum(it["resumed"] for it in trial.gatherer.whole),
-        "step_ms": {name: [round(ms, 2) for ms in some] for name, some in times.items()},
-        "step_added_percent": interval(added) if added else None,
+    spans = {"quiet": trial.quiet, "busy": trial.busy}
+    return rates(trial.gatherer) | {
+        "span_s": round(float(np.median([end - begin for begin, end in trial.busy])), 2),
+        "steps": lost_time(steps, trial.quiet, trial.busy, cycle),
+        "charged": trial.charged,
         "other_clients": {
             name: spread([wait for due, wait in waits.timed if any(begin <= due < end for begin, end in some)])
             for name, some in spans.items()
@@ -185,21 +209,26 @@ def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str,
 @click.option("--work", type=click.FloatRange(1), default=1.0, help="Saltmarsh's. At 1 it is bound by memory.")
 @click.option("--streams", type=click.IntRange(1), help="By default the client chooses.")
 @click.option("--rate", type=click.FloatRange(1), default=400.0, help="The other clients' queries a second.")
-@click.option("--span", "span_s", type=click.FloatRange(0.1), default=4.0, help="Seconds in each span.")
+@click.option("--span", "span_s", type=click.FloatRange(0.1), default=4.0, help="The least seconds in a span.")
+@click.option("--pause", "pause_s", type=click.FloatRange(0.1), help="Seconds between spans. By default --span.")
+@click.option(
+    "--do", type=click.Choice(["gather", "scatter", "nothing"]), default="gather", help="A scatter is 268 MB."
+)
+@click.option("--patch-size", type=click.IntRange(8), default=64)
 @click.option("--rounds", type=click.IntRange(1), default=3)
 @click.option("--duration", "duration_s", type=float, help="Of the load. Raise it for gathers that outlast a span.")
 def main(connection: Path | None, step_log: Path | None, gb: float, one_field: bool, **options: Any) -> None:
     sizes = {
         name: options[name] for name in ("nodes", "ranks_per_node", "gateways", "placement", "regrid_every", "work")
     }
-    setting, seed = (
-        Setting(patches=max(32, round(gb * 1e9 / (64 * 64 * 8))), patch_size=64, **sizes),
-        secrets.randbits(31),
-    )
-    duration_s = options["duration_s"] or 2.3 * options["span_s"] * options["rounds"] + 1
+    side, seed = options["patch_size"], secrets.randbits(31)
+    setting = Setting(patches=max(32, round(gb * 1e9 / (side * side * 8))), patch_size=side, **sizes)
+    span_s, pause_s = options["span_s"], options["pause_s"] or options["span_s"]
+    duration_s = options["duration_s"] or (1.3 * span_s + pause_s) * options["rounds"] + pause_s + 1
     load = Load(
         seed,
         duration_s,
+        WARM_UP_S,
         rate=options["rate"],
         witness=options["witness"],
         processes=2,
@@ -214,15 +243,14 @@ def main(connection: Path | None, step_log: Path | None, gb: float, one_field: b
             connection, pids, spare = served.connection, served.pids, setting.cores()["load"]
             cores = spare[:2]
             os.sched_setaffinity(0, spare[2:] or spare)
-        trial = Trial(
-            connection, Gatherer(options["witness"], options["streams"]), options["span_s"], options["rounds"]
-        )
+        trial = Trial(connection, Gatherer(options["witness"], options["streams"]), options["do"], span_s, pause_s)
 
         def meanwhile(header: Header) -> None:
             begin, end = header.measured
             time.sleep(max(begin - time.time(), 0))
-            asyncio.run(trial.alternate(end))
+            asyncio.run(trial.alternate(options["rounds"], end))
 
+        warm_up(connection)
         with peak_memory(pids) as peaks:
             record = run_load(connection, load, folder / "load", cores, meanwhile)
         cpu_s = {role: cpu_seconds(pids[role]) for role in ("agent", "gateway") if role in pids}
