@@ -21,6 +21,7 @@ from livesteer.bulk.holds import Hold, Holds
 from livesteer.bulk.lending import Lender
 from livesteer.bulk.pacing import Pacer
 from livesteer.bulk.port import Caller, Crew, Work, give_way
+from livesteer.bulk.reserves import Reserves
 from livesteer.model.cluster import split_address
 from livesteer.model.entries import Entry
 from livesteer.model.errors import BadRequest, Unauthorized
@@ -37,7 +38,7 @@ class AgentBulk:
     def __init__(self, agent: Agent) -> None:
         self._agent, self._secret = agent, agent.cluster.secret.encode()
         self._pacer = Pacer(agent)
-        self.holds = Holds(agent.node, agent.frames, agent.meter)
+        self.holds = Holds(agent.node, agent.frames, agent.meter, Reserves(agent, self._pacer))
         self._depot = Depot(agent, self._pacer)
         self._crew = Crew(STREAMS_MAX)
         agent.answerer.services.update({offers.PIN: self.holds.pin, offers.KEEP: self.holds.keep})

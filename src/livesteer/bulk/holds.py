@@ -1,6 +1,7 @@
 """The steps that a node keeps for gathers. Gathers of one step share its buffers.
 
 A rank never waits for a pin. It uses other buffers meanwhile, so a pin costs memory, and there are few of them.
+A step is pinned only once those other buffers have their pages, unless the gather should end before they are needed.
 """
 
 from __future__ import annotations
@@ -12,16 +13,19 @@ from typing import Any
 from livesteer.agent.frames import NodeFrame, NodeFrames
 from livesteer.bulk.cargo import Cargo, MeshCargo, PointsCargo, stored_inputs
 from livesteer.bulk.offers import LATE_STEPS, Offer
+from livesteer.bulk.reserves import Reserves
 from livesteer.frames import control
+from livesteer.frames.control import Ref
 from livesteer.frames.fence import fence
-from livesteer.frames.reader import FrameLost
+from livesteer.frames.reader import FrameLost, RankReader
 from livesteer.wire import tree
 
 HOLDS_MAX = 64
-ARRAYS_MAX, STEPS_MAX = 4, 2  # pinned in each rank: in all, and of one field
+ARRAYS_MAX, STEPS_MAX = control.RESERVES, 2  # pinned in each rank: in all, and of one field
 AGE_S_MAX = 3600.0
 SHARED_CHUNK_BYTES = 1 << 20
 _TICK_S = 0.5
+_BRIEF = 1 / 16  # of the pinned bytes: so few are read in less than the step that wrote them all
 
 
 class Hold:
@@ -31,6 +35,7 @@ class Hold:
         self._lease_s, self._last_until = lease_s, monotonic() + AGE_S_MAX
         self.until = 0.0
         self.ended = False
+        self.covered = False  # there have been reserves for its buffers
         self.renew()
 
     def renew(self) -> None:
@@ -46,9 +51,9 @@ class Hold:
 
 
 class Holds:
-    def __init__(self, node: str, frames: NodeFrames, meter: Any) -> None:
+    def __init__(self, node: str, frames: NodeFrames, meter: Any, reserves: Reserves) -> None:
         self.by_gather: dict[str, Hold] = {}
-        self._node, self._frames, self._meter = node, frames, meter
+        self._node, self._frames, self._meter, self._reserves = node, frames, meter, reserves
         self._timer: asyncio.TimerHandle | None = None
 
     def pin(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
@@ -67,6 +72,9 @@ class Holds:
         room = not args["join"] and self._has_room(frame, ask.key, fields)
         if len(self.by_gather) >= HOLDS_MAX or not (room or frame.mark in steps):
             return [Offer(None, list(steps))], frame.ranks
+        refs = frame.refs(ask.key, fields)
+        if self._reserves.filling and not args["join"] and (lacking := self._prepare(refs)):
+            return [Offer(None, lacking_bytes=lacking)], frame.ranks
         frame.pin(ask.key, 2 * _TICK_S, fields)
         pieces = frame.pieces(ask.key)
         bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
@@ -77,8 +85,14 @@ class Holds:
         if not hold.intact():
             raise FrameLost
         self.by_gather[args["gather"]] = hold
+        lot, pinned_bytes = cargo.lot(self._node, frame.ranks), sum(it.control.pages[ref.slot] for it, ref in refs)
+        if not args["join"] and lot.cells * cargo.dtype.itemsize > _BRIEF * pinned_bytes:
+            if lacking := self._prepare(refs):
+                self._end(args["gather"])
+                return [Offer(None, lacking_bytes=lacking)], frame.ranks
+            hold.covered = True
         self._keep_ticking()
-        return [Offer(cargo.lot(self._node, frame.ranks), [frame.mark])], frame.ranks
+        return [Offer(lot, [frame.mark])], frame.ranks
 
     def keep(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
         """The service behind the Keep view."""
@@ -92,8 +106,13 @@ class Holds:
     def close(self) -> None:
         if self._timer:
             self._timer.cancel()
+        self._reserves.close()
         for gather in list(self.by_gather):
             self._end(gather)
+
+    def _prepare(self, refs: list[tuple[RankReader, Ref]]) -> int:
+        """The bytes that reserves lack, if these are to be pinned as well."""
+        return self._reserves.prepare([*refs, *(it for hold in self.by_gather.values() for it in hold.refs)])
 
     def _of(self, key: str) -> list[Hold]:
         current = set(self._frames.readers)
@@ -127,4 +146,6 @@ class Holds:
                 self._end(gather)
             else:
                 hold.pin()
+                hold.covered = hold.covered or not self._prepare([])
+        self._reserves.keep()
         self._keep_ticking()

@@ -20,10 +20,11 @@ _PIN_S = 1e-3
 
 
 class Offer(Struct, frozen=True, array_like=True):
-    """A node's answer: its lot, or else the steps at which it has the field pinned already."""
+    """A node's answer: its lot, or else the steps at which it has the field pinned already, or neither yet."""
 
     lot: wire.Lot | None
     pinned: list[tree.Mark] = []
+    lacking_bytes: int = 0  # of the buffers that its ranks will use in place of pinned ones
 
 
 class Keep(View):

@@ -14,13 +14,15 @@ if TYPE_CHECKING:
 # Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
 SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 256 << 10
 _BUFFERS_MAX = 512
-_BYTE_S = 6e-10  # what two copies take: bytes that are sent with none still cross the ranks' memory bus
+_BYTE_S = 6e-10  # the middle of what was measured: bytes that are sent with no copy still cross the memory bus
+_ALLOCATED_BYTE_S = 1e-10  # the time that it takes to clear
 _NAP_S, _SHARED_NAP_S, _PAUSE_S_MAX = 0.004, 0.02, 1.0  # a rest can end early, so look again this often
 
 
 class Pacer:
     def __init__(self, agent: Agent) -> None:
         self._agent = agent
+        self._owed_s = 0.0  # an amount that is lost or repeated in a race does no harm
 
     @property
     def slice_bytes(self) -> int:
@@ -32,6 +34,14 @@ class Pacer:
         meter.charge(mailbox.BULK_S)
         while meter.pause_s(self._agent.frames.readers, mailbox.BULK_S) > 0 and time.monotonic() < until:
             time.sleep(_SHARED_NAP_S if meter.shared else _NAP_S)
+
+    def allocated(self, size: int) -> None:
+        """On a spare core this is paid for with the next bytes sent, and by size: a virtual machine's host can take
+        forty times as long as the clearing does, and spreading that out only gets in the way of more regrids."""
+        if self._agent.meter.shared:
+            self.wait()
+        else:
+            self._owed_s += size * _ALLOCATED_BYTE_S
 
     def send(self, stream: socket.socket, buffers: list[memoryview]) -> None:
         """Send all of them, a slice at a time."""
@@ -47,7 +57,8 @@ class Pacer:
                     break
             sent = stream.sendmsg(batch)
             room -= sent
-            meter.charge(mailbox.BULK_S, 0.0 if meter.shared else sent * _BYTE_S)
+            owed_s, self._owed_s = self._owed_s, 0.0
+            meter.charge(mailbox.BULK_S, 0.0 if meter.shared else sent * _BYTE_S + owed_s)
             while pending and sent >= len(pending[-1]):
                 sent -= len(pending.pop())
             if sent:

@@ -1,13 +1,15 @@
 """Pinning a step on every node, as the gateway does it. The questions go through the tree like any view.
 
 Nodes keep only a few steps for gathers. If one has no room for the newest, the gather joins a step that is already
-pinned, unless its client has seen a later one. Then it has to wait.
+pinned, unless its client has seen a later one. Then it has to wait. It also waits, for as long as they make progress,
+while nodes allocate the buffers that their ranks will use in place of the pinned ones.
 """
 
 from __future__ import annotations
 
 import asyncio
 import secrets
+from time import monotonic
 from typing import Any
 
 import msgspec
@@ -22,6 +24,8 @@ from livesteer.wire import api, tree
 
 _CHUNK_BYTES_MIN = 1 << 12
 _KEEP_S = 1.0
+_AGAIN_S_MIN, _AGAIN_S_MAX, _AGAIN_SHARE = 0.01, 1.0, 0.2  # between asks; the last is of the wait so far
+_STUCK_S_MIN = 3.0  # an agent that is short of budget still allocates something every second
 
 
 async def pin(gateway: Gateway, caller: Caller, request: wire.Pin) -> wire.Manifest:
@@ -32,7 +36,7 @@ async def pin(gateway: Gateway, caller: Caller, request: wire.Pin) -> wire.Manif
     if not _CHUNK_BYTES_MIN <= request.chunk_bytes <= wire.CHUNK_BYTES:
         raise BadRequest(f"chunk_bytes must be from {_CHUNK_BYTES_MIN} to {wire.CHUNK_BYTES}")
     gather, seen = secrets.token_hex(16), request.seen
-    reply, offers = await _ask(gateway, caller, request, gather, 0)
+    reply, offers = await _ask_until_ready(gateway, caller, request, gather)
     mark = offers[0].pinned[0] if offers else tree.Mark(0, reply.step, reply.time, reply.index)
     if full := [offer for offer in offers if offer.lot is None]:
         step_min = seen.step if seen.attempt == reply.attempt else -1
@@ -56,6 +60,24 @@ async def keep(gateway: Gateway, request: wire.Keep) -> None:
         raise Unavailable("this gateway can reach none of the run's nodes")
     timeout_s = _KEEP_S + LATE_STEPS * gateway.picture.vitals.step_s
     await ask_nodes(gateway.fanout, request.attempt, KEEP, msgspec.structs.asdict(request), timeout_s)
+
+
+async def _ask_until_ready(
+    gateway: Gateway, caller: Caller, request: wire.Pin, gather: str
+) -> tuple[api.Reply, list[Offer]]:
+    began = moved_at = monotonic()
+    lacked = 0
+    while True:
+        reply, offers = await _ask(gateway, caller, request, gather, 0)
+        if not (lacking := sum(offer.lacking_bytes for offer in offers)):
+            return reply, offers
+        if any(offer.lot for offer in offers):
+            await keep(gateway, wire.Keep(gather, reply.attempt, 0, end=True))
+        if lacking != lacked:
+            lacked, moved_at = lacking, monotonic()
+        elif monotonic() > moved_at + max(request.timeout_s, _STUCK_S_MIN):
+            raise Unavailable("a node has stopped allocating the memory that the gather needs")
+        await asyncio.sleep(min(max(_AGAIN_SHARE * (monotonic() - began), _AGAIN_S_MIN), _AGAIN_S_MAX))
 
 
 async def _ask(

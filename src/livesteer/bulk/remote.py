@@ -41,7 +41,10 @@ class Remote:
         def ask(turn: int, left_s: float) -> wire.Manifest:
             left_s = min(left_s, api.TIMEOUT_S_MAX)
             with self._open(replace(request, timeout_s=left_s), turn) as stream:
-                return wire.expect(stream, wire.Manifest)
+                while not isinstance(answer := wire.receive(stream), wire.Manifest):  # Ready, while nodes prepare
+                    if self.given_up.is_set():
+                        raise Unavailable("the gather was stopped")
+                return answer
 
         return self._persist(ask, timeout_s)
 

@@ -82,7 +82,7 @@ class Service:
         caller, request = self._front.admit(transport, opening.key), opening.request
         match request:
             case wire.Pin():
-                return lambda stream: self._answer(stream, pin.pin(self.gateway, caller, request))
+                return lambda stream: self._answer(stream, pin.pin(self.gateway, caller, request), only_for_caller=True)
             case wire.Keep():
                 return lambda stream: self._answer(stream, pin.keep(self.gateway, request))
             case wire.Ping():
@@ -95,12 +95,17 @@ class Service:
                 return partial(self._upload, request)
         raise BadRequest(f"a client can't send a {type(request).__name__}")
 
-    def _answer(self, stream: socket.socket, work: Coroutine[Any, Any, Any]) -> None:
+    def _answer(self, stream: socket.socket, work: Coroutine[Any, Any, Any], only_for_caller: bool = False) -> None:
         """Ready comes at once and then twice a second, so that the caller can tell slow work from a frozen gateway."""
         result = asyncio.run_coroutine_threadsafe(work, self._loop)
-        wire.send(stream, wire.Ready())
-        while not futures.wait([result], _BEAT_S).done:
+        try:
             wire.send(stream, wire.Ready())
+            while not futures.wait([result], _BEAT_S).done:
+                wire.send(stream, wire.Ready())
+        except OSError:
+            if only_for_caller:
+                result.cancel()
+            raise
         if not result.cancelled():
             wire.send(stream, result.result() or wire.Done())
 

@@ -20,7 +20,9 @@ _MAP_FIXED, _MADV_COLLAPSE = 0x10, 25  # Linux has the second since 6.1
 _RETRY_S = 30.0
 _SETTING = Path("/sys/kernel/mm/transparent_hugepage/enabled")
 
-_map = ctypes.CDLL(None, use_errno=True).mmap
+_libc = ctypes.CDLL(None, use_errno=True)
+_map, _advise = _libc.mmap, _libc.madvise  # unlike mmap's own, this madvise lets other threads run
+_advise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 _map.restype = ctypes.c_void_p
 _map.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
 
@@ -34,6 +36,7 @@ class Arena:
         self._mapping = mmap.mmap(fd, ARENA_BYTES, prot=protection)
         address = np.frombuffer(self._mapping, np.uint8, 1).ctypes.data
         self._skew = skew = -address % HUGE_BYTES
+        self._address = address + skew
         # Move the file along within its own mapping, which goes on owning the addresses.
         if _map(address + skew, ARENA_BYTES - skew, protection, mmap.MAP_SHARED | _MAP_FIXED, fd, 0) != address + skew:
             raise OSError(ctypes.get_errno(), "cannot map a rank's shared memory")
@@ -61,6 +64,7 @@ class Arena:
             if b"[never]" not in _SETTING.read_bytes():
                 for offset in range(start, end, HUGE_BYTES):  # the kernel fills holes, but not wholly empty ranges
                     os.posix_fallocate(self._fd, offset, 1)
-                self._mapping.madvise(_MADV_COLLAPSE, self._skew + start, end - start)
+                if _advise(self._address + start, end - start, _MADV_COLLAPSE):
+                    raise OSError(ctypes.get_errno(), "no huge pages")
         except OSError:
             self._collapse_at = monotonic() + _RETRY_S

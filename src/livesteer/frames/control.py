@@ -1,6 +1,7 @@
 """The layout of a rank's file: a control block, then a sparse arena of buffers.
 
-The rank writes everything except the pins. Each word is eight aligned bytes, so it is never seen half written.
+The rank writes everything except the pins, RESERVED_UNTIL and the pages of reserves. Each word is eight aligned bytes,
+so it is never seen half written.
 """
 
 from __future__ import annotations
@@ -13,8 +14,10 @@ from msgspec import Raw, Struct
 
 from livesteer.model.entries import BACKLOG_MAX, Fate
 
-ARENA_BYTES = 1 << 38  # address space only: pages are allocated buffer by buffer
+ARENA_BYTES = 3 << 37  # address space only: pages are allocated buffer by buffer
 SLOTS = 1024
+RESERVES = 4  # for each of RESERVED_SPANS: buffers that lie ready to stand in for pinned ones
+RESERVED_SPANS = tuple(1 << bits for bits in range(22, 36, 2))  # smaller buffers take no time to make
 FRAME_RING = 4
 OUTCOME_RING = 2 * BACKLOG_MAX
 ERROR_RING, ERROR_BYTES = 32, 256
@@ -23,7 +26,7 @@ FATES = (*get_args(Fate), "failed elsewhere")
 # Integer words.
 SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)
 # Float words.
-COUNTED_AT, STEP_S, OVERHEAD, QUERIES_REST_UNTIL, BULK_REST_UNTIL = range(16, 21)
+COUNTED_AT, STEP_S, OVERHEAD, QUERIES_REST_UNTIL, BULK_REST_UNTIL, RESERVED_UNTIL = range(16, 22)
 # An allowance is for one of the agent's running totals, and in its units: how high that may be at COUNTED_AT, how fast
 # this limit rises, the most credit that can be saved, and what a second of it is charged.
 QUERIES, BULK = ALLOWANCES = (22, 26)
@@ -32,6 +35,7 @@ SHARES = 30  # of step time, lately: one word for each of the budget's KINDS
 
 _OUTCOME = np.dtype([("hash", "<i8"), ("step", "<i8"), ("pieces", "<i4"), ("fate", "<i4")])
 _SIZES = [512, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]
+_SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8]
 CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536
 
 
@@ -69,7 +73,7 @@ class Control:
     def __init__(self, fd: int) -> None:
         memory = memoryview(mmap.mmap(fd, CONTROL_BYTES))
         ends = np.cumsum(_SIZES).tolist()
-        words, frames, generations, pins, outcomes, errors = (
+        words, frames, generations, pins, outcomes, errors, offsets, pages, reserves = (
             memory[end - size : end] for size, end in zip(_SIZES, ends, strict=True)
         )
         self.ints = words.cast("q")
@@ -79,6 +83,19 @@ class Control:
         self.pins = pins.cast("d")  # by slot: keep the buffer until this monotonic time
         self.outcomes = np.frombuffer(outcomes, _OUTCOME)  # by index, modulo the ring
         self._errors = errors
+        self.offsets = offsets.cast("q")  # by slot
+        self.pages = pages.cast("q")  # by slot: the bytes that have been allocated, by either side; only a hint
+        self._reserves = reserves.cast("q")  # slots, plus 1
+
+    def reserves(self, span: int) -> list[int]:
+        """The slots of the buffers of this span that are in reserve."""
+        if span not in RESERVED_SPANS:
+            return []
+        first = RESERVED_SPANS.index(span) * RESERVES
+        return [word - 1 for word in self._reserves[first : first + RESERVES] if word]
+
+    def set_reserve(self, span: int, place: int, slot: int) -> None:
+        self._reserves[RESERVED_SPANS.index(span) * RESERVES + place] = slot + 1
 
     def write_error(self, index: int, text: str) -> None:
         start = index % ERROR_RING * ERROR_BYTES
@@ -88,6 +105,11 @@ class Control:
         start = index % ERROR_RING * ERROR_BYTES
         written, _, text = bytes(self._errors[start : start + ERROR_BYTES]).decode(errors="ignore").partition(" ")
         return text.rstrip() if written == str(index) else ""
+
+
+def span_of(size: int) -> int:
+    """The address range of a buffer: a power of 4, so that it can grow in place after a regrid."""
+    return 1 << ((max(size, 65536) - 1).bit_length() + 1 & ~1)
 
 
 def short_hash(digest: bytes) -> int:

@@ -3,6 +3,9 @@
 A buffer is reused only when the solver and the kept frames have all let go of it. Reuse bumps its generation
 before any byte changes, so an agent that is still reading finds out afterwards. Pages are allocated before they
 are handed out, so full shared memory is an OSError here and never a SIGBUS in the solver.
+
+A pinned buffer has to be replaced, and allocating a large one would lengthen a step. So a few buffers of each span are
+held in reserve, with no pages until the agent allocates them ahead of a pin. The pinned one then takes its place.
 """
 
 from __future__ import annotations
@@ -16,7 +19,16 @@ from time import monotonic
 import numpy as np
 
 from livesteer.frames.arena import HUGE_BYTES, Arena
-from livesteer.frames.control import CONTROL_BYTES, SLOTS, Control, Ref
+from livesteer.frames.control import (
+    CONTROL_BYTES,
+    RESERVED_SPANS,
+    RESERVED_UNTIL,
+    RESERVES,
+    SLOTS,
+    Control,
+    Ref,
+    span_of,
+)
 from livesteer.frames.fence import fence
 
 PINNED_MAX = 6  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
@@ -41,17 +53,18 @@ class Pool:
         self._arena = Arena(fd, writable=True)
         self._memory = self._arena.memory
         self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
+        self._reserves: dict[int, list[Buffer]] = {}
         self._lent: dict[int, Buffer] = {}
         self._slots = self._frames = 0
         self._end = CONTROL_BYTES
 
     def take(self, size: int) -> Buffer:
-        """A buffer with one hold. Its address range is generous, so that it can grow in place after a regrid."""
-        span = 1 << ((max(size, 65536) - 1).bit_length() + 1 & ~1)
+        """A buffer with one hold."""
+        span = span_of(size)
         free = self._free[span]
         buffer = self._choose(free, size) or self._carve(span)
         if buffer.committed < size:
-            buffer.committed = self._arena.commit(buffer.offset, buffer.committed, min(span, size + size // 32))
+            buffer = self._grow(buffer, size)
         free.remove(buffer)
         self._renew(buffer)
         buffer.holds = 1
@@ -128,13 +141,14 @@ class Pool:
         if self._frames % _IDLE_FRAMES:
             return
         now = monotonic()
-        for free in self._free.values():
+        reserves = () if now < self._control.floats[RESERVED_UNTIL] else self._reserves.values()
+        for free in (*self._free.values(), *reserves):
             for buffer in free:
                 idle = buffer.freed[0] < now - _IDLE_S and buffer.freed[1] < self._frames - _IDLE_FRAMES
-                if idle and buffer.committed and self._control.pins[buffer.slot] < now:
+                if idle and self._control.pages[buffer.slot] and self._control.pins[buffer.slot] < now:
                     self._renew(buffer)
-                    self._arena.give_up(buffer.offset, buffer.committed)
-                    buffer.committed = 0
+                    self._arena.give_up(buffer.offset, buffer.span)
+                    buffer.committed = self._control.pages[buffer.slot] = 0
 
     def _choose(self, free: list[Buffer], size: int) -> Buffer | None:
         """The latest freed that is large enough, so that surplus buffers go idle; or else the largest."""
@@ -150,11 +164,36 @@ class Pool:
             return min(pinned, key=lambda buffer: pins[buffer.slot])
         return best
 
+    def _grow(self, buffer: Buffer, size: int) -> Buffer:
+        """A free buffer with pages for `size` bytes: this one, or a reserve that has more of them."""
+        pages = self._control.pages
+        if buffer.span in RESERVED_SPANS:
+            buffer = self._call_up(buffer)
+        if buffer.committed < size:
+            wanted = pages[buffer.slot] if pages[buffer.slot] >= size else min(buffer.span, size + size // 32)
+            buffer.committed = pages[buffer.slot] = self._arena.commit(buffer.offset, buffer.committed, wanted)
+        return buffer
+
+    def _call_up(self, buffer: Buffer) -> Buffer:
+        control, span, now = self._control, buffer.span, monotonic()
+        free, reserves = self._free[span], self._reserves.setdefault(span, [])
+        while len(reserves) < RESERVES:
+            reserves.append(self._carve(span))
+            control.set_reserve(span, len(reserves) - 1, free.pop().slot)
+        usable = [it for it in reserves if control.pins[it.slot] < now]
+        best = max([buffer, *usable], key=lambda it: control.pages[it.slot])
+        if best is not buffer:
+            leaving, place = next((it for it in free if control.pins[it.slot] > now), buffer), reserves.index(best)
+            free[free.index(leaving)], reserves[place] = best, leaving
+            control.set_reserve(span, place, leaving.slot)
+        return best
+
     def _carve(self, span: int) -> Buffer:
         self._end += -self._end % min(span, HUGE_BYTES)
         if self._slots == SLOTS or self._end + span > len(self._memory):
             raise OSError(errno.ENOSPC, "too many lent arrays are held; release those that are done with")
         buffer = Buffer(self._slots, self._end, span)
+        self._control.offsets[buffer.slot] = buffer.offset
         self._slots += 1
         self._end += span
         self._free[span].append(buffer)

@@ -1,0 +1,92 @@
+"""Gives pages to the buffers that will stand in for pinned ones, so that no rank has to do it within a step.
+
+Allocating pages changes no byte, so it needs no agreement with the rank. What is left undone, the rank does.
+"""
+
+from __future__ import annotations
+
+import logging
+import threading
+from collections import defaultdict
+from collections.abc import Iterable
+from time import monotonic
+from typing import TYPE_CHECKING
+
+from livesteer.bulk.pacing import Pacer
+from livesteer.bulk.port import give_way
+from livesteer.frames import control
+from livesteer.frames.arena import HUGE_BYTES, Arena
+from livesteer.frames.control import Ref, span_of
+from livesteer.frames.reader import RankReader
+
+if TYPE_CHECKING:
+    from livesteer.agent import Agent
+
+Refs = Iterable[tuple[RankReader, Ref]]
+_LEASE_S = 10.0  # for which reserves are filled, and kept, after anybody last wanted them
+_ENOUGH = 15 / 16  # of a buffer's pages, since those that take turns differ a little
+logger = logging.getLogger(__name__)
+
+
+class Reserves:
+    """Used on the loop. One thread at a time fills reserves, at the bulk account's expense."""
+
+    def __init__(self, agent: Agent, pacer: Pacer) -> None:
+        self._agent, self._pacer = agent, pacer
+        self._thread: threading.Thread | None = None
+        self._until = self._failed_until = 0.0
+
+    @property
+    def filling(self) -> bool:
+        return self._thread is not None and self._thread.is_alive()
+
+    def prepare(self, refs: Refs) -> int:
+        """See to a reserve for each of these buffers. Returns the bytes that are still to be allocated."""
+        if monotonic() < self._failed_until:
+            return 0
+        self.keep()
+        short = _short_reserves(refs)
+        if short and not self.filling:
+            arguments = (self._agent.frames.attempt, short)
+            self._thread = threading.Thread(target=self._fill, args=arguments, name="bulk", daemon=True)
+            self._thread.start()
+        return sum(size - reader.control.pages[slot] for reader, slot, size in short)
+
+    def keep(self) -> None:
+        self._until = monotonic() + _LEASE_S
+        for reader in self._agent.frames.readers:
+            reader.floats[control.RESERVED_UNTIL] = self._until
+
+    def close(self) -> None:
+        self._until = 0.0
+
+    def _fill(self, attempt: int, short: list[tuple[RankReader, int, int]]) -> None:
+        if not self._agent.meter.shared:
+            give_way()
+        try:
+            for reader, slot, size in short:
+                with open(self._agent.folder.path / f"rank-{attempt}-{reader.rank}", "r+b", buffering=0) as file:
+                    arena, pages = Arena(file.fileno(), writable=False), reader.control.pages
+                    while (have := pages[slot]) < size and monotonic() < self._until:
+                        end = min(have - have % HUGE_BYTES + HUGE_BYTES, size)
+                        pages[slot] = max(arena.commit(reader.control.offsets[slot], have, end), pages[slot])
+                        self._pacer.allocated(end - have)
+        except OSError as error:
+            logger.info("gathers go ahead with no buffers in reserve: %s", error)
+            self._failed_until = monotonic() + _LEASE_S
+
+
+def _short_reserves(refs: Refs) -> list[tuple[RankReader, int, int]]:
+    """The slots that need more pages, and how many bytes each should have. The fullest serve the largest buffers."""
+    sizes: defaultdict[tuple[RankReader, int], list[int]] = defaultdict(list)
+    for reader, slot in dict.fromkeys((reader, ref.slot) for reader, ref in refs):
+        if not reader.ints[control.ENDED]:
+            size = reader.control.pages[slot]
+            sizes[reader, span_of(size)].append(size)
+    short = []
+    for (reader, span), wanted in sizes.items():
+        pages = reader.control.pages
+        slots = sorted(reader.control.reserves(span), key=pages.__getitem__, reverse=True)
+        pairs = zip(slots, sorted(wanted, reverse=True), strict=False)
+        short += [(reader, slot, size) for slot, size in pairs if pages[slot] < _ENOUGH * size]
+    return short
