@@ -27,6 +27,10 @@ The first gather is slower for it: 1.5 to 2.0 GB/s at 3 GB, and 0.4 on a machine
 by CPU time stretched one 20 GB gather to 54 s, so a spare core is charged by size. Regrids during the allocation were
 about 50% longer on such machines. We think that the agent takes the free pages that the host still backs; it is not shown.
 
+**Some allocation is left.** With five fields of 50 MB on 2 ranks and gathers after 13 s pauses, regrids grew by 15 and 46%
+in two runs, and steps by 9 ± 21 and 18 ± 15%. In one span of three that we traced, each rank took its reserve in 0.9 ms, and
+then made two more buffers in about 100 ms. They may be the static fields' spares.
+
 ## The price of a byte
 
 `python -m bench.gather --one-field`, with `--rate 100` at 20 GB, since 400 queries a second were partly refused there
