@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -119,3 +120,19 @@ def test_from_the_start_no_frame_is_lost_to_the_savings_of_idle_accounts():
     done = Run(queries=0.01, frame_s=0.002).steps(100)
     assert (done["frames"], done["rests"]) == (100, 0)
     assert done["queries_s"] == pytest.approx(0.01 * STEP_S * 100)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_frames_that_are_short_of_credit_come_evenly_enough_to_stay_fresh(seed):
+    """The income buys one in about 70 ms. Commands call for more, and the solver's periods vary."""
+    budget, random, kept_at, unsettled = Budget(BUDGET), Random(seed), [], []
+    for _ in range(2000):
+        if len(unsettled) == 2:
+            budget.settle(unsettled.pop(0), 0.0)
+        budget.age_s = unsettled[-1].elapsed_s if unsettled else 0.0
+        budget.next_period()
+        frames = budget.frame_due(news=random.random() < 0.15)
+        kept_at += [budget.now_s] * frames
+        unsettled.append(Period(random.uniform(0.042, 0.046), 9, 2, True, 1, 1.1e-3, 0, frames * 8e-4, 0, 0))
+    gaps_s = [after - before for before, after in pairwise(kept_at[100:])]
+    assert sum(gaps_s) / len(gaps_s) > 0.06 and max(gaps_s) < 0.1

@@ -109,6 +109,13 @@ def price(value: str) -> None:
     Price.learn = lambda self, *figures: learn(self, *figures[:-1], float(value))
 
 
+def floor(share: str) -> None:
+    """The accounts are promised this much of the budget's aim, whatever upkeep takes."""
+    from livesteer.model import budget
+
+    budget._LEFT_LEAST = float(share)
+
+
 def polite() -> None:
     """An agent offers its core after every answer, in case a rank has a message to pass on."""
     from livesteer.agent.answers import Answerer

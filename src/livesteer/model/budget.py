@@ -25,6 +25,7 @@ KINDS = ("upkeep", "commands", "frames", "bulk", "queries")
 _AIM = 0.72  # of the budget; the rest is slack for what nothing measures, such as an idle agent's network traffic
 _LEFT_LEAST = 0.25  # of that, for the accounts, if steps are so short that upkeep alone takes more
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
+_FRESH_S = 0.1
 _SMOOTHING_S, _LONGEST_PERIODS = 3.0, 3
 _SHORT_CREDIT, _RATIONED = 0.2, 0.6  # an account is rationed if it has lately been below the first for the second
 _SURE, _ODDS_WHEN_SURE = 0.08, 1 / 8
@@ -162,6 +163,9 @@ class Budget:
         self.begun, interval_s = False, PERIOD_S / 2
         if not (news or self._watched):
             interval_s = min(self.frames.unit_s / _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S)
+        elif self.frames.credit_s < self.frames.full_s / (4 if news else 2):
+            # What is left is kept for the frames without which replies would be stale.
+            interval_s = max(interval_s, _FRESH_S - self.period_s)
         if self.now_s < self._frame_at + interval_s or not self.frames.affordable():
             return False
         self._frame_at = self.now_s
