@@ -24,6 +24,7 @@ class Run:
     commands: int = 0
     frame_s: float = 2e-4
     guess: float = 1.0
+    refusing: bool = False
     seed: int = 0
 
     def __post_init__(self) -> None:
@@ -54,8 +55,9 @@ class Run:
         frames = budget.frame_due(news=False)
         queries_s, bulk_s = self._allowed(budget.queries, self.queries), self._allowed(budget.bulk, self.bulk)
         timed_s = (1e-4, commands * 5e-5, frames * self.frame_s)
+        demand = 1 + self.refusing
         added_s = sum(timed_s) + queries_s * self.query_price + bulk_s * self.bulk_price
-        self._unsettled.append(Period(bare_s + added_s, 1, regrids, True, self.guess, *timed_s, bulk_s, queries_s))
+        self._unsettled.append(Period(bare_s + added_s, 1, regrids, demand, self.guess, *timed_s, bulk_s, queries_s))
         rests = budget.queries.price.resting
         done = (bare_s, added_s, queries_s, bulk_s, commands, frames, rests)
         return dict(zip(["bare_s", "added_s", "queries_s", "bulk_s", "commands", "frames", "rests"], done, strict=True))
@@ -100,6 +102,14 @@ def test_a_first_guess_that_is_too_low_is_found_out_though_nothing_is_being_rati
     assert early["rests"] and early["queries_s"] == pytest.approx(0.1 * STEP_S * (10 - early["rests"]))
     run.steps(200)
     assert run.steps(1000)["added"] < BUDGET
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_flood_that_a_link_holds_back_before_the_budget_does_is_priced_too(seed):
+    """At the first guess it seems to take 1.5% of a step, and it takes 9."""
+    run = Run(queries=0.015, query_price=6, refusing=True, seed=seed)
+    run.steps(400)
+    assert run.steps(2000)["added"] < BUDGET
 
 
 def test_every_kind_of_work_gets_a_share_when_all_want_everything():

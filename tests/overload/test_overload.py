@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import itertools
 import math
+import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -14,7 +15,9 @@ import pytest
 
 import livesteer
 import livesteer.aio
+from livesteer.frames.mailbox import RATIONED_UNTIL, Mailbox
 from livesteer.launch import LocalCluster
+from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
 
 BUDGET, PATIENCE_S = 0.05, 60.0
@@ -100,6 +103,20 @@ def test_a_runaway_client_starves_nobody(cluster: LocalCluster) -> None:
             await seen.refused(1)
 
     asyncio.run(scenario())
+
+
+def test_the_ranks_hear_that_queries_are_being_refused(cluster: LocalCluster) -> None:
+    """They then find out by trials what the queries cost, even if credit is not what limits them."""
+    settings = load_cluster(cluster.folder)
+    boxes, began = [Mailbox(settings.node_dir(node)) for node in settings.nodes], time.monotonic()
+
+    async def scenario() -> None:
+        async with runaway(cluster), asyncio.timeout(PATIENCE_S):
+            while not all(box.floats[RATIONED_UNTIL] > began + 1 for box in boxes):
+                await asyncio.sleep(0.05)
+
+    asyncio.run(scenario())
+    assert all(box.floats[RATIONED_UNTIL] <= time.monotonic() + 1 for box in boxes)
 
 
 def test_commands_apply_in_order_while_queries_are_refused(cluster: LocalCluster) -> None:

@@ -27,7 +27,7 @@ from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 from livesteer.wire.link import Link
 
-_WATCHED_S = 60.0
+_WATCHED_S, _RATIONED_S = 60.0, 1.0
 _SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
 _WAITING_MAX = 4096
 _STALL_S, _STALL_STEPS = 1.0, 3
@@ -195,6 +195,8 @@ class Agent:
 
     def _take_asks(self, asks: list[tree.Ask]) -> None:
         self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + _WATCHED_S
+        if any(ask.rationed for ask in asks):
+            self._box.floats[mailbox.RATIONED_UNTIL] = monotonic() + _RATIONED_S
         room = _WAITING_MAX - len(self._waiting)
         if asks[room:]:
             self._uplink.send(tree.Parts([tree.Part(ask.id, b"", lost=True) for ask in asks[room:]]))

@@ -16,7 +16,7 @@ from livesteer.model.budget import KINDS, PERIOD_S
 # itself. It still shares caches and memory with them.
 SPARE_WEIGHT = 0.1
 _PAUSE_S_MAX = 30.0
-_REST_S_MAX = 0.05
+_REST_S_MAX, _SPARE_REST_S_MAX = 0.05, 0.012
 _EARNING_PERIODS = 4  # the ranks pay no more for a checkpoint or a pause, however long
 
 
@@ -77,7 +77,7 @@ class Meter:
         if not self._bound(readers):
             return 0.0, 0.0, math.inf
         saved_s = self._saved_s(readers[0], mailbox.QUERIES_S, control.QUERIES)
-        longest_s = min(_period_s(readers[0]) / 2, _REST_S_MAX) * self.shared
+        longest_s = min(_period_s(readers[0]) / 2, _REST_S_MAX if self.shared else _SPARE_REST_S_MAX)
         rest_s = longest_s * min(max(2 * (1 - saved_s / _saves_s(readers[0])) - 0.2, 0.0), 1.0)
         return self.pause_s(readers, mailbox.QUERIES_S), rest_s, saved_s
 

@@ -14,7 +14,7 @@ from msgspec import Raw, Struct
 
 from livesteer.model.entries import BACKLOG_MAX, Fate
 
-ARENA_BYTES = 3 << 37  # address space only: pages are allocated buffer by buffer
+ARENA_BYTES = 5 << 36  # address space only: pages are allocated buffer by buffer
 SLOTS = 1024
 RESERVES = 4  # for each of RESERVED_SPANS: buffers that lie ready to stand in for pinned ones
 RESERVED_SPANS = tuple(1 << bits for bits in range(22, 36, 2))  # smaller buffers take no time to make

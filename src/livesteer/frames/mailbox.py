@@ -21,7 +21,7 @@ _RECORD = struct.Struct("<Iq16s")
 # Integer words.
 EPOCH, END, STAGED, ARMED = range(4)
 # Float words. CORES are the ranks', and CROWDING is the ranks to each if that is over 1. GUESS is at the agent's price.
-WATCHED_UNTIL, BUDGET, CORES, CROWDING, GUESS = range(8, 13)
+WATCHED_UNTIL, BUDGET, CORES, CROWDING, GUESS, RATIONED_UNTIL = range(8, 14)
 # Running totals. The agent's are its CPU time, weighted by the most of it that a step is expected to feel. Crowded
 # ranks' costs add up, so they sum them here; an addition lost in a race does no harm.
 QUERIES_S, BULK_S, REPORTS_S, UPKEEP_S, RANKS_COMMANDS_S, RANKS_FRAMES_S = range(16, 22)

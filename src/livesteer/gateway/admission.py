@@ -86,6 +86,10 @@ class Admission:
         return max(self._pace.resume_at - self._clock(), _COSTLY_S)
 
     @property
+    def shedding(self) -> bool:
+        return self._clock() < self._shedding_until
+
+    @property
     def _waits(self) -> Waits:
         return _WAITS[self._pace.shared]
 
@@ -177,7 +181,7 @@ class Admission:
 
     def take(self) -> Flight | None:
         """The next query, unless all must wait."""
-        if self._clock() < self._shedding_until and self._pace.awaits_frame:
+        if self.shedding and self._pace.awaits_frame:
             return None
         if not (place := self._release() or self._pop()):
             return None

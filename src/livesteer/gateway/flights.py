@@ -105,6 +105,7 @@ class Flights:
             flight.cost_s,
             flight.pin or flight.cost_s > WINDOW_S,
             flight.rounds > 0,
+            flight.rationed,
         )
         tally = flight.tally = self._fanout.ask(ask, partial(self._news, flight))
         if tally.more != More.EXPECTED:

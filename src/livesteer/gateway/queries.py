@@ -135,6 +135,7 @@ class Queries:
             if (flight := next(wanted, None)) is None:
                 return self.pace.note_idle()
             if self._still_fresh(flight):
+                flight.rationed = self._queue.shedding
                 flights.launch(flight)
                 # In a large tree a round of messages costs more than the queries in it, so let a few gather.
                 if self._nodes * _ROUND_S_PER_NODE > _ROUND_S_MIN:

@@ -43,7 +43,7 @@ class Period(NamedTuple):
     elapsed_s: float
     steps: float
     regrids: float  # of those steps
-    watched: float  # whether any agent has been asked anything lately
+    demand: float  # 1 if any agent has been asked anything lately, and 2 if a gateway is refusing queries too
     guess: float  # at the price of agents' time
     upkeep_s: float
     commands_s: float
@@ -57,7 +57,8 @@ class Account:
         self.weight, self.bursts = weight, bursts
         self.credit_s = self.full_s = 0.0
         self.spending = self.income = 0.0  # shares of step time: what it has used lately, and what it could use
-        self.short = 0.0  # for how much of the recent past its credit has been low
+        self.refused = False  # some of its work is being turned away, whether for credit, a CPU or a link
+        self.short = 0.0  # for how much of the recent past that has been so, or its credit low
 
 
 class Counted(Account):
@@ -142,7 +143,7 @@ class Budget:
         queries.learn(period.queries_s, surprise_s, elapsed_s, period.guess)
         self.commands.learn(period.commands_s)
         self.frames.learn(period.frames_s)
-        self._watched = period.watched > 0
+        self._watched, self.queries.refused = period.demand > 0, period.demand > 1
         self._bulk_moves = period.bulk_s > 0 or (self._bulk_moves and rested)
         if self._settled > 2:  # a checkpoint or a pause earns little, and says nothing of the steps to come
             elapsed_s = min(elapsed_s, _LONGEST_PERIODS * self.period_s + sum(costs))
@@ -195,7 +196,8 @@ class Budget:
             account.full_s = account.bursts * aim * burst
             account.credit_s = min(account.credit_s - cost_s, account.full_s)
             account.spending += gain * (cost_s / elapsed_s - account.spending)
-            account.short += gain * ((account.credit_s < _SHORT_CREDIT * account.full_s) - account.short)
+            short = account.refused or account.credit_s < _SHORT_CREDIT * account.full_s
+            account.short += gain * (short - account.short)
             spending, weights = spending + account.spending, weights + account.weight
         self.overhead = (spent := self._upkeep + spending) / max(1 - spent, 0.01)
         for account in self._accounts:

@@ -105,7 +105,7 @@ class Costs:
             (self._began_at - now) * self._first,  # one rank's periods add up to the clock; the longest would not
             0.0,
             0.0,
-            -(floats[mailbox.WATCHED_UNTIL] > now),
+            -(floats[mailbox.WATCHED_UNTIL] > now) - (floats[mailbox.RATIONED_UNTIL] > self._began_at),
             -(floats[mailbox.GUESS] or _GUESS_LEAST),
             -self._upkeep.take(self._calls_s * crowding + upkeep_s * price),
             -max(self._own_commands_s, commands_s / cores),

@@ -103,6 +103,7 @@ class Ask(Struct, array_like=True):
     cost_s: float = 0.0
     pin: bool = False  # keep the frame while answering: it was lost the last time
     urgent: bool = False  # a later round of a query, which has already waited for one batch
+    rationed: bool = False  # its gateway is refusing others
 
 
 class Asks(Message):
