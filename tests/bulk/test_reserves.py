@@ -14,6 +14,7 @@ from livesteer.frames.control import RESERVED_SPANS
 from livesteer.frames.reader import RankReader
 from livesteer.frames.writer import FrameWriter
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, readers
+from tests.system.support import wait_for_step
 
 SHAPE = (5 << 20,)
 
@@ -110,6 +111,7 @@ def test_a_gather_begins_only_once_every_rank_has_a_reserve(start_cluster):
         return [any(it.pages[slot] for span in RESERVED_SPANS for slot in it.reserves(span)) for it in controls]
 
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
+        wait_for_step(run, 50)  # until then a rank may take a reserve as one of its usual buffers
         assert filled() == [False, False]
         stream = run["water"].stream("age")
         chunks = [next(stream)]
