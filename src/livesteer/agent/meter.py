@@ -60,8 +60,11 @@ class Meter:
         """How long until the work behind QUERIES_S or BULK_S may go on."""
         if not self._bound(readers):
             return 0.0
-        at, rest = _ALLOWANCES[total]
-        return max(-self._saved_s(readers[0], total, at), readers[0].floats[rest] - monotonic(), 0.0)
+        return max(self.debt_s(readers, total), readers[0].floats[_ALLOWANCES[total][1]] - monotonic())
+
+    def debt_s(self, readers: list[RankReader], total: int) -> float:
+        """The part of a pause that is for a debt. A trial's rest, unlike this, can end early."""
+        return max(-self._saved_s(readers[0], total, _ALLOWANCES[total][0]), 0.0) if self._bound(readers) else 0.0
 
     def income(self, readers: list[RankReader]) -> tuple[float, float]:
         """The share of a core that queries earn, and how many seconds of that they can save."""

@@ -32,8 +32,10 @@ class Pacer:
         """Blocks until a slice is affordable. The wait is bounded, so that the reader can tell it from silence."""
         meter, until = self._agent.meter, time.monotonic() + _PAUSE_S_MAX
         meter.charge(mailbox.BULK_S)
-        while meter.pause_s(self._agent.frames.readers, mailbox.BULK_S) > 0 and time.monotonic() < until:
-            time.sleep(_SHARED_NAP_S if meter.shared else _NAP_S)
+        while meter.pause_s(readers := self._agent.frames.readers, mailbox.BULK_S) > 0 and time.monotonic() < until:
+            # Each waking is charged, and frequent ones could take all of a small income.
+            debt_s = min(meter.debt_s(readers, mailbox.BULK_S), until - time.monotonic())
+            time.sleep(max(debt_s, _SHARED_NAP_S if meter.shared else _NAP_S))
 
     def allocated(self, size: int) -> None:
         """On a spare core this is paid for with the next bytes sent, and by size: a virtual machine's host can take
