@@ -195,3 +195,39 @@ found a violation. Neither measures the fourth promise.
 
 It also read the README and the performance page against this journal, and found eleven claims that were too kind or had no
 source. One gave overruns as one case in six, by counting the standard load among the overloads.
+
+## The eighth check
+
+At 28703b6, after admission was rewritten and agents began to allocate reserves, a model that had written none of the code
+ran each of these once. No answer was wrong, and no command was lost, repeated or reordered. None measures the 5%.
+
+| Run | Result |
+|---|---|
+| The campaign, seed 286858 | 1,255 faults, no violation; 314,291 replayed replies; 33,620 commands applied |
+| 3,000 simulator seeds from 531687000, then 7,000 from 531690000 | 58,308 faults. **One failed**, 531695985 |
+| `targets`, seed 446894, beside the simulator | No violation. Of 39,216 queries one was stale, and none refused or partial |
+| `targets`, seed 472686, and `minutes`, seed 837975, at peak | No violation. **Two targets missed**; see [the guarantees](../docs/guarantees.md#recovery-times) |
+| Two storms with patches of 64 cells a side and `work` at 1, seeds 90417 and 90418 | 85 faults, no violation; 72 whole gathers. 11 and 41% of queries were refused, and 5% stale, on 10 cores |
+
+The campaign's buffers are under 300 KB, and reserves begin above 1 MiB, so the last row was added. Its slow streams never
+finished. The simulator has no bulk data, so nothing else meets reserves with faults.
+
+**Seed 531695985 applied no command for 12 s.** Its solver has no reduction, its communicator blocks, and its 0.3 s steps are
+uneven, so votes grew towards 65 steps. Each vote applied only what the saved credit paid for: 26, 34, 45, 60 and 80
+commands. Left to run, all 269 applied and the checks held. The seed fails at e931819 too, and is not fixed.
+
+| Peak `targets`, seed 472686 | e931819 | 28703b6 |
+|---|---|---|
+| Refused, all after a killed agent's return | 2,504, after one kill | 3,512, after two |
+| Partial; stale | 574; 48 | 0; 11 |
+| Longest wait from an agent's return to the next fault, in six faults | 0.4 to 0.8 s | 0.5 to 1.2 s |
+| Longest wait after a station's kill; its freeze | 98; 842 ms | 724; 1,138 ms |
+| Mean step | 10.0 ms | 12.9 ms |
+
+The backlog drained more slowly, and ran into the next fault. One pair can't show that the code is the cause: steps were
+slower too, and [refusals vary](freshness.md) from 0 to over 10,000 between runs.
+
+**1fc47db** made the reserves' test wait for step 50, and changed no assertion. Both versions fail if reserves are never
+filled, or if the pin doesn't wait for a fill that starts 1 s late. If the pin doesn't wait for a fill at its usual speed,
+the old one failed in 3 runs of 7 and the new one in none. Those three may be the start-up race that the change removes.
+Either way the test doesn't show that a gather waits.
