@@ -40,6 +40,11 @@ def test_a_batch_keeps_every_promise_and_reaches_the_rare_branches():
     assert marks >= RARE
 
 
+def test_a_backlog_of_commands_drains_though_votes_are_many_seconds_apart():
+    """Its solver has no reduction, and uneven steps of 0.3 s."""
+    assert not (result := trial(531695985)).kind, result.detail
+
+
 def test_a_seed_gives_the_same_history_in_any_process():
     code = "from tests.simulator.trial import *; print([run_trial(seed).digest for seed in (2, 1, 0)][::-1])"
     environment = os.environ | {"PYTHONHASHSEED": "7"}

@@ -32,9 +32,9 @@ _SURE, _ODDS_WHEN_SURE = 0.08, 1 / 8
 _REST_S_MAX = 1.5  # with longer steps, queries are never held for an audit
 
 
-def burst_s(step_s: float) -> float:
-    """How long a stretch of its share an account may save up."""
-    return max(1.0, 4 * step_s)
+def burst_s(period_s: float) -> float:
+    """How long a stretch of its share an account may save up. With no reduction in the solver, periods can be long."""
+    return max(1.0, 4 * period_s)
 
 
 class Period(NamedTuple):
@@ -187,7 +187,7 @@ class Budget:
             self._baseline.start(self.step_s)
 
     def _pay(self, elapsed_s: float, upkeep_s: float, costs: tuple[float, ...]) -> None:
-        aim, burst = _AIM * self.budget, burst_s(self.step_s)
+        aim, burst = _AIM * self.budget, burst_s(self.period_s)
         self._recent_s = min(self._recent_s, max(_SMOOTHING_S, 2 * burst)) + elapsed_s
         gain = elapsed_s / self._recent_s
         self._upkeep += gain * (upkeep_s / elapsed_s - self._upkeep)
