@@ -1,18 +1,31 @@
 """The buffers that stand in for pinned ones, with one rank and an agent's side in one process."""
 
+import asyncio
 import errno
 import os
+import threading
 import time
+from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 
 import livesteer
+from livesteer.agent.frames import NodeFrames
+from livesteer.bulk import wire
+from livesteer.bulk.holds import Holds
+from livesteer.bulk.pin import pin as pin_step
 from livesteer.bulk.reserves import Reserves
 from livesteer.frames import arena, pool
 from livesteer.frames.control import RESERVED_SPANS
 from livesteer.frames.reader import RankReader
 from livesteer.frames.writer import FrameWriter
+from livesteer.model.view import load_view
+from livesteer.rank.declare import spatial_spec
+from livesteer.rank.objects import Mesh
+from livesteer.rank.publisher import Publisher
+from livesteer.wire import api
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, readers
 from tests.system.support import wait_for_step
 
@@ -101,6 +114,57 @@ def test_a_pin_goes_ahead_if_the_agent_cannot_allocate(tmp_path, monkeypatch):
     assert node.buffers == 3
     node.advance(6)
     assert node.holds(*pin) and node.buffers == 4
+
+
+class HeldBack:
+    """Stands in for a gateway, with one node whose allocation stops part of the way until `go` is set."""
+
+    def __init__(self, folder):
+        self.writer = FrameWriter(folder, 1, 0, 1)
+        self.writer.appear(0, 0)
+        spec = spatial_spec("water", "mesh", (0, 0, 1, 1), {"age": "f8"}, None, cells=(1024, 1024))
+        publisher = Publisher(self.writer)
+        water = Mesh(spec, 0, publisher)
+        water.set_layout([0], [[0, 0]], [[1024, 1024]])
+        water["age"] = np.ones((1, 1024, 1024))
+        publisher.publish(1, 1, 0.0, 0, [water])
+        frames, meter = NodeFrames(folder), SimpleNamespace(shared=True)
+        frames.scan()
+        self.go, self.asks, self.spec, self.counters = threading.Event(), asyncio.Queue(), spec, Counter()
+        agent = SimpleNamespace(frames=frames, meter=meter, folder=self.writer.folder)
+        self.holds = Holds("node", frames, meter, Reserves(agent, SimpleNamespace(allocated=lambda _: self.go.wait())))
+        self.queries, self.picture = self, SimpleNamespace(spec=lambda _: spec, vitals=meter)
+        self.control = frames.readers[0].control
+
+    def submit(self, caller, query, answer, view):
+        args = load_view(view).plan(self.spec, query.args, 1).args
+        offers, _ = self.holds.pin(SimpleNamespace(attempt=1, serial=1, key=self.spec.key), args)
+        answer(api.Reply(0, 1, 1, 0.0, 0, {"value": msgspec.to_builtins(offers, builtin_types=[bytes])}))
+        self.asks.put_nowait(query)
+
+    @property
+    def reserved_bytes(self):
+        return sum(self.control.pages[slot] for span in RESERVED_SPANS for slot in self.control.reserves(span))
+
+
+def test_a_gather_waits_with_nothing_pinned_until_its_reserve_is_allocated(tmp_path):
+    async def gather():
+        node = HeldBack(tmp_path)
+        pinning = asyncio.create_task(pin_step(node, None, wire.Pin("water", "age", timeout_s=TIMEOUT_S)))
+        pinning.add_done_callback(node.asks.put_nowait)
+        try:
+            for _ in range(3):
+                assert await node.asks.get() is not pinning, f"it did not wait: {pinning.result()}"
+                assert not node.holds.by_gather and not any(node.control.pins)
+            node.go.set()
+            manifest = await pinning
+            assert manifest.cells == 1024 * 1024 and any(node.control.pins)
+            assert node.reserved_bytes >= 8 * manifest.cells
+        finally:
+            node.go.set()
+            node.holds.close()
+
+    asyncio.run(gather())
 
 
 def test_a_gather_begins_only_once_every_rank_has_a_reserve(start_cluster):
