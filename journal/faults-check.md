@@ -231,3 +231,34 @@ slower too, and [refusals vary](freshness.md) from 0 to over 10,000 between runs
 filled, or if the pin doesn't wait for a fill that starts 1 s late. If the pin doesn't wait for a fill at its usual speed,
 the old one failed in 3 runs of 7 and the new one in none. Those three may be the start-up race that the change removes.
 Either way the test doesn't show that a gather waits.
+
+## The ninth check
+
+At 954f904, after accounts began to save for four periods, a model that had written none of the code ran each of these
+once. None found a violation. None measures the 5%, and the recovery times were not measured again.
+
+| Run | Result |
+|---|---|
+| The campaign, seed 652376, on 10 cores | 1,249 faults; 315,009 replayed replies, and 1,695 that no log can vouch for; 30,816 commands applied |
+| 7,000 simulator seeds from 531690000, and 2,000 fresh ones from 615986284 | 52,413 faults |
+
+The campaign refused 9,889 queries, against 923 in the eighth check, which had 16 cores. Of those, 7,295 were in `storm`
+with seed 652378, which ran while the simulator filled the other cores. The cause was not traced. In `singly-tree`, 26 of
+38,417 replies were stale, and the oldest was 127 ms old.
+
+**Seed 531695985 passes because its backlog drains in fewer votes.** Votes end at the same steps before and after the
+change, and the backlog is 269 commands in both.
+
+| | 09036bb | 954f904 |
+|---|---|---|
+| Commands in each batch | 26, 34, 45, 60, 80, 24 | 23, 10, 54, 73, 109 |
+| The most that the account could hold | 25 ms throughout | 34 ms, growing to 98 |
+| The last one applied | At vote 14, 50 s after healing | At vote 8, 5.9 s after healing |
+
+**Votes are as far apart as before.** The trial now ends before they have grown. Left to run for two more minutes, it had
+votes 65 steps apart. A command sent just after one then waited 15 s, three times out of three, and a burst of 269 took two
+votes, or 30 s. That is beyond the simulator's 12 s, so a seed that runs long enough can still fail with nothing lost.
+
+**A test now shows that a gather waits for reserves.** It joins the gateway's `pin` to a real `Holds` and `Reserves`, and
+holds the allocation back with an event. It passed 20 runs of 20 on two cores. It failed 3 of 3 with each of these planted:
+the node doesn't wait, the gateway doesn't ask again, and the node keeps its pin while it waits.
