@@ -1,6 +1,6 @@
 # What a gather adds to the step
 
-**A 20 GB gather passes 2 GB/s, but was not within 5%.** One cause is gone. The other is priced only roughly.
+**A 20 GB gather can pass 2 GB/s, but not within 5%.** One cause is gone. The other is priced only roughly.
 
 Figures are from otherwise idle 32-core AMD EPYC virtual machines, a fresh one for each series: 4 nodes of 4 ranks, with a
 spare core for each agent. Intervals are 95%.
@@ -49,9 +49,13 @@ In the first two rows the quiet p99 includes the load's start, which the benchma
 rounds behind the other rows, the host withheld CPUs for 30 s or more.
 
 A guess of 0.6 charges the step 0.06 s for each GB that a node sends. The 3 GB runs mostly paid 0.03, so we tried half.
-The 20 GB runs then paid 0.08 to 0.21, and we went back. 20 GB has not been timed at 0.6, where saved credit would still pay
-for most of it. Holding it to 5% would take a guess near 1.5, and about 1 GB/s. Here all four nodes, the gateway and the
+The 20 GB runs then paid 0.08 to 0.21, and we went back. Holding those to 5% would take
+ a guess near 1.5, and about 1 GB/s. Here all four nodes, the gateway and the
 client share one memory system, which separate machines would not. More gateways gave no more.
+
+At 0.6, three gathers of 20 GB with pauses of 16 s ran at 0.9 to 1.5 GB/s, and added 14, 7 and 2%; others' p99 went from 20 to
+26 ms. Plain steps grew by 2%. The first gather's cost was in three regrids that took twice as long while agents were allocating,
+on a host that took 5 s for each new GB. One rank also took 0.35 s to give its reserve back, where the others took 0.02.
 
 ## A scatter of 268 MB
 
