@@ -63,14 +63,15 @@ def init(folder: Path, https: bool, ca: Path | None, resume: bool, force: bool, 
     credentials = {key: _copy_into(folder, getattr(cluster.log, key), f"etcd-{key[:-5]}.pem") for key in ETCD_FILES}
     urls = [f"{'https' if https or ca else 'http'}://{place.public}" for place in cluster.gateways]
     write_connection(folder, urls, issue_owner_token(folder, resume), ca)
-    click.echo(f"Run {cluster.run_id} is in {folder}. Clients need {CONNECTION} from there. Start:")
+    lines = [f"Run {cluster.run_id} is in {folder}. Clients need {CONNECTION} from there. Start:"]
     for kind in ("log", "gateway", "station", "agent"):
         hosts = _hosts_of(kind, cluster)
         write_private(folder / HOSTS / kind, "".join(f"{host}\n" for host in hosts).encode())
         if hosts:
             where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / HOSTS / kind}"
-            click.echo(f"  livesteer {kind:7}  on {where}")
+            lines.append(f"  livesteer {kind:7}  on {where}")
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
+    click.echo("\n".join(lines))  # last, so that a closed pipe leaves no half-made folder
 
 
 def _copy_into(folder: Path, source: str | None, name: str) -> str | None:
