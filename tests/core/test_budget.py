@@ -143,6 +143,6 @@ def test_frames_that_are_short_of_credit_come_evenly_enough_to_stay_fresh(seed):
         budget.next_period()
         frames = budget.frame_due(news=random.random() < 0.15)
         kept_at += [budget.now_s] * frames
-        unsettled.append(Period(random.uniform(0.042, 0.046), 9, 2, True, 1, 1.1e-3, 0, frames * 8e-4, 0, 0))
+        unsettled.append(Period(random.uniform(0.042, 0.046), 9, 2, True, 1, 1.1e-3, 0, frames * 1.3e-3, 0, 0))
     gaps_s = [after - before for before, after in pairwise(kept_at[100:])]
     assert sum(gaps_s) / len(gaps_s) > 0.06 and max(gaps_s) < 0.1

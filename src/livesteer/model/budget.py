@@ -23,7 +23,7 @@ from livesteer.model.audit import Baseline, Price
 PERIOD_S = 0.04
 KINDS = ("upkeep", "commands", "frames", "bulk", "queries")
 _AIM = 0.72  # of the budget; the rest is slack for what nothing measures, such as an idle agent's network traffic
-_LEFT_LEAST = 0.25  # of that, for the accounts, if steps are so short that upkeep alone takes more
+_LEFT_LEAST = 0.5  # of that, for the accounts, if steps are so short that upkeep alone takes more
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 _FRESH_S = 0.1
 _SMOOTHING_S, _LONGEST_PERIODS = 3.0, 3
