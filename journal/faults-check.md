@@ -262,3 +262,24 @@ votes, or 30 s. That is beyond the simulator's 12 s, so a seed that runs long en
 **A test now shows that a gather waits for reserves.** It joins the gateway's `pin` to a real `Holds` and `Reserves`, and
 holds the allocation back with an event. It passed 20 runs of 20 on two cores. It failed 3 of 3 with each of these planted:
 the node doesn't wait, the gateway doesn't ask again, and the node keeps its pin while it waits.
+
+## The tenth check
+
+At cc135d1, after the accounts' floor went back to half the aim, a model that had written none of the code ran each of these
+once. None found a violation. None measures the 5%, and the table of recovery times was not measured again.
+
+| Run | Result |
+|---|---|
+| The campaign, seed 472234, on 24 cores | 1,242 faults; 314,208 replayed replies, and 720 that no log can vouch for; 29,914 commands applied |
+| 2,000 fresh simulator seeds from 806295301 | 11,406 faults |
+| Simulator seed 531695985 | Passed |
+
+Of 322,008 queries, 1,690 were refused as overloaded, 3,058 were unavailable and 2,181 were incomplete. During six single
+faults, some query was stale or got no whole answer: a station cut, killed or mute, the leader's disk full, and another log
+member restarted or rolled back. A deaf station held queries for 2.0 s, a cut one held commands for 2.8 s, and a gateway cut
+from the log held acks for 1.5 s. The test suite shared the cores meanwhile, but the cause was not traced.
+
+**The test of even frames is as strict** with 1.3 ms frames as it was with 0.8 ms and the lower floor. Its assertions are the
+same, and so are its gaps: 72 to 73 ms on average, and 92 at most. Of 15 changes planted in the budget, the old version caught
+11. The new one caught those and the floor's removal. Both pass if news ignores the reserve, if news has the same reserve as
+other frames, or if frames skip the check for credit.
