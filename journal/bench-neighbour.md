@@ -4,7 +4,7 @@
 
 Floods with a spare core added more than the budget charged, by up to 4 points, and we didn't know why. Timers inside the
 ranks put all of the excess in the stencil itself, and none in Livesteer's calls. So we blamed the agent for reading the
-ranks' cache lines. Yet batching, which cut the agent's CPU time by 43%, gained nothing.
+ranks' cache lines. Yet batching, which cut the agent's CPU time from 25.5 to 14.5% of a core, gained nothing.
 
 ## The experiment
 

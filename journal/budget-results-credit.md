@@ -1,7 +1,8 @@
 # What the budget holds to, with admission by credit
 
 Measured at 28703b6. Since `budget-results.md`, admission was rewritten, refused floods go on trial, spare cores batch when short
-of credit, frames keep a reserve, and upkeep may take three quarters of the aim.
+of credit, frames keep a reserve, and upkeep could take three quarters of the aim. That last was undone afterwards
+(`speed-boundary.md`), and affects only the rows at 5 ms.
 
 ## Every load, step time, frame and placement
 
@@ -79,6 +80,29 @@ Three machines a row, 4 ranks and 25 ms steps, `--turn 4 --turns 12 --settle 1.5
 | 600 | 287 | 4.7 ± 2.0 | All | 5.6 ± 1.6 |
 
 Beside a runaway, the other 39 got 87 of their 100 a second at a p99 of 278 ms, against 42 before.
+
+## Separate machines, at 954f904
+
+`bench stage` with 32 nodes, one gateway and one station; both stages ran at once. Steps were slow and uneven, so the intervals
+are too wide to confirm anything. All 104,975 answers passed the checker, 20,079 of them only for sense, and so did 1,410 commands.
+
+| Agents | Load | Step, ms | Added, % | Served a second | p99 of those, ms | Confirmed, p99, ms |
+|---|---|---|---|---|---|---|
+| Spare core | Standard, steered throughout | 220 | | 398 | 60 | 620 |
+| | Standard, by turns | 231 | 2.5 ± 6.5 | 394 | 359 | 541 |
+| | 8,000 a second, and gathers at 0.09 GB/s | 227 | 4.9 ± 6.7 | 177 | 1,920 | 1,620 |
+| One core for all | Standard, steered throughout | 201 | | 62 | 480 | 398 |
+| | Standard, by turns | 187 | 2.6 ± 11.2 | 110 | 424 | 414 |
+| | 4,000 a second | 205 | 5.2 ± 12.6 | 51 | 474 | 444 |
+
+The flood with gathers was served at under half the standard load's rate, and its acks took 1 s at p99. One gateway's link carried
+all of it, and queries were on trial; we did not separate the two.
+
+## The Desk
+
+Batching for a spare core that is short of credit took 4,000 a second from 1,760 and 2,020 served to 2,740, 3,290, 2,880 and 2,550.
+The busiest agent needs 28% of its core and earns 21. At a price of 0.06 all were served, at a p99 of 13 ms, and steps grew by
+5.3 ± 3.0%. With cores kept awake they grew by 2.5 ± 3.2%, and the p99 was 110 ms. That is too near the promise, so the price stays.
 
 ## Beside the baseline
 

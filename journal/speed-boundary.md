@@ -30,8 +30,15 @@ that decides what applies. Both were dropped. The profile is flat: no function h
 We also guessed that the step after a frame is slow because it writes to a cold buffer. At 5 ms steps the four steps after
 a frame took 160 µs more in all, so that is not much either.
 
-## What changed instead
+## A lower floor, which lost
 
-When upkeep took over half the aim, the accounts were still promised the other half. At 5 ms steps on slower machines the
-charge then passed 4%, and steps grew by 5 to 6.8%. They are now promised a quarter. Such a run keeps fewer frames and
-serves fewer queries, since the 5% is a promise and those are targets.
+When upkeep takes over half the aim, the accounts are still promised the other half. At 5 ms steps on slower machines the
+charge then passes 4%, and steps had grown by 5 to 6.8%. So we promised them only a quarter (56b1eea).
+
+| Floor | Added at 5 ms steps with lent frames: mean of ten cases | Stale replies on the Desk, at 6 ms steps |
+|---|---|---|
+| Half | 5.0% | 8 and 11%; 2.7% in an earlier run at 5.6 ms |
+| A quarter | 5.1% | 43% |
+
+The ten cases were on different machines each time. The cost was plain and the gain was not, so the floor is half again.
+`variant=floor:0.25` repeats it. The frames' reserve (`freshness.md`) ended stale replies on one node, but not on the Desk.
