@@ -29,7 +29,7 @@ BOXES["all 484"] = (0, 0, 30, 30)
 
 def main(folder: str) -> None:
     Budget.frame_due = lambda self, news: True
-    Budget.commands_affordable = lambda self: 1000
+    Budget.commands_affordable = lambda self, batch_s: 1000
     cluster = Cluster("run", "", [], [], [], shm_dir=folder)
     steering = livesteer.Steering(Alone(), Opening(Script("run"), None, 1, cluster), Source(None, None), "n")
     fields = {"inflow": livesteer.Field("mm/h", static=True, low=-1e6, high=1e6)}

@@ -12,7 +12,7 @@ from livesteer.frames.fence import fence, full_fence
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.pool import Buffer, Pool
-from livesteer.model.entries import Entry, Fate
+from livesteer.model.entries import ONLY_HERE, Entry, Fate
 from livesteer.wire import codec
 
 FRAMES_KEPT = 2
@@ -75,8 +75,9 @@ class FrameWriter:
                 self.pool.drop(buffer)
         self.pool.trim()
 
-    def record(self, entry: Entry, step: int, fate: Fate, pieces: int, error: str) -> None:
-        outcome = (control.short_hash(entry.hash), step, min(max(pieces, 0), 2**31 - 1), control.FATES.index(fate))
+    def record(self, entry: Entry, step: int, fate: Fate, pieces: int, error: str, only_here: bool = False) -> None:
+        number = control.FATES.index(fate) + ONLY_HERE * only_here
+        outcome = (control.short_hash(entry.hash), step, min(max(pieces, 0), 2**31 - 1), number)
         self.control.outcomes[entry.index % control.OUTCOME_RING] = outcome
         if error:
             self.control.write_error(entry.index, error)

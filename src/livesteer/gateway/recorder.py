@@ -189,8 +189,10 @@ class Recorder:
         if merged["hash"][-1] != short_hash(await self._log.hash_at(last)):
             self._break(f"the ranks have applied a different command {last}")
         else:
-            whole = ranks == self.picture.everyone
-            await self._log.save_outcomes(attempt, outcomes.read_outcomes(merged, after, whole))
+            known = outcomes.read_outcomes(merged, after, whole=ranks == self.picture.everyone)
+            await self._log.save_outcomes(attempt, known)
+            if after + len(known) < last:  # the ranks will know by their next ballot, and asking wakes every agent
+                await asyncio.sleep(min(self.picture.vitals.step_s / 4, _DEFER_S_MAX))
 
     def _break(self, evidence: str, remedy: str = "") -> None:
         self.broken = (

@@ -49,6 +49,7 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
 
 
 Fate = Literal["applied", "deleted", "rejected", "failed", "skipped", "not_applied"]
+ONLY_HERE = 8  # is added to the number of a rank's fate, while it doesn't know whether another's handler raised
 
 
 class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -10,34 +10,35 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer.frames.control import OUTCOME_RING
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
 from livesteer.model.entries import BACKLOG_MAX, Command, Fate, Outcome, Progress, Script
 from livesteer.model.errors import UsageError
 from livesteer.rank.comm import Communicator
+from livesteer.rank.fates import Fates
 from livesteer.rank.ledger import Ledger
 from livesteer.rank.objects import Parameters, Steerable
 from livesteer.rank.payloads import Payloads
 from livesteer.rank.writes import Writes
 from livesteer.wire import codec
 
-_WORST_FIRST: tuple[Fate, ...] = ("failed", "applied", "deleted")
 logger = logging.getLogger(__name__)
 
 
 class Applier:
-    def __init__(self, progress: Progress, comm: Communicator, writer: FrameWriter | None) -> None:
+    def __init__(self, progress: Progress, comm: Communicator, fates: Fates, writer: FrameWriter | None) -> None:
         self.payloads = Payloads(writer.folder.path if writer else None)
         self.ledger = Ledger(progress.index, progress.hash, self.payloads.hold)
         self.targets: dict[str, Steerable] = {}  # by key
-        fates: dict[int, Fate] = dict.fromkeys(progress.rejected, "rejected")
-        fates.update(dict.fromkeys(progress.failed, "failed"))
-        fates.update(dict.fromkeys(progress.skipped, "skipped"))
-        self.recent = deque((Outcome(at, step, fates.get(at, "applied")) for at, step in progress.recent), BACKLOG_MAX)
+        known: dict[int, Fate] = dict.fromkeys(progress.rejected, "rejected")
+        known.update(dict.fromkeys(progress.failed, "failed"))
+        known.update(dict.fromkeys(progress.skipped, "skipped"))
+        self.recent = deque((Outcome(at, step, known.get(at, "applied")) for at, step in progress.recent), BACKLOG_MAX)
         self.skipped = set(progress.skipped)
         self.due: deque[int] = deque()  # the saved steps of the first pending entries
         self._skip: set[int] = set()
-        self._uncompared: list[tuple[int, Fate]] = []
+        self.fates = fates
         self._writes = Writes()
         self._comm, self._writer = comm, writer
 
@@ -100,10 +101,10 @@ class Applier:
             fate, pieces, error = self._run(command, payload)
         refused = fate in ("skipped", "rejected")
         self.recent.append(Outcome(entry.index, step, fate if refused else "applied"))
-        if not refused and not command.stock:
-            self._uncompared.append((entry.index, fate))
+        if compared := not refused and not command.stock:
+            self.fates.note(entry.index, fate)
         if self._writer:
-            self._writer.record(entry, step, fate, pieces, error)
+            self._writer.record(entry, step, fate, pieces, error, only_here=compared and fate != "failed")
         return () if refused else ("applied", *command.effects)
 
     def _finish_writes(self, step: int) -> None:
@@ -113,19 +114,14 @@ class Applier:
             elif self._writer:
                 self._writer.record(entry, step, "applied", pieces, "")
 
-    def compare_fates(self) -> None:
-        """Collective, after a batch: let every rank know of a handler that raised, in case its node can't be asked."""
-        batch, self._uncompared = self._uncompared, []
-        if not batch:
-            return
-        worst = np.array([_WORST_FIRST.index(fate) for _, fate in batch], np.float64)
-        self._comm.minimum(worst)
-        for (index, own), place in zip(batch, worst.tolist(), strict=True):
-            fate, back = _WORST_FIRST[int(place)], self.ledger.applied - index + 1
-            if back <= len(self.recent):
+    def settle_fates(self, needed: int) -> None:
+        """Take in what has been compared, waiting for other ranks only for the entries up to `needed`."""
+        for index, own, fate in self.fates.settled(needed):
+            back = self.ledger.applied - index + 1
+            if fate != "applied" and back <= len(self.recent):
                 self.recent[-back] = replace(self.recent[-back], status=fate)
-            if self._writer and fate != own:
-                self._writer.amend(index, "failed elsewhere" if fate == "failed" else fate)
+            if self._writer and back <= OUTCOME_RING:
+                self._writer.amend(index, "failed elsewhere" if fate == "failed" != own else fate)
 
     def _run(self, command: Command, payload: dict[str, Any]) -> tuple[Fate, int, str]:
         target = self.targets.get(command.key)

@@ -26,6 +26,7 @@ from livesteer.rank.applier import Applier
 from livesteer.rank.comm import Communicator, Counting, adapt
 from livesteer.rank.costs import Costs
 from livesteer.rank.declare import compare, spatial_spec
+from livesteer.rank.fates import Fates
 from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
 from livesteer.rank.opening import Opening, Source, open_run
 from livesteer.rank.publisher import Publisher
@@ -73,7 +74,7 @@ class Steering:
         self._writer = self._open_writer(opening, node)
         self._publisher = Publisher(self._writer)
         self._commands_comm = Counting(comm)
-        self._applier = Applier(progress, self._commands_comm, self._writer)
+        self._applier = Applier(progress, self._commands_comm, Fates(comm), self._writer)
         self._applier.load(opening.script, source.read_blob)
         self._ledger = self._applier.ledger
         self._costs = Costs(self._writer, opening.budget, first=comm.rank == 0)
@@ -214,6 +215,10 @@ class Steering:
         if voter.any_declared:
             voter.declared = voter.any_declared = False
             compare(self._comm, self._objects.values())
+        if self._applier.fates.under_way:
+            started = thread_time()
+            self._applier.settle_fates(voter.applied_by_all)
+            self._costs.commands_s += thread_time() - started
         if not self._has_commands:
             return _NOTHING
         limit = self._costs.budget.commands_affordable(self._costs.collective_s)
@@ -243,6 +248,7 @@ class Steering:
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
         ledger, applier = self._ledger, self._applier
+        applier.settle_fates(ledger.applied)
         values = {it.key: it.values for it in self._objects.values() if isinstance(it, Parameters)}
         recent = [(outcome.index, outcome.step or 0) for outcome in applier.recent]
         rejected = [outcome.index for outcome in applier.recent if outcome.status == "rejected"]
@@ -271,6 +277,7 @@ class Steering:
         self._closed = True
         self._voter.finish()
         sealed = self.attempt > 0 and self._begun and self._apply_remaining()
+        self._applier.settle_fates(self._ledger.applied)
         if self._applier.due and self._comm.rank == 0:
             logger.warning(
                 "the run ends before step %d, so its state lacks command %d and those after; resume it to apply them",
@@ -312,9 +319,13 @@ class Steering:
                     last, started = last if closing or left[effect] > 0 else 0, thread_time()
         spent_s += thread_time() - started
         self._publisher.take_editing_s()  # what commands copied is in their own time
-        started = monotonic()
-        applier.compare_fates()
-        self._voter.blocked_s += monotonic() - started
+        started, blocked_at = thread_time(), monotonic()
+        if applier.fates.compare():
+            applier.settle_fates(ledger.applied)
+            self._voter.blocked_s += monotonic() - blocked_at
+            costs.collectives += 1
+        else:
+            spent_s += thread_time() - started
         costs.budget.count_commands(ledger.applied - first)
         costs.commands_s += spent_s
         costs.frames_s += editing_s

@@ -33,6 +33,7 @@ class Voter:
     def __init__(self, ledger: Ledger, comm: Communicator, writer: FrameWriter | None, costs: Costs) -> None:
         self.ballot = Ballot(ledger, comm)
         self.published = 0
+        self.applied_by_all = self._cast_applied = ledger.applied  # as the last counted ballot shows
         self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
         self.declared = self.any_declared = False  # something that the ranks have not compared yet
         self._ledger, self._comm, self._writer, self._costs = ledger, comm, writer, costs
@@ -64,7 +65,7 @@ class Voter:
             *self._costs.cast(self._cast_at),
             *self.ballot.cast(),
         )
-        self._cast_published, self.blocked_s = self.published, 0.0
+        self._cast_published, self._cast_applied, self.blocked_s = self.published, ledger.applied, 0.0
         return self._votes
 
     def count(self, late: int | None = None) -> float:
@@ -80,7 +81,7 @@ class Voter:
                 if first == last
                 else f"ranks gave apply steps from {first} to {last} at one boundary"
             )
-        self.any_declared = votes[_DECLARED] < 0
+        self.any_declared, self.applied_by_all = votes[_DECLARED] < 0, self._cast_applied
         if late is None:
             self._costs.count(votes[_COSTS:_OWN], now, now - self._cast_at, 0.0)
         else:

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.frames.control import FATES
-from livesteer.model.entries import Outcome
+from livesteer.model.entries import ONLY_HERE, Outcome
 from livesteer.model.view import View
 
 PATH = "livesteer.tree.outcomes:Outcomes"
@@ -32,7 +32,10 @@ class Outcomes(View):
 
 
 def read_outcomes(merged: dict[str, Any], after: int, whole: bool) -> list[Outcome]:
-    """If some ranks weren't heard, an entry that met no target on the others may have met one there."""
+    """If some ranks weren't heard, an entry that met no target on the others may have met one there.
+
+    Its handler may also have raised there, so the list then ends before an entry that the ranks have yet to compare.
+    """
     outcomes = []
     troubles: dict[int, list[tuple[int, str]]] = {}
     for index, rank, text in merged["troubles"]:
@@ -40,7 +43,11 @@ def read_outcomes(merged: dict[str, Any], after: int, whole: bool) -> list[Outco
     columns = zip(merged["step"].tolist(), merged["pieces"].tolist(), merged["fates"].tolist(), strict=True)
     order = ("skipped", "rejected", "failed", "failed elsewhere", "applied", "deleted")
     for index, (step, pieces, fates) in enumerate(columns, after + 1):
-        fate: Any = next(fate for fate in order if fates >> FATES.index(fate) & 1)
+        if whole:
+            fates |= fates >> ONLY_HERE
+        fate: Any = next((fate for fate in order if fates >> FATES.index(fate) & 1), None)
+        if fate is None:
+            break
         found = troubles.get(index, [])
         error = next((text for _, text in found if text), "")
         if fate == "failed elsewhere":

@@ -1,0 +1,88 @@
+"""A handler has raised on one rank, and the others have not heard yet."""
+
+from __future__ import annotations
+
+from functools import partial
+
+import pytest
+
+from livesteer.model.entries import Progress
+from livesteer.wire import codec
+from tests.races.support import outcome, restart_ranks, steer
+from tests.races.test_objects import Gauged
+from tests.simulator.checks import history
+
+
+async def poke(run, fails_on=2):
+    return await run["gauges"].command("poke", fails_on=fails_on)
+
+
+@pytest.mark.parametrize("overlaps", [True, False])
+@pytest.mark.parametrize("reduces", [True, False])
+def test_a_silent_nodes_handlers_are_heard_of_before_any_client_is_told(boot, reduces, overlaps):
+    world = boot(toy=Gauged, reduces=reduces, overlaps=overlaps, step_s=0.3, unevenness=0.0, checkpoint_every=1000)
+    user = world.user("ann").ready()
+    world.kill("agent2")
+    world.run(3)
+    for rank, status in ((2, "failed"), (-1, "applied"), (1, "failed")):
+        ticket = user.call(partial(poke, fails_on=rank))
+        assert user.call(lambda run, ticket=ticket: ticket.wait(15)).status == status
+
+
+def test_a_checkpoint_of_the_same_step_knows_that_it_failed(boot):
+    world = boot(toy=Gauged, checkpoint_every=1, collective_s=0.02)
+    user, job = world.user("ann").ready(), world.job
+    world.run(2)
+    thaw = world.freeze("rank0")
+    user.call(poke)
+    world.run(0.1)
+    world.kill("gateway0")
+    thaw()
+    world.until(lambda: job.ranks[1].pokes and job.checkpoints[-1].step == job.ranks[1].pokes[0], "no checkpoint")
+    job.kill()
+    for name in world.names:
+        world.kill(name)
+    for name in ("gateway0", "station0", "station1"):
+        world.start(name)
+    restart_ranks(world, job.checkpoints[-1])
+    assert outcome(world, user.send()).index == 2
+    assert [it.outcome.status for it in user.call(lambda run: run.history())] == ["failed", "applied"]
+
+
+class CheckpointsAlone(Gauged):
+    def _checkpoint(self):
+        if self.rank == 0:
+            self.failed = {*getattr(self, "failed", ()), (self.step, *self._failed())}
+
+    def _failed(self):
+        return codec.decoder(Progress).decode(self.steering.checkpoint()).failed
+
+
+def test_one_rank_may_take_a_checkpoint_without_the_others(boot):
+    world = boot(toy=CheckpointsAlone, checkpoint_every=1, collective_s=0.02)
+    done = steer(world.user("ann").ready(), "gauges", "poke", fails_on=2)
+    world.run(0.2)
+    assert (done.step, done.index) in world.job.ranks[0].failed
+
+
+def test_closing_tells_of_a_handler_that_raised_behind_a_silent_agent(boot):
+    world = boot(toy=Gauged, checkpoint_every=1000)
+    user = world.user("ann").ready()
+    world.kill("agent2")
+    thaw = world.freeze("rank0")
+    ticket = user.call(poke)
+    world.job.end()
+    thaw()
+    assert user.call(lambda run: ticket.wait()).status == "failed"
+
+
+def test_own_commands_add_no_wait_for_a_slow_reduction(boot):
+    world = boot(step_s=0.05, collective_s=0.05, unevenness=0.0, checkpoint_every=1000)
+    user = world.user("ann").ready()
+    world.run(1)
+    began, first = world.now, world.job.step
+    for _ in range(30):
+        user.send()
+        world.run(0.1)
+    assert len(history(world.job)) >= 27
+    assert world.job.step - first >= (world.now - began) / 0.1 - 1
