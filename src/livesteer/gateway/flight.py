@@ -46,7 +46,6 @@ class Flight:
     rounds: int = 0
     absent: int = 0  # the ranks that an earlier round went ahead without
     pin: bool = False
-    rationed: bool = False  # others were being refused as it was launched
     held_up: bool = False  # it has waited for a quiet node since its launch
     doubted: bool = False  # an answer has been held back for that, which happens once at most
     launched_at: float = 0.0

@@ -38,12 +38,18 @@ class Flights:
     """`on_room` is called when there may be room for another launch, or a flight is ready for one."""
 
     def __init__(
-        self, picture: Picture, fanout: Fanout, pace: Pace, counters: Counter[str], on_room: Callable[[], None]
+        self,
+        picture: Picture,
+        fanout: Fanout,
+        pace: Pace,
+        counters: Counter[str],
+        on_room: Callable[[], None],
+        is_shedding: Callable[[], bool],
     ) -> None:
         self.open: dict[Flight, None] = {}  # launched and not finished, oldest first
         self.ready: deque[Flight] = deque()  # open ones that go before the queue
         self._picture, self._fanout, self._pace, self._counters = picture, fanout, pace, counters
-        self._on_room = on_room
+        self._on_room, self._is_shedding = on_room, is_shedding
         self._loop = asyncio.get_running_loop()
         self._joinable: dict[Key, Flight] = {}  # at the newest step
         self._remembered: dict[Key, tuple[Flight, dict[str, Any]]] = {}
@@ -105,7 +111,7 @@ class Flights:
             flight.cost_s,
             flight.pin or flight.cost_s > WINDOW_S,
             flight.rounds > 0,
-            flight.rationed,
+            self._is_shedding(),
         )
         tally = flight.tally = self._fanout.ask(ask, partial(self._news, flight))
         if tally.more != More.EXPECTED:

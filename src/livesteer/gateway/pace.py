@@ -14,6 +14,7 @@ from collections.abc import Callable
 from statistics import median_high
 
 from livesteer.gateway.flight import Flight
+from livesteer.tree.credit import Credit
 from livesteer.wire.tree import Vitals
 
 WINDOW_S, WINDOW_S_MAX = 0.03, 0.05  # the most cost in flight; it must be well under the life of a frame
@@ -38,7 +39,7 @@ class Pace:
         self.saves_s = 0.0  # the most seconds of income that can be saved
         self._clock, self._vitals, self._nodes = clock, vitals, nodes
         self._window_s = self._step_s = self._passing_s = 0.0
-        self._even_at = self._told_at = -math.inf  # when the credit was 0 or will be, and when that was last heard
+        self._credit, self._told_at = Credit(clock), -math.inf
         self._scale: dict[str, float] = {}  # measured cost over estimated, by view
         self._timed: Counter[str] = Counter()
         self._rates: deque[float] = deque(maxlen=_SAMPLES)
@@ -77,9 +78,9 @@ class Pace:
 
     def note_credit(self, saved_s: float) -> None:
         """Waking is dearer than answering, so before anything is refused for lack of credit, batches move apart."""
+        self._credit.note(saved_s)
         if saved_s < math.inf:
             self._told_at = self._clock()
-            self._even_at = max(self._even_at, self._told_at - saved_s)
             if self.shared and saved_s < _LOW_S:
                 self.pause(self._moved_at + _GAP_S * min(1 - saved_s / _LOW_S, 1) - self._told_at)
 
@@ -90,7 +91,7 @@ class Pace:
     @property
     def saved_s(self) -> float:
         """The credit, in seconds of income."""
-        return min(self._clock() - self._even_at, self.saves_s)
+        return min(self._credit.saved_s, self.saves_s)
 
     @property
     def busy_s(self) -> float:

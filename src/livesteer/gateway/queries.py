@@ -28,7 +28,7 @@ class Queries:
         self._loop = asyncio.get_running_loop()
         self.pace = Pace(self._loop.time, lambda: picture.vitals, nodes)
         self._queue = Admission(self._loop.time, self.pace)
-        self._flights = Flights(picture, fanout, self.pace, counters, self._pump)
+        self._flights = Flights(picture, fanout, self.pace, counters, self._pump, lambda: self._queue.shedding)
         self._parked: list[Waiter] = []
         self._newest: tuple[int, tree.Mark | None] = (0, None)
         self._sweeps = 0
@@ -135,7 +135,6 @@ class Queries:
             if (flight := next(wanted, None)) is None:
                 return self.pace.note_idle()
             if self._still_fresh(flight):
-                flight.rationed = self._queue.shedding
                 flights.launch(flight)
                 # In a large tree a round of messages costs more than the queries in it, so let a few gather.
                 if self._nodes * _ROUND_S_PER_NODE > _ROUND_S_MIN:

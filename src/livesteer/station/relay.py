@@ -8,7 +8,6 @@ later questions don't wait for it at all.
 from __future__ import annotations
 
 import asyncio
-import math
 from collections.abc import Callable
 from functools import partial
 
@@ -17,6 +16,7 @@ from msgspec import Raw
 from livesteer.model import bits
 from livesteer.model.view import load_view
 from livesteer.tree.children import Child
+from livesteer.tree.credit import Credit
 from livesteer.tree.fanout import Fanout
 from livesteer.tree.tally import Tally
 from livesteer.wire import codec, tree
@@ -45,7 +45,7 @@ class Relay:
         self._errands: dict[Tally, Errand] = {}
         self._outbox: dict[Link, list[tree.Part]] = {}
         self._resume_at = 0.0
-        self._even_at = -math.inf  # when the poorest agent's credit for queries was 0, or will be
+        self._credit = Credit(self._loop.time)
         self._lingering = False
 
     def ask(self, gateway: Link, asks: list[tree.Ask]) -> None:
@@ -60,8 +60,7 @@ class Relay:
     def take(self, child: Child, message: tree.Parts) -> None:
         if message.pause_s:
             self._resume_at = max(self._resume_at, self._loop.time() + message.pause_s)
-        even_at = self._loop.time() - message.saved_s
-        self._even_at = max(self._even_at, even_at) if even_at > -math.inf else even_at
+        self._credit.note(message.saved_s)
         self._fanout.take(child, message)
 
     def _news(self, errand: Errand, tally: Tally) -> None:
@@ -109,7 +108,7 @@ class Relay:
             for end, part in enumerate(parts, 1):
                 size += sum(map(len, part.partials))
                 if size > 1 << 20 or end == len(parts):
-                    gateway.send(tree.Parts(parts[first:end], pause_s, saved_s=self._loop.time() - self._even_at))
+                    gateway.send(tree.Parts(parts[first:end], pause_s, saved_s=self._credit.saved_s))
                     first, size = end, 0
 
     def _keep_lingering(self) -> None:
