@@ -104,6 +104,24 @@ async def test_a_slow_request_on_a_live_gateway_is_not_repeated(three):
     assert sum(gateway.counters["Query"] for gateway in three.gateways) == 1
 
 
+@pytest.mark.parametrize("then", ["answers", "freezes"])
+async def test_an_overdue_query_moves_alone_and_the_rest_follow_only_if_their_gateway_falls_silent(three, then):
+    async with connect(three) as run:
+        index, held = in_use(three, run), []
+        gateway = three.gateways[index]
+        gateway.intercept = lambda request, respond: held.append((request, respond)) or True
+        patient = asyncio.gather(*(run["water"].echo(str(number), timeout=300) for number in range(10)))
+        await run["water"].echo(timeout=6)
+        await asyncio.sleep(0.2)
+        assert sum(it.counters["Query"] for it in three.gateways if it is not gateway) == 1
+        if then == "freezes":
+            three.cables[index].freeze()
+        for request, respond in held:
+            gateway.serve(None, request, respond)
+        async with asyncio.timeout(15):  # before they are overdue themselves
+            assert [it.value["text"] for it in await patient] == list("0123456789")
+
+
 @pytest.mark.parametrize("answer", ["unavailable", "nothing"])
 async def test_a_gateway_that_is_up_but_cut_off_is_left(three, answer):
     def cut_off(request, respond):

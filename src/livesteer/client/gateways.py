@@ -10,7 +10,7 @@ from __future__ import annotations
 
 import asyncio
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 from random import Random
 from typing import Any
@@ -96,17 +96,23 @@ class Gateways:
                 peer.shunned_until = self._loop.time() + SHUN_S
         self.choose()
 
+    def is_heard(self, link: Link | None) -> bool:
+        return any(peer.link is link and peer.ready and peer.quiet_s < SILENCE_S for peer in self.peers)
+
     def greet(self) -> None:
         """Ask for a newer `welcome`."""
         if self.link is not None:
             self.link.send(api.Login(UNNUMBERED, self._token))
 
-    def tick(self, waited_s: float) -> None:
-        """Called while requests are unanswered, with the time for which this process has been listening."""
+    def tick(self, waited_s: float, owing: Container[Link | None]) -> None:
+        """Called while requests are unanswered, with the time for which this process has been listening.
+
+        The link in use is watched for silence, and so are those in `owing`, where queries have been left to wait.
+        """
         for peer in self.peers:
             if peer.link is not None and peer.link.received_bytes != peer.bytes_heard:
                 peer.bytes_heard, peer.quiet_s, peer.pinged = peer.link.received_bytes, 0.0, False
-            elif peer.opening or peer.pinged or (peer.ready and peer.link is self.link):
+            elif peer.opening or peer.pinged or (peer.ready and (peer.link is self.link or peer.link in owing)):
                 peer.quiet_s += waited_s
             if peer.quiet_s >= peer.abandon_s:
                 peer.abandon_s = min(2 * peer.abandon_s, ABANDON_S_MAX)

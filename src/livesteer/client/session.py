@@ -3,6 +3,9 @@
 Everything here runs on one event loop, and uses only that loop's clock, `wire.link.dial` and the `random` that it
 is given. One timer serves all deadlines, and runs only while something is unanswered.
 
+A query that is overdue at a live gateway is repeated at another, and new ones go there too. The rest stay until they
+are overdue themselves: they probably wait for a lost node, and every copy would be answered when it returns.
+
 A program that floods on after a refusal, without waiting as it was told to, has its queries refused here until then.
 So a flood costs the gateway a few refusals a second, and not one for each query.
 """
@@ -52,12 +55,24 @@ def _settle(future: asyncio.Future[Any], answer: Any) -> None:
 class Call:
     """A request that is safe to repeat. With no message, it only waits for a login."""
 
-    __slots__ = ("deadline", "error", "future", "links", "message", "overdue_at", "retry_at", "retry_s", "timeout_s")
+    __slots__ = (
+        "deadline",
+        "error",
+        "future",
+        "links",
+        "message",
+        "overdue_at",
+        "retry_at",
+        "retry_s",
+        "timeout_s",
+        "trusts",
+    )
 
     def __init__(self, message: Any, future: asyncio.Future[Any], now: float, timeout_s: float) -> None:
         self.message, self.future, self.timeout_s = message, future, timeout_s
         self.deadline = self.overdue_at = now + timeout_s
         self.links: list[Link] = []  # those that owe an answer
+        self.trusts: Link | None = None  # a query isn't repeated while this link is heard
         self.retry_at, self.retry_s = now, RETRY_S_MIN
         self.error: SteeringError | None = None
 
@@ -139,7 +154,7 @@ class Session:
 
     def _send(self, id: int, call: Call, now: float) -> None:
         link, message = self.gateways.link, call.message
-        if link is None or link in call.links:
+        if link is None or link in call.links or (call.trusts and self.gateways.is_heard(call.trusts)):
             return
         if message is None:
             return self._finish(id, None)
@@ -152,6 +167,7 @@ class Session:
             message.seen = self.seen
         if not (is_query and message.step_min >= 0):
             call.overdue_at = now + max(OVERDUE_S_MIN, min(call.timeout_s, api.TIMEOUT_S_MAX) / 3)
+            call.trusts = link if is_query else None
         call.links.append(link)
         link.send(message)
 
@@ -171,6 +187,7 @@ class Session:
     def _failed(self, link: Link, id: int, call: Call, error: SteeringError) -> None:
         now = self.loop.time()
         call.links = [other for other in call.links if other is not link and not other.closed]
+        call.trusts = None if call.trusts is link else call.trusts
         if isinstance(error, Overloaded) and call.links and self.gateways.link in call.links:
             call.error = error  # from a gateway that has been left; the present one may yet answer
         elif not isinstance(error, Unavailable) or call.deadline - now < MARGIN_S + TICK_S:
@@ -210,9 +227,9 @@ class Session:
         # A tick that comes late means that this process was held up, which says nothing about the gateway.
         waited_s = min(now - self._ticked_at, 2 * TICK_S)
         self.watch()
-        self.gateways.tick(waited_s)
+        self.gateways.tick(waited_s, {call.trusts for call in self._calls.values()})
         self.pipeline.tick(now)
-        overdue = False
+        slow: dict[Link, None] = {}
         for id, call in list(self._calls.items()):
             if call.future.done():
                 del self._calls[id]
@@ -220,8 +237,9 @@ class Session:
                 late = Unavailable(f"no answer in {call.timeout_s:g} s ({self.gateways.trouble()})")
                 self._finish(id, call.error or late)
             elif now >= call.overdue_at:
-                overdue, call.overdue_at = True, call.deadline
+                call.overdue_at, call.trusts = call.deadline, None
+                slow |= dict.fromkeys(call.links[-1:])
             elif now >= call.retry_at:
                 self._send(id, call, now)
-        if overdue:
-            self.gateways.shun(self.gateways.link)
+        for link in slow:
+            self.gateways.shun(link)
