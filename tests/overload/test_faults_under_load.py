@@ -62,6 +62,35 @@ def test_a_station_that_fails_under_load_delays_its_own_queries_by_under_a_secon
     assert sum(wait > 0.15 for wait in load.waits) < 0.7 * 5000 * 0.8  # the other station's went on being served
 
 
+@pytest.mark.parametrize("hurt", ["freeze", "kill"])
+def test_what_waited_for_a_lost_agent_holds_no_new_query_up_when_it_returns(boot, hurt):  # noqa: F811
+    world = boot(nodes=2, move_every=1000, delay_s=0.008)  # a window takes 32 ms, so the tree serves 5,000 a second
+    held, new = Load(world, 2500), Load(world, 2500)
+    held.run(0.2)
+    thaw = getattr(world, hurt)("agent1") or (lambda: world.start("agent1"))
+    held.run(1.5)
+    thaw()
+    held.run(0.15)
+    assert len(held.waits) < 3500
+    new.run(1.0)
+    world.run(0.1)
+    assert not held.errors and len(held.waits) == 4625
+    assert not new.errors and len(new.waits) == 2500
+    assert max(new.waits) < 0.15
+
+
+def test_what_waited_for_a_lost_agent_is_answered_in_a_flood(boot):  # noqa: F811
+    world = boot(nodes=2, move_every=1000, delay_s=0.03, step_s=0.4)
+    held, flood = Load(world, 500), Load(world, 5000)
+    held.run(0.6)
+    thaw = world.freeze("agent1")
+    held.run(0.8)
+    world.scheduler.later(0.3, thaw)
+    flood.run(2.5)
+    assert flood.errors
+    assert not held.errors and len(held.waits) == 700
+
+
 def test_a_gateway_that_is_cut_from_the_tree_does_not_repeat_an_old_answer(boot):  # noqa: F811
     world = boot()
     user, mark = world.user("ann").ready(), world.roles["gateway0"].picture.mark

@@ -90,6 +90,12 @@ class Admission:
         return self._clock() < self._shedding_until
 
     @property
+    def has_slack(self) -> bool:
+        """Whether nothing waits, little is in flight, and that will leave the greatest reserve."""
+        pace = self._pace
+        return not self._length and pace.is_light and self._foresee_s(0.0, _RESERVE * pace.saves_s)[1] <= 0
+
+    @property
     def _waits(self) -> Waits:
         return _WAITS[self._pace.shared]
 

@@ -16,6 +16,7 @@ from typing import Any
 
 from msgspec import Raw
 
+from livesteer.gateway.backlog import Backlog
 from livesteer.gateway.flight import CUT_OFF, Flight, Key, Waiter, fail
 from livesteer.gateway.pace import WINDOW_S, Pace
 from livesteer.gateway.picture import Picture
@@ -48,6 +49,7 @@ class Flights:
     ) -> None:
         self.open: dict[Flight, None] = {}  # launched and not finished, oldest first
         self.ready: deque[Flight] = deque()  # open ones that go before the queue
+        self.backlog = Backlog()  # and those that go after it
         self._picture, self._fanout, self._pace, self._counters = picture, fanout, pace, counters
         self._on_room, self._is_shedding = on_room, is_shedding
         self._loop = asyncio.get_running_loop()
@@ -87,12 +89,22 @@ class Flights:
     def land(self, flight: Flight) -> None:
         self._drop_tally(flight)
         self.open.pop(flight, None)
-        if self._joinable.get(flight.key) is flight:
-            del self._joinable[flight.key]
+        self._close_to_others(flight)
+
+    def rejoin(self, flight: Flight) -> bool:
+        """Whether all who wait for a second try can share the answer of an equal query instead."""
+        flight.waiters = [waiter for waiter in flight.waiters if not self.share(flight.key, waiter)]
+        if not flight.waiters:
+            self.land(flight)
+        return not flight.waiters
 
     def sweep(self, now: float) -> None:
         for flight in list(self.open):
             self._attend(flight, now)
+
+    def _close_to_others(self, flight: Flight) -> None:
+        if self._joinable.get(flight.key) is flight:
+            del self._joinable[flight.key]
 
     def _ask(self, flight: Flight) -> None:
         self._pace.occupy(flight)
@@ -244,9 +256,11 @@ class Flights:
 
     def _retry(self, flight: Flight) -> None:
         self._counters["queries_retried"] += 1
-        flight.pin |= bool(flight.tally and flight.tally.lost)
+        if flight.tally and flight.tally.lost:
+            flight.pin |= flight.tries > 1 or not flight.held_up  # no pin could have kept it through a failover
         self._drop_tally(flight)
-        self.ready.append(flight)
+        self._close_to_others(flight)
+        (self.backlog.put if flight.held_up else self.ready.append)(flight)
 
     def _drop_tally(self, flight: Flight) -> None:
         self._pace.vacate(flight)

@@ -123,6 +123,13 @@ class Pace:
     def has_room(self) -> bool:
         return self.flying_s < self.window_s
 
+    @property
+    def is_light(self) -> bool:
+        """Whether so little is in flight that a new query would hardly wait. The window is far too wide for that
+        until the capacity has been measured, and other gateways have theirs.
+        """
+        return self.flying_s < _AHEAD_S / 2 + self._trip_s
+
     def note_idle(self) -> None:
         """There is room, and nothing to send."""
         self._idle_at = min(self._idle_at, self._clock())

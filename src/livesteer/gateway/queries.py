@@ -114,15 +114,18 @@ class Queries:
             fail([flight.waiters[0] for flight in shed], self._queue.refusal(), self._counters)
 
     def _pump(self) -> None:
-        queue, flights, pace = self._queue, self._flights, self.pace
-        if not self._pump_timer and (queue or flights.ready):
+        pace = self.pace
+        if not self._pump_timer and self._any_waiting():
             self._keep_sweeping()
             if (wait_s := max(pace.resume_at, self._next_round_at) - self._loop.time()) > 0.001:
                 self._pump_timer = self._loop.call_later(wait_s, self._resume)
             else:
                 self._launch_round()
-        if pace.has_room and not (queue or flights.ready):
+        if pace.has_room and not self._any_waiting():
             pace.note_idle()
+
+    def _any_waiting(self) -> bool:
+        return bool(self._queue or self._flights.ready or self._flights.backlog)
 
     def _resume(self) -> None:
         self._pump_timer = None
@@ -134,7 +137,7 @@ class Queries:
         while self._picture.mark and self.pace.has_room:
             if (flight := next(wanted, None)) is None:
                 return self.pace.note_idle()
-            if self._still_fresh(flight):
+            if self._still_fresh(flight) and not (flight.tries and flights.rejoin(flight)):
                 flights.launch(flight)
                 # In a large tree a round of messages costs more than the queries in it, so let a few gather.
                 if self._nodes * _ROUND_S_PER_NODE > _ROUND_S_MIN:
@@ -150,9 +153,16 @@ class Queries:
                 flights.ready.append(flight)
             else:
                 yield flight
-        while len(flights.open) < FLIGHTS_MAX and (queued := queue.take()):
-            if self._still_wanted(queued, now):
-                yield queued
+        backlog = flights.backlog
+        while True:
+            if not backlog.is_owed and len(flights.open) < FLIGHTS_MAX and (queued := queue.take()):
+                if self._still_wanted(queued, now):
+                    backlog.note_passed(self.pace.estimate_s(queued.path, queued.first_plan.cost_s))
+                    yield queued
+            elif not backlog or not (backlog.is_owed or queue.has_slack or len(flights.open) >= FLIGHTS_MAX):
+                return
+            elif (flight := backlog.take()) in flights.open:
+                yield flight
 
     def _still_wanted(self, flight: Flight, now: float) -> bool:
         """Its view may have been found to be costly while it waited."""
