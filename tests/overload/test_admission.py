@@ -11,6 +11,7 @@ from random import Random
 import pytest
 
 from livesteer.gateway.admission import Admission
+from livesteer.gateway.backlog import Backlog
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.flight import Flight, Waiter
 from livesteer.gateway.flights import SWEEP_S
@@ -261,3 +262,15 @@ def test_a_second_in_which_a_frozen_node_lets_only_a_trickle_land_refuses_nothin
     model.speed = 1.0
     model.run(3, load)
     assert not model.refusals and len(model.queue) < 20
+
+
+def test_a_backlog_is_owed_a_quarter_of_the_work_by_cost_and_the_nearest_deadline_goes_first():
+    backlog, taken = Backlog(), []
+    backlog.note_passed(100.0)  # it earns nothing while it is empty
+    for deadline in Random(1).sample(range(100), 100):
+        backlog.put(Flight(None, None, "view", None, [Waiter(None, None, None, deadline, None)], cost_s=2.0))
+    for _ in range(299):
+        backlog.note_passed(1.0)
+        while backlog.is_owed:
+            taken.append(backlog.take().waiters[0].deadline)
+    assert taken == list(range(50))

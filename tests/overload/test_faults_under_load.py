@@ -80,13 +80,13 @@ def test_what_waited_for_a_lost_agent_holds_no_new_query_up_when_it_returns(boot
 
 
 def test_what_waited_for_a_lost_agent_is_answered_in_a_flood(boot):  # noqa: F811
-    world = boot(nodes=2, move_every=1000, delay_s=0.03, step_s=0.4)
-    held, flood = Load(world, 500), Load(world, 5000)
+    world = boot(nodes=2, move_every=1000, delay_s=0.012)
+    held, flood = Load(world, 500), Load(world, 8000)
     held.run(0.6)
     thaw = world.freeze("agent1")
     held.run(0.8)
     world.scheduler.later(0.3, thaw)
-    flood.run(2.5)
+    flood.run(1.5)
     assert flood.errors
     assert not held.errors and len(held.waits) == 700
 
