@@ -13,7 +13,7 @@ from livesteer.model import bits
 from livesteer.wire import api, codec, link, tree
 
 
-class Sink:
+class Sink(asyncio.Transport):
     def abort(self):
         pass
 
@@ -42,6 +42,30 @@ def test_messages_survive_a_split_at_any_byte():
     for cut in range(1, len(STREAM)):
         assert feed(api.Request, [STREAM[:cut], STREAM[cut:]]) == (MESSAGES, True)
     assert feed(api.Request, [STREAM[at : at + 1] for at in range(len(STREAM))]) == (MESSAGES, True)
+
+
+def test_partials_that_are_set_apart_arrive_in_their_places():
+    partials = [Raw(codec.encode(bytes([n]) * size)) for n, size in enumerate([1 << 20, 9, 20_000, 1 << 22, 0])]
+
+    async def run():
+        got, loop, decoder = asyncio.Queue(), asyncio.get_running_loop(), codec.decoder(tree.Parts)
+
+        def accept():
+            end = link.Link(decoder, lambda _, message: got.put_nowait(message), lambda _: None, accepted=True)
+            end.bytes_max = link.MESSAGE_BYTES_MAX
+            return end
+
+        async with await loop.create_server(accept, "127.0.0.1", 0) as server:
+            end = await link.dial(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", decoder, print, lambda _: None)
+            apart = []
+            end.send(tree.Parts([tree.Part(1, b"", [link.set_apart(it, apart) for it in partials])]), apart)
+            end.send(tree.Parts([]))
+            messages = [await got.get(), await got.get()]
+            end.close()
+        return len(apart), end.sent_bytes, messages
+
+    expected = [tree.Parts([tree.Part(1, b"", partials)]), tree.Parts([])]
+    assert uvloop.run(run()) == (3, sum(len(link.frame(it)) for it in expected), expected)
 
 
 def test_an_oversized_message_is_refused_on_its_length():

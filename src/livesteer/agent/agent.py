@@ -9,6 +9,7 @@ from time import monotonic, perf_counter
 from typing import Any, Protocol
 
 import psutil
+from msgspec import Raw
 
 from livesteer.agent.answers import Answerer
 from livesteer.agent.frames import NodeFrames
@@ -25,10 +26,11 @@ from livesteer.tree import details, outcomes
 from livesteer.tree.pulse import Pulse
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
-from livesteer.wire.link import Link
+from livesteer.wire.link import Link, set_apart
 
 _WATCHED_S, _RATIONED_S = 60.0, 1.0
 _SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
+_UNCHARGED_S = 1e-3  # the meter is read this often within a batch, so that the agent can move on to another core
 _WAITING_MAX = 4096
 _STALL_S, _STALL_STEPS = 1.0, 3
 
@@ -213,16 +215,29 @@ class Agent:
         """Answer the oldest frame's questions first, since it expires first, and the cheap ones before the dear."""
         waiting, until = self._waiting, perf_counter() + _SLICE_S
         waiting.sort(key=lambda ask: (ask.serial, ask.cost_s), reverse=True)
-        meter, readers, total = self.meter, self.frames.readers, 0
+        meter, answerer, total, uncharged_s = self.meter, self.answerer, 0, 0.0
+        answerer.start_clock()
         while waiting and not (total and perf_counter() + waiting[-1].cost_s > until):
-            self.answerer.answer(ask := waiting.pop())
-            meter.charge(total := mailbox.QUERIES_S if ask.serial else mailbox.UPKEEP_S)
+            ask = waiting.pop()
+            uncharged_s += answerer.answer(ask)
+            total = mailbox.QUERIES_S if ask.serial else mailbox.UPKEEP_S
+            if uncharged_s > _UNCHARGED_S or (not ask.serial and waiting and waiting[-1].serial):
+                meter.charge(total)
+                answerer.start_clock()
+                uncharged_s = 0.0
         if total:
-            parts = self.answerer.take_parts()
-            self._uplink.send(tree.Parts(parts, *meter.terms(readers)))
+            self._send_parts(answerer.take_parts())
             meter.charge(total)
         if waiting:
             self._loop.call_later(0, self._work)
+
+    def _send_parts(self, parts: list[tree.Part]) -> None:
+        apart: list[Raw] = []
+        for part in parts:
+            if part.partials:
+                part.partials[0] = set_apart(part.partials[0], apart)
+        if link := self._uplink.link:
+            link.send(tree.Parts(parts, *self.meter.terms(self.frames.readers)), apart)
 
     def _watch_for_stall(self) -> None:
         readers, now = self.frames.readers, self._loop.time()

@@ -33,6 +33,7 @@ class Answerer:
         self._node, self._frames = node, frames
         self._unconfirmed: list[tuple[NodeFrame, tree.Part]] = []
         self._parts: list[tree.Part] = []
+        self.start_clock()
 
     def pin(self, asks: list[tree.Ask]) -> None:
         """Keep the frames of questions that have been too slow for one before."""
@@ -42,8 +43,12 @@ class Answerer:
                 lease_s = lease_s or max(_PIN_S_MIN, _PIN_COSTS * sum([it.cost_s for it in asks]))
                 frame.pin(ask.key, min(lease_s, ask.timeout_s))
 
-    def answer(self, ask: tree.Ask) -> None:
-        started, frame = thread_time(), None
+    def start_clock(self) -> None:
+        """Reading it is a system call, so each answer is timed from the end of the one before."""
+        self._cpu_s = thread_time()
+
+    def answer(self, ask: tree.Ask) -> float:
+        """Returns its CPU time."""
         part = tree.Part(ask.id, b"")
         self._parts.append(part)
         self.answered += 1
@@ -71,7 +76,9 @@ class Answerer:
         except Exception as error:
             logger.debug("a view raised", exc_info=True)
             part.error = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]
-        part.cost_s = thread_time() - started
+        started, self._cpu_s = self._cpu_s, thread_time()
+        part.cost_s = self._cpu_s - started
+        return part.cost_s
 
     def take_parts(self) -> list[tree.Part]:
         """The answers so far. Any that came from a frame which has since been overwritten is withdrawn."""

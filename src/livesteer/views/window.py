@@ -122,7 +122,7 @@ def _blocks(partials: list[Any]) -> list[Any]:
     return [block for partial in partials for block in (codec.decode(partial) if type(partial) is Raw else partial)]
 
 
-def _derive(field: Field, inputs: list[tuple[bytes, int]]) -> tuple[bytes, int]:
+def _derive(field: Field, inputs: list[tuple[Any, int]]) -> tuple[bytes, int]:
     blocks = [
         [*alike[0][:-1], derive(field, [np.frombuffer(block[-1]).copy() for block in alike]).data]
         for alike in zip(*[_decode_in_place(data) for data, _ in inputs], strict=True)

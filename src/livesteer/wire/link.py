@@ -7,11 +7,13 @@ that is sent too large a message, bytes that don't decode, or more than its peer
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
+import os
 import socket
 import ssl
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, cast
 
 import msgspec
@@ -26,6 +28,9 @@ GREETING_BYTES_MAX = 4096
 MESSAGE_BYTES_MAX = 64 << 20
 UNSENT_BYTES_MAX = 96 << 20
 _READ_BYTES = 16 << 10
+_APART_BYTES_MIN = 16 << 10
+_GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
+_GAP = msgspec.Raw(_GAP_BYTES)
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +40,34 @@ def frame(message: Any) -> bytearray:
     codec.encode_into(message, data, 4)
     LENGTH.pack_into(data, 0, len(data) - 4)
     return data
+
+
+def set_apart(encoded: msgspec.Raw, apart: list[msgspec.Raw]) -> msgspec.Raw:
+    """What to put in a message for `encoded`. If that is large it joins `apart`, which `Link.send` doesn't copy.
+
+    Call this in the order in which they come in the message.
+    """
+    if len(encoded) < _APART_BYTES_MIN:
+        return encoded
+    apart.append(encoded)
+    return _GAP
+
+
+def _fill_gaps(data: bytearray, apart: Sequence[msgspec.Raw]) -> tuple[list[Any], int]:
+    """A frame's pieces in order, and their bytes."""
+    size = len(data) + sum(map(len, apart)) - len(apart) * len(_GAP)
+    LENGTH.pack_into(data, 0, size - 4)
+    pieces: list[Any] = [b""] * (2 * len(apart) + 1)
+    pieces[::2], pieces[1::2] = data.split(_GAP_BYTES), list(map(cast(Any, memoryview), apart))
+    return pieces, size
+
+
+def _stop_pacing(transport: asyncio.Transport) -> None:
+    """Within one machine there is no congestion, and BBR's timers would double the CPU time of a large send."""
+    stream = transport.get_extra_info("socket")
+    with contextlib.suppress(OSError, AttributeError):  # only Linux has the option
+        if stream and stream.family != socket.AF_UNIX and stream.getsockname()[0] == stream.getpeername()[0]:
+            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 def _blank(size: int) -> memoryview:
@@ -76,6 +109,7 @@ class Link(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        _stop_pacing(self.transport)
         if not self._accepted:
             self.transport.write(MAGIC)
 
@@ -131,8 +165,8 @@ class Link(asyncio.BufferedProtocol):
         self._held = len(rest)
         self._chunks = [rest] if rest else []
 
-    def send(self, message: Any) -> None:
-        """Never waits, and does nothing once closed."""
+    def send(self, message: Any, apart: Sequence[msgspec.Raw] = ()) -> None:
+        """Never waits, and does nothing once closed. `apart` is from `set_apart`, and must not change afterwards."""
         if self.closed or self.transport.is_closing():
             return
         if self.transport.get_write_buffer_size() > UNSENT_BYTES_MAX:
@@ -141,6 +175,10 @@ class Link(asyncio.BufferedProtocol):
         data = frame(message)
         self.sent_at = self._clock()
         self.sent_messages += 1
+        if apart:
+            pieces, size = _fill_gaps(data, apart)
+            self.sent_bytes += size
+            return self.transport.writelines(pieces)
         self.sent_bytes += len(data)
         self.transport.write(data)
 

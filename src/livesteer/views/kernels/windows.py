@@ -13,7 +13,7 @@ import numpy as np
 from livesteer.model.jit import FloatTable, Ints, IntTable, allocating, helper, kernel
 from livesteer.model.table import HI, LEVEL, LO, SCALE, STRIDE
 from livesteer.views.kernels.access import coarsen, count_ones, load, meets, members, origin, prefetch, value_at
-from livesteer.views.kernels.output import BINARY, LIST, NUMBER, as_bytes, put, store
+from livesteer.views.kernels.output import BINARY, LIST, NUMBER, put, store
 from livesteer.views.kernels.samples import cell_at, count_below, pace_of
 
 _SMALL = 4096  # cells in a layer
@@ -247,4 +247,4 @@ def cut(
             pending, bit, cells = pending + 1, bit + step, cells + count
         first += count
     _copy(kind, runs[:pending], offsets)
-    return as_bytes(out), samples
+    return out, samples
