@@ -1,12 +1,15 @@
 """What a stock command costs one rank, from its mailbox to its outcome: `python -m experiments.speed.commands`.
 
-"Cold" times one command a step after 100 MB of other work, and "storm" 50 in one step.
+"Cold" times one command a step after 100 MB of other work, and "storm" 50 in one step. With `--numba`
+the rank has loaded Numba, so its writes are compiled.
 """
 
 from __future__ import annotations
 
+import sys
 import tempfile
 import time
+from importlib import import_module
 
 import numpy as np
 from msgspec.structs import astuple
@@ -79,5 +82,7 @@ def main(folder: str) -> None:
 
 
 if __name__ == "__main__":
+    if "--numba" in sys.argv:
+        import_module("numba")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
         main(scratch)

@@ -1,17 +1,23 @@
 """The stock commands against plain NumPy."""
 
+import contextlib
 import copy
+import platform
+import subprocess
+import sys
+from itertools import product
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import astuple, replace
 
 from livesteer import commands
-from livesteer.commands import handlers
+from livesteer.commands import handlers, kernels
 from livesteer.commands.batch import Batch, Write
 from livesteer.commands.boxes import Centres
 from livesteer.commands.values import added, replaced
-from livesteer.model import params
+from livesteer.model import jit, params
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import grid_of
@@ -21,6 +27,12 @@ from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.stacks import stacks
 from tests.views.meshes import Cloud, Mesh, carried
+
+
+@pytest.fixture(params=["slices", "kernels"])
+def either_way(request, monkeypatch):
+    checked = {name: jit.CHECKED[name] for name in vars(kernels) if name in jit.CHECKED}
+    monkeypatch.setattr(Batch, "kernels", SimpleNamespace(**checked) if request.param == "kernels" else None)
 
 
 class Target(dict):
@@ -204,14 +216,15 @@ def test_slices_and_masks_select_the_same_cells_when_edges_fall_on_centres(shape
 @pytest.mark.parametrize("shape", [{}, {"dim": 3}, {"ratio": 3, "ghosts": 0}])
 @pytest.mark.parametrize(("field", "scale"), [("level", 1), ("level", 40), ("u", 1e-3), ("wild", 1)])
 @pytest.mark.parametrize("size", [1, 7, 60])
+@pytest.mark.usefixtures("either_way")
 def test_a_batch_gives_the_bits_and_counts_of_its_writes_made_one_by_one(shape, field, scale, size, monkeypatch):
     monkeypatch.setattr("livesteer.commands.batch.CHUNK_BYTES", 5000)
     monkeypatch.setattr("livesteer.commands.batch._PAIRS_MAX", 600)
     mesh = Mesh([size, len(shape), 3], **shape)
     amounts = mesh.rng.normal(size=120) * scale * (mesh.rng.random(120) < 0.9)
     writes = [Write(mesh.box(), mesh.rng.random() < 0.7, amount) for amount in amounts.tolist()]
-    stacked = [part for _ in range(4) for part in mesh.deal(2) if isinstance(part.fields.get(field), np.ndarray)]
-    assert stacked
+    stacked = [part for _ in range(8) for part in mesh.deal(2) if isinstance(part.fields.get(field), np.ndarray)]
+    assert any(part.fields[field].flags.c_contiguous for part in stacked)
     for part in stacked:
         together, singly = Target(mesh.spec, part), Target(mesh.spec, copy.deepcopy(part))
         for first in range(0, len(writes), size):
@@ -223,3 +236,56 @@ def test_a_batch_gives_the_bits_and_counts_of_its_writes_made_one_by_one(shape, 
             assert part.fields[field].tobytes() == singly.part().fields[field].tobytes()
             assert set(together.edited) == set(singly.edited)
             together.edited, singly.edited = [], []
+
+
+def one_patch(field, array, side=4, row=0):
+    spec = ObjectSpec("m", "mesh", domain=(0, 0, 1, 1), cells=(side, side), fields={"f": field})
+    layout = Layout(*map(np.array, ([0], [(0, 0)], [(side, side)], [row])))
+    return Target(spec, MeshPart(0, layout, {"f": array}, {}))
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize(("low", "high"), [(None, None), (0, 2), (-2, 0), (-0.0, 2), (-2, -0.0)])
+def test_zeros_limits_and_cells_that_are_no_numbers_end_as_under_a_mask(low, high):
+    odd = np.resize([0.0, -0.0, 1, -1, 2, -2, 3, -3, np.nan, np.inf, -np.inf, 1e308, -1e308, 5e-324], (1, 20, 20))
+    for adds, value in product((True, False), (0.0, -0.0, 1.0, -1.0, 5.0, -5.0, 1e308, -1e308)):
+        fast, masked = (one_patch(Field(low=low, high=high), odd.copy(), 20) for _ in range(2))
+        Batch(fast, "f").write([Write((0, 0, 1, 1), adds, value)])
+        handlers._write_cells(masked, "f", Region((0, 0, 1, 1)), added if adds else replaced, lambda _, v=value: v)
+        assert fast.part().fields["f"].tobytes() == masked.part().fields["f"].tobytes(), (adds, value)
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize("shape", [{}, {"dim": 3}, {"ratio": 3}])
+def test_a_batch_writes_the_cells_of_a_mask_when_edges_fall_on_centres(shape):
+    mesh = Mesh([7, len(shape)], **shape)
+    centres = np.concatenate([mesh.centres(patch).reshape(-1, mesh.spec.dim) for patch in mesh.patches])
+    parts = (part for _ in range(50) for part in mesh.deal(1) if isinstance(part.fields["u"], np.ndarray))
+    part = next(part for part in parts if part.fields["u"].flags.c_contiguous)
+    fast, masked = Target(mesh.spec, part), Target(mesh.spec, copy.deepcopy(part))
+    for value in np.linspace(-1, 1, 150).tolist():
+        corners = np.sort(centres[mesh.rng.integers(len(centres), size=2)], axis=0)
+        corners = np.nextafter(corners, corners + mesh.rng.integers(-1, 2, corners.shape))
+        if (corners[0] < corners[1]).all():
+            box = tuple(corners.ravel().tolist())
+            pieces = handlers._write_cells(masked, "u", Region(box), replaced, lambda _, v=value: v)
+            assert Batch(fast, "u").write([Write(box, False, value)]) == [pieces]
+            assert part.fields["u"].tobytes() == masked.part().fields["u"].tobytes()
+
+
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize(("shape", "row"), [((1, 2, 4), 0), ((1, 4, 2), 0), ((1, 4, 4), 1), ((1, 4, 4), -2)])
+def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, row):
+    memory = np.zeros(200)
+    inside = memory[100 : 100 + np.prod(shape)]
+    with contextlib.suppress(IndexError):
+        Batch(one_patch(Field(), inside.reshape(shape), row=row), "f").write([Write((0, 0, 1, 1), False, 1.0)])
+    assert memory.sum() == inside.sum()
+
+
+def test_a_rank_never_loads_numba_but_uses_it_if_the_simulation_has():
+    script = "import sys, livesteer; {}; livesteer.attach(); print(*sys.modules)"
+    for before, expected in (("pass", False), ("livesteer.attach; import numba", platform.machine() == "x86_64")):
+        loaded = subprocess.check_output([sys.executable, "-c", script.format(before)], text=True).split()
+        assert ("livesteer.commands.kernels" in loaded) == expected
+        assert ("numba" in loaded) == ("numba" in before)

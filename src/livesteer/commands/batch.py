@@ -2,17 +2,23 @@
 
 Each cell ends exactly as if the writes had been made one by one. They share the search for their cells, the copy on
 write and the check of the field's limits, and a write to a patch is left out if a later one sets all of that patch.
+
+Numba would cost a rank 45 MB and half a second. Where the simulation has paid that already, `kernels` does the work.
 """
 
 from __future__ import annotations
 
+import logging
 import math
+import sys
 from collections.abc import Sequence
+from importlib import import_module
+from typing import Any, ClassVar
 
 import numpy as np
 from msgspec import Struct
 
-from livesteer.commands.boxes import Cut, centres_of
+from livesteer.commands.boxes import Cut, centres_of, solid
 from livesteer.commands.values import Target, added, limits, replaced
 from livesteer.model.grid import grid_of
 from livesteer.model.spec import Field
@@ -20,6 +26,7 @@ from livesteer.model.spec import Field
 CHUNK_BYTES = 1 << 17  # stays in a core's cache, and is small enough that malloc keeps its pages
 _PAIRS_MAX = 1 << 16  # of a box and a patch, in one search
 _FEW_ROWS = 3  # for so few, a call each is quicker than indexing by an array
+logger = logging.getLogger(__name__)
 
 
 class Write(Struct, frozen=True, gc=False):
@@ -31,18 +38,48 @@ class Write(Struct, frozen=True, gc=False):
 class Batch:
     """It is good until the target's layout changes, or another array is bound."""
 
+    kernels: ClassVar[Any] = None
+
     def __init__(self, target: Target, field: str) -> None:
         part = target.part()
-        self._target, self._field, self._rows = target, field, part.layout.row
+        self._target, self._field, self._layout = target, field, part.layout
         self._centres = centres_of(grid_of(target.spec), part.layout)
         self.misses = self._centres.misses
-        storage = part.fields.get(field)
+        self._storage = storage = part.fields.get(field)
         self.possible = isinstance(storage, np.ndarray) and storage.dtype == np.float64
 
     def write(self, writes: Sequence[Write]) -> list[int]:
         """Returns how many patches each has a cell in."""
-        most = max(_PAIRS_MAX // max(len(self._rows), 1), 1)
+        if not writes:
+            return []
+        low, high = limits(field := self._target.spec.fields[self._field], self._storage.dtype)
+        writes = [it if it.adds or low < it.value < high else _held(field, it) for it in writes]
+        if self.kernels and (pieces := self._write_compiled(writes, low, high)):
+            return pieces
+        most = max(_PAIRS_MAX // max(len(self._layout.row), 1), 1)
         return [pieces for first in range(0, len(writes), most) for pieces in self._write(writes[first : first + most])]
+
+    def _write_compiled(self, writes: Sequence[Write], low: float, high: float) -> list[int]:
+        """Empty, with nothing written, if the array is not one that a kernel could keep within."""
+        spec, layout, storage = self._target.spec, self._layout, self._storage
+        if not storage.flags.carray or storage.ndim != spec.dim + 1:
+            return []
+        numbers: list[float] = []
+        for it in writes:
+            numbers += solid(it.bounds)
+            numbers += it.value, it.adds
+        table = np.array(numbers, np.float64).reshape(-1, 8).T.copy()
+        given = (table, grid_of(spec).axes, layout.level, layout.lo, layout.hi, layout.row)
+        room = [extent - 2 * spec.ghosts for extent in storage.shape[1:]]
+        pieces, found, fits = self.kernels.find_boxes(*given, (len(storage), *[1, *room][-3:]))
+        if not fits:
+            return []
+        if len(found):
+            storage = self._target.edit(self._field, layout.row.take(found[:, 0]))
+            strides = [math.prod(storage.shape[axis:]) for axis in range(1, spec.dim + 2)]
+            cells = storage.reshape(-1)[spec.ghosts * sum(strides[1:]) :]
+            self.kernels.write_boxes(*given, found, cells, (strides[0], *[0, *strides[1:]][-3:]), low, high)
+        return pieces.tolist()
 
     def _write(self, writes: Sequence[Write]) -> list[int]:
         selections = self._centres.select([write.bounds for write in writes], [not write.adds for write in writes])
@@ -57,6 +94,20 @@ class Batch:
                 if it.cuts or it.rows:
                     (cells.add if write.adds else cells.set)(write.value, it.cuts, it.rows)
         return [it.pieces for it in selections]
+
+
+def compile_if_numba_is_loaded() -> None:
+    # On some processors NumPy's minimum orders 0 and -0, which the kernels don't, and replays must match to the bit.
+    if Batch.kernels is None and "numba" in sys.modules and not np.signbit(np.minimum(-0.0, 0.0)):
+        try:
+            Batch.kernels = import_module("livesteer.commands.kernels")
+        except Exception as error:  # as with no folder for its cache
+            Batch.kernels = False
+            logger.info("writes to meshes are not compiled: %r", error)
+
+
+def _held(field: Field, write: Write) -> Write:
+    return Write(write.bounds, False, replaced(field, np.zeros(()), write.value).item())
 
 
 class _Cells:
@@ -77,8 +128,6 @@ class _Cells:
 
     def set(self, value: float, cuts: list[Cut], rows: list[int]) -> None:
         storage = self._storage
-        if not self._low < value < self._high:
-            value = replaced(self._field, np.zeros(()), value).item()
         self._least, self._most = min(self._least, value), max(self._most, value)  # a NaN stays
         for cut in cuts:
             storage[cut] = value

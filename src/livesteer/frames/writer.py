@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import os
+import struct
 from collections import deque
 from pathlib import Path
+
+import numpy as np
 
 from livesteer.frames import control, mailbox
 from livesteer.frames.control import Control, Head
@@ -16,6 +19,8 @@ from livesteer.model.entries import ONLY_HERE, Entry, Fate
 from livesteer.wire import codec
 
 FRAMES_KEPT = 2
+_OUTCOME = struct.Struct("<6s2xqii")  # a row of `Control.outcomes`; the short hash is a digest's first bytes
+_NUMBERS = {fate: number for number, fate in enumerate(control.FATES)}
 
 
 class FrameWriter:
@@ -39,6 +44,7 @@ class FrameWriter:
             self.folder.leave()
             raise
         self.ints, self.floats = self.control.ints, self.control.floats
+        self._outcomes = self.control.outcomes.view(np.uint8).data
         self.ints[control.SIZE], self.ints[control.PID] = size, os.getpid()
         self._draft = draft
 
@@ -76,14 +82,15 @@ class FrameWriter:
         self.pool.trim()
 
     def record(self, entry: Entry, step: int, fate: Fate, pieces: int, error: str, only_here: bool = False) -> None:
-        number = control.FATES.index(fate) + ONLY_HERE * only_here
-        outcome = (control.short_hash(entry.hash), step, min(max(pieces, 0), 2**31 - 1), number)
-        self.control.outcomes[entry.index % control.OUTCOME_RING] = outcome
+        at, pieces = entry.index % control.OUTCOME_RING, 0 if pieces < 0 else pieces if pieces < 2**31 else 2**31 - 1
+        _OUTCOME.pack_into(
+            self._outcomes, at * _OUTCOME.size, entry.hash, step, pieces, _NUMBERS[fate] + ONLY_HERE * only_here
+        )
         if error:
             self.control.write_error(entry.index, error)
 
     def amend(self, index: int, fate: str) -> None:
-        self.control.outcomes["fate"][index % control.OUTCOME_RING] = control.FATES.index(fate)
+        self.control.outcomes["fate"][index % control.OUTCOME_RING] = _NUMBERS[fate]
 
     def announce(self, applied: int) -> None:
         """Say that there is news. Only the rank that the agent is waiting for wakes it."""

@@ -6,12 +6,13 @@ import logging
 from typing import NamedTuple
 
 from livesteer.commands import handlers
-from livesteer.commands.batch import Batch, Write
+from livesteer.commands.batch import Batch, Write, compile_if_numba_is_loaded
 from livesteer.model.entries import Command, Entry
 from livesteer.rank.objects import Mesh, Steerable
 
 _ADDS: dict[object, bool] = {handlers.set_cells: False, handlers.add_to_cells: True}
 logger = logging.getLogger(__name__)
+compile_if_numba_is_loaded()  # ranks that are forked after this share the kernels
 
 Done = tuple[Entry, int, Exception | None]  # with the pieces that it touched here, or why it couldn't
 
@@ -26,6 +27,7 @@ class Writes:
     """Call `finish` before anything else looks at a mesh or changes it."""
 
     def __init__(self) -> None:
+        compile_if_numba_is_loaded()
         self._groups: dict[tuple[Mesh, str], _Group] = {}
         self._done: list[Done] = []
 
