@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from livesteer.frames.control import OUTCOME_RING
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
-from livesteer.model.entries import BACKLOG_MAX, Command, Fate, Outcome, Progress, Script
+from livesteer.model.entries import BACKLOG_MAX, Command, Entry, Fate, Outcome, Progress, Script
 from livesteer.model.errors import UsageError
 from livesteer.rank.comm import Communicator
 from livesteer.rank.fates import Fates
@@ -63,7 +63,7 @@ class Applier:
 
     def apply_next(self, step: int) -> tuple[str, ...]:
         """Apply one entry, and return its effects. Collective if the command has a check."""
-        effects = self._begin_next(step)
+        effects = self._begin(step, *self.ledger.pop())
         self._finish_writes(step)
         return effects
 
@@ -75,15 +75,15 @@ class Applier:
         effects: dict[str, None] = {}
         ledger, stop = self.ledger, False
         while not stop and (self.is_due(step) if self.due else ledger.applied < last):
-            stop = ledger.pending[0].command.checked
-            for effect in self._begin_next(step):
+            entry, command = ledger.pop()
+            stop = command.checked
+            for effect in self._begin(step, entry, command):
                 effects[effect] = None
                 stop |= effect in reactions
         self._finish_writes(step)
         return tuple(effects)
 
-    def _begin_next(self, step: int) -> tuple[str, ...]:
-        entry, command = self.ledger.pop()
+    def _begin(self, step: int, entry: Entry, command: Command) -> tuple[str, ...]:
         if self.due:
             self.due.popleft()
         target = self.targets.get(command.key)

@@ -6,29 +6,26 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import islice
 
-from msgspec import Struct
-
 from livesteer.frames.control import short_hash
 from livesteer.model.entries import BACKLOG_MAX, Blob, Command, Entry, chain
 from livesteer.wire import codec
 
 HELD_BYTES_MAX = 32 << 20
 _decode_command = codec.decoder(Command).decode
-
-
-class Held(Struct, frozen=True, gc=False):
-    entry: Entry
-    command: Command
+_BLOB_KEY = codec.encode("blob")
 
 
 class Ledger:
-    """`pending` runs from `applied + 1` to `have` with no gap, and each entry's hash has been checked."""
+    """`pending` runs from `applied + 1` to `have` with no gap, and each entry's hash has been checked.
+
+    Bodies are decoded as they are applied. Decoded a step sooner, they would have left the cache by then.
+    """
 
     def __init__(self, index: int, digest: bytes, hold_blob: Callable[[Blob], bool]) -> None:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
         self.have_short = short_hash(digest)
-        self.pending: deque[Held] = deque()
+        self.pending: deque[Entry] = deque()
         self._hold_blob = hold_blob
         self._bytes = 0
 
@@ -48,37 +45,33 @@ class Ledger:
                 continue
             if entry.index != self.have + 1 or chain(self._have_hash, entry.body) != entry.hash:
                 return False
-            command = _decode_command(entry.body)
-            if command.blob and not self._hold_blob(command.blob):
+            if _BLOB_KEY in entry.body and (blob := _decode_command(entry.body).blob) and not self._hold_blob(blob):
                 return False
-            self.pending.append(Held(entry, command))
+            self.pending.append(entry)
             self._bytes += len(entry.body)
             self.have, self._have_hash = entry.index, entry.hash
         return True
 
     def short_hash_at(self, index: int) -> int:
-        return short_hash(
-            self.pending[index - self.applied - 1].entry.hash if index > self.applied else self.applied_hash
-        )
+        return short_hash(self.pending[index - self.applied - 1].hash if index > self.applied else self.applied_hash)
 
     def after(self, index: int, bytes_max: int) -> list[Entry]:
         entries: list[Entry] = []
-        for held in islice(self.pending, index - self.applied, None):
+        for entry in islice(self.pending, index - self.applied, None):
             if bytes_max <= 0:
                 break
-            entries.append(held.entry)
-            bytes_max -= len(held.entry.body)
+            entries.append(entry)
+            bytes_max -= len(entry.body)
         return entries
 
     def pop(self) -> tuple[Entry, Command]:
-        held = self.pending.popleft()
-        entry = held.entry
+        entry = self.pending.popleft()
         self._bytes -= len(entry.body)
         self.applied, self.applied_hash = entry.index, entry.hash
-        return entry, held.command
+        return entry, _decode_command(entry.body)
 
     def forget_after(self, index: int) -> None:
         while self.applied + len(self.pending) > index:
-            self._bytes -= len(self.pending.pop().entry.body)
-        self.have, self._have_hash = index, self.pending[-1].entry.hash if self.pending else self.applied_hash
+            self._bytes -= len(self.pending.pop().body)
+        self.have, self._have_hash = index, self.pending[-1].hash if self.pending else self.applied_hash
         self.have_short = short_hash(self._have_hash)
