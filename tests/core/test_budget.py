@@ -11,6 +11,7 @@ import pytest
 from livesteer.model.budget import Budget, Period, Priced
 
 STEP_S, BUDGET = 0.1, 0.05
+AIM = 0.6 * BUDGET
 
 
 @dataclass
@@ -77,8 +78,8 @@ def test_a_flood_is_held_to_the_budget_whatever_it_really_costs(kind, price, see
         seed=seed, **({"queries": 1, "query_price": price} if kind == "queries" else {"bulk": 1, "bulk_price": price})
     )
     run.steps(400)
-    assert 0.5 * BUDGET < run.steps(2000)["added"] < BUDGET
-    assert run.budget.overhead == pytest.approx(0.72 * BUDGET, rel=0.25)
+    assert 0.7 * AIM < run.steps(2000)["added"] < 1.25 * AIM
+    assert run.budget.overhead == pytest.approx(AIM, rel=0.25)
 
 
 def test_light_work_is_never_held_or_made_to_rest():
@@ -123,7 +124,7 @@ def test_every_kind_of_work_gets_a_share_when_all_want_everything():
 
 def test_costly_frames_get_what_nothing_else_wants():
     done = Run(frame_s=0.01).steps(1000)
-    assert 0.6 * BUDGET < done["added"] < BUDGET
+    assert 0.85 * AIM < done["added"] < 1.1 * AIM
 
 
 def test_from_the_start_no_frame_is_lost_to_the_savings_of_idle_accounts():
@@ -132,17 +133,33 @@ def test_from_the_start_no_frame_is_lost_to_the_savings_of_idle_accounts():
     assert done["queries_s"] == pytest.approx(0.01 * STEP_S * 100)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_frames_that_are_short_of_credit_come_evenly_enough_to_stay_fresh(seed):
-    """The income buys one in about 70 ms. Commands call for more, and the solver's periods vary."""
+def frame_gaps_s(step_s: float, upkeep: float, frame_s: float, queries: float, seed: int) -> list[float]:
+    """With steps shorter than a period. Commands call for more frames, and queries take up to their share of time."""
     budget, random, kept_at, unsettled = Budget(BUDGET), Random(seed), [], []
     for _ in range(2000):
         if len(unsettled) == 2:
             budget.settle(unsettled.pop(0), 0.0)
-        budget.age_s = unsettled[-1].elapsed_s if unsettled else 0.0
         budget.next_period()
-        frames = budget.frame_due(news=random.random() < 0.15)
-        kept_at += [budget.now_s] * frames
-        unsettled.append(Period(random.uniform(0.042, 0.046), 9, 2, True, 1, 1.1e-3, 0, frames * 1.3e-3, 0, 0))
-    gaps_s = [after - before for before, after in pairwise(kept_at[100:])]
-    assert sum(gaps_s) / len(gaps_s) > 0.06 and max(gaps_s) < 0.1
+        steps = frames = 0
+        while budget.age_s < budget.length_s:
+            if budget.frame_due(news=random.random() < 4 * step_s):
+                kept_at.append(budget.now_s)
+                frames += 1
+            budget.age_s, steps = budget.age_s + step_s * random.uniform(0.95, 1.05), steps + 1
+        age_s, account = budget.age_s, budget.queries
+        queries_s = min(queries * age_s, max(account.credit_s, 0.0) / account.price.value) * (not account.price.resting)
+        unsettled.append(Period(age_s, steps, 0, True, 1, upkeep * age_s, 0, frames * frame_s, 0, queries_s))
+    return [after - before for before, after in pairwise(kept_at[100:])]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_frames_that_are_short_of_credit_come_evenly_enough_to_stay_fresh(seed):
+    """The income buys one in about 80 ms."""
+    gaps_s = frame_gaps_s(0.005, upkeep=0.025, frame_s=0.08 * 0.3 * BUDGET, queries=0, seed=seed)
+    assert sum(gaps_s) / len(gaps_s) > 0.07 and max(gaps_s) < 0.1
+
+
+def test_frames_make_room_for_queries_that_are_short_of_credit_and_stay_fresh():
+    calm, flood = (frame_gaps_s(0.025, upkeep=0.01, frame_s=4e-4, queries=share, seed=0) for share in (0.001, 1))
+    assert len(calm) / sum(calm) > 1.4 * len(flood) / sum(flood)
+    assert max(flood) - 0.025 < 0.07

@@ -97,7 +97,7 @@ def rest(milliseconds: str) -> None:
     """An agent that is short of credit has its questions held for at most this long."""
     from livesteer.agent import meter
 
-    meter._REST_S_MAX = float(milliseconds) / 1e3
+    meter._REST_S_MAX = meter._SPARE_REST_S_MAX = float(milliseconds) / 1e3
 
 
 def price(value: str) -> None:
@@ -114,6 +114,20 @@ def floor(share: str) -> None:
     from livesteer.model import budget
 
     budget._LEFT_LEAST = float(share)
+
+
+def aim(share: str) -> None:
+    """The accounts aim at this share of the budget."""
+    from livesteer.model import budget
+
+    budget._AIM = float(share)
+
+
+def stretch(milliseconds: str) -> None:
+    """Periods lengthen by this while queries' credit is low, and by twice this for frames."""
+    from livesteer.model import budget
+
+    budget._STRETCH_S = float(milliseconds) / 1e3
 
 
 def polite() -> None:

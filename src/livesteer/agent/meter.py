@@ -10,14 +10,13 @@ from livesteer.agent.cores import Cores
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
-from livesteer.model.budget import KINDS, PERIOD_S
+from livesteer.model.budget import EARNING_PERIODS, KINDS, PERIOD_S
 
 # How much of an agent's time the step is taken to feel, until the ranks have measured it, when the agent has a core to
 # itself. It still shares caches and memory with them.
 SPARE_WEIGHT = 0.1
 _PAUSE_S_MAX = 30.0
 _REST_S_MAX, _SPARE_REST_S_MAX = 0.05, 0.012
-_EARNING_PERIODS = 4  # the ranks pay no more for a checkpoint or a pause, however long
 
 
 class Meter:
@@ -58,13 +57,11 @@ class Meter:
 
     def pause_s(self, readers: list[RankReader], total: int) -> float:
         """How long until the work behind QUERIES_S or BULK_S may go on."""
-        if not self._bound(readers):
-            return 0.0
-        return max(self.debt_s(readers, total), readers[0].floats[_ALLOWANCES[total][1]] - monotonic())
+        return _pause_s(readers[0], total, self._saved_s(readers[0], total)) if self._bound(readers) else 0.0
 
     def debt_s(self, readers: list[RankReader], total: int) -> float:
         """The part of a pause that is for a debt. A trial's rest, unlike this, can end early."""
-        return max(-self._saved_s(readers[0], total, _ALLOWANCES[total][0]), 0.0) if self._bound(readers) else 0.0
+        return max(-self._saved_s(readers[0], total), 0.0) if self._bound(readers) else 0.0
 
     def income(self, readers: list[RankReader]) -> tuple[float, float]:
         """The share of a core that queries earn, and how many seconds of that they can save."""
@@ -79,10 +76,10 @@ class Meter:
         """
         if not self._bound(readers):
             return 0.0, 0.0, math.inf
-        saved_s = self._saved_s(readers[0], mailbox.QUERIES_S, control.QUERIES)
+        saved_s = self._saved_s(readers[0], mailbox.QUERIES_S)
         longest_s = min(_period_s(readers[0]) / 2, _REST_S_MAX if self.shared else _SPARE_REST_S_MAX)
         rest_s = longest_s * min(max(2 * (1 - saved_s / _saves_s(readers[0])) - 0.2, 0.0), 1.0)
-        return self.pause_s(readers, mailbox.QUERIES_S), rest_s, saved_s
+        return _pause_s(readers[0], mailbox.QUERIES_S, saved_s), rest_s, saved_s
 
     def figures(self, readers: list[RankReader]) -> dict[str, float]:
         """The step time that a second of this agent's CPU time is charged, and the shares that the run is charged."""
@@ -95,10 +92,11 @@ class Meter:
     def _weight(self) -> float:
         return 1.0 if self.shared else SPARE_WEIGHT
 
-    def _saved_s(self, reader: RankReader, total: int, at: int) -> float:
-        floats = reader.floats
+    def _saved_s(self, reader: RankReader, total: int) -> float:
+        floats, at = reader.floats, _ALLOWANCES[total][0]
         credit_s = floats[at + control.LIMIT_S] - self._floats[total]
-        earned_s = min(monotonic() - floats[control.COUNTED_AT], _EARNING_PERIODS * _period_s(reader))
+        # The period that began then may be over and not settled yet.
+        earned_s = min(monotonic() - floats[control.COUNTED_AT], (EARNING_PERIODS + 1) * _period_s(reader))
         return max(credit_s / floats[at + control.RATE] + earned_s, -_PAUSE_S_MAX)
 
     def _bound(self, readers: list[RankReader]) -> bool:
@@ -108,12 +106,16 @@ class Meter:
         return readers[0].floats[control.COUNTED_AT] > 0 and not readers[0].ints[control.ENDED]
 
 
+def _pause_s(reader: RankReader, total: int, saved_s: float) -> float:
+    return max(-saved_s, float(reader.floats[_ALLOWANCES[total][1]]) - monotonic(), 0.0)
+
+
 def _saves_s(reader: RankReader) -> float:
     return float(reader.floats[control.QUERIES + control.FULL_S] / reader.floats[control.QUERIES + control.RATE])
 
 
 def _period_s(reader: RankReader) -> float:
-    return max(float(reader.floats[control.STEP_S]), PERIOD_S)
+    return max(float(reader.floats[control.PERIOD_S]), PERIOD_S)
 
 
 _ALLOWANCES = {

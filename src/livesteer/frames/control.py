@@ -26,7 +26,7 @@ FATES = (*get_args(Fate), "failed elsewhere")
 # Integer words.
 SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)
 # Float words.
-COUNTED_AT, STEP_S, OVERHEAD, QUERIES_REST_UNTIL, BULK_REST_UNTIL, RESERVED_UNTIL = range(16, 22)
+PERIOD_S, COUNTED_AT, STEP_S, OVERHEAD, QUERIES_REST_UNTIL, BULK_REST_UNTIL, RESERVED_UNTIL = range(15, 22)
 # An allowance is for one of the agent's running totals, and in its units: how high that may be at COUNTED_AT, how fast
 # this limit rises, the most credit that can be saved, and what a second of it is charged.
 QUERIES, BULK = ALLOWANCES = (22, 26)

@@ -2,7 +2,7 @@
 
 Every input comes from a ballot, so all ranks keep the same accounts and make the same choices. Each step waits for
 its slowest rank, so the cost that counts is the greatest anywhere. Accounts are settled once a period: a step, or as
-many as fill PERIOD_S.
+many as fill PERIOD_S. A period costs a frame and a settlement, so periods lengthen while credit is low.
 
 Upkeep can't be put off: the calls of every step, and what agents do for anything but queries, frames and bulk data.
 What it leaves of the budget is shared by weight among the accounts that aren't full. So no kind of
@@ -21,12 +21,14 @@ from typing import NamedTuple
 from livesteer.model.audit import Baseline, Price
 
 PERIOD_S = 0.04
+_STRETCH_S = 0.025  # for queries, and twice that for frames. Past 100 ms in all, replies would be stale
+EARNING_PERIODS = 3  # a checkpoint or a pause earns no more than these, however long it is
 KINDS = ("upkeep", "commands", "frames", "bulk", "queries")
-_AIM = 0.72  # of the budget; the rest is slack for what nothing measures, such as an idle agent's network traffic
+_AIM = 0.6  # of the budget; the rest is slack for what nothing measures, such as an idle agent's network traffic
 _LEFT_LEAST = 0.5  # of that, for the accounts, if steps are so short that upkeep alone takes more
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
-_FRESH_S = 0.1
-_SMOOTHING_S, _LONGEST_PERIODS = 3.0, 3
+_SMOOTHING_S = 3.0
+_AMPLE_CREDIT = 0.6  # of an account's limit
 _SHORT_CREDIT, _RATIONED = 0.2, 0.6  # an account is rationed if it has lately been below the first for the second
 _SURE, _ODDS_WHEN_SURE = 0.08, 1 / 8
 _REST_S_MAX = 1.5  # with longer steps, queries are never held for an audit
@@ -60,6 +62,11 @@ class Account:
         self.refused = False  # some of its work is being turned away, whether for credit, a CPU or a link
         self.short = 0.0  # for how much of the recent past that has been so, or its credit low
 
+    @property
+    def lack(self) -> float:
+        """From 0 while its credit is ample, through 1 at half of that, to 2 with none."""
+        return min(max(2 - 2 * self.credit_s / (_AMPLE_CREDIT * self.full_s), 0.0), 2.0) if self.full_s else 0.0
+
 
 class Counted(Account):
     """For the ranks' own work, which comes in units whose cost is known only when their period is settled."""
@@ -69,8 +76,10 @@ class Counted(Account):
         self.unit_s = unit_s
         self.unsettled = deque([0])  # units, by period
 
-    def affordable(self, extra_s: float = 0.0) -> int:
-        credit_s = self.credit_s - sum(self.unsettled) * self.unit_s
+    def affordable(self, period_s: float, extra_s: float = 0.0) -> int:
+        """Periods that have ended, and are not settled yet, have earned as well as spent."""
+        earned_s = (len(self.unsettled) - 1) * period_s * self.income
+        credit_s = self.credit_s + earned_s - sum(self.unsettled) * self.unit_s
         return 0 if credit_s < 0 else 1 + int((credit_s + extra_s) / max(self.unit_s, 1e-6))
 
     def learn(self, spent_s: float) -> None:
@@ -97,7 +106,7 @@ class Budget:
         self.commands, self.frames = Counted(6, 0.7, 1e-3), Counted(5, 0.35, 0.0)
         self.bulk, self.queries = Priced(2, 0.6, 1), Priced(3, 1.0, 2)
         self.step_s = self.period_s = self.overhead = 0.0
-        self.age_s = 0.0  # of the present period
+        self.age_s, self.length_s = 0.0, PERIOD_S  # of the present period, and the age at which it ends
         self._accounts = (self.commands, self.frames, self.bulk, self.queries)
         for account in (self.frames, self.queries):  # the first frames and answers fault their pages in
             account.credit_s = account.bursts * _AIM * budget * burst_s(0.0)
@@ -125,7 +134,10 @@ class Budget:
         self.frames.unsettled.append(0)
         queries, bulk = self.queries, self.bulk
         wanted = queries.short > _RATIONED or queries.risk > self.budget - self.overhead
-        queries.price.draw(self._odds(queries) if wanted and self.period_s < _REST_S_MAX else 0.0, 2)
+        self.length_s = PERIOD_S + _STRETCH_S * max(self.frames.lack, min(queries.lack, 1.0))
+        # Work that credit holds back makes up for a rest. Work that a CPU or a link holds back can't, so it rests less.
+        odds = self._odds(queries) if wanted and self.period_s < _REST_S_MAX else 0.0
+        queries.price.draw(odds, 2 if queries.lack else 4)
         bulk.price.draw(self._odds(bulk) if self._bulk_moves else 0.0, 2 if bulk.short > _RATIONED else 4)
 
     def settle(self, period: Period, collectives_s: float) -> None:
@@ -145,29 +157,27 @@ class Budget:
         self.frames.learn(period.frames_s)
         self._watched, self.queries.refused = period.demand > 0, period.demand > 1
         self._bulk_moves = period.bulk_s > 0 or (self._bulk_moves and rested)
-        if self._settled > 2:  # a checkpoint or a pause earns little, and says nothing of the steps to come
-            elapsed_s = min(elapsed_s, _LONGEST_PERIODS * self.period_s + sum(costs))
+        if self._settled > 2:  # a checkpoint or a pause says nothing of the steps to come
+            elapsed_s = min(elapsed_s, EARNING_PERIODS * self.period_s + sum(costs))
         self._time(elapsed_s, period.steps)
         self._pay(elapsed_s, period.upkeep_s, costs)
 
     def commands_affordable(self, batch_s: float = 0.0) -> int:
         """`batch_s` is what a batch costs whatever its size. One that is worth that may go into debt."""
-        return self.commands.affordable(batch_s)
+        return self.commands.affordable(self.period_s, batch_s)
 
     def count_commands(self, count: int) -> None:
         self.commands.unsettled[-1] += count
 
     def frame_due(self, news: bool) -> bool:
         """Whether to keep this step. `news` means that commands have applied since the last frame."""
-        if not (self.begun or news):  # frames begin periods, so that gateways hear of a rest as it starts
+        # Frames begin periods, so that gateways hear of a rest as it starts. Others need ample credit.
+        if not (self.begun or (news and self.length_s == PERIOD_S)):
             return False
         self.begun, interval_s = False, PERIOD_S / 2
         if not (news or self._watched):
             interval_s = min(self.frames.unit_s / _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S)
-        elif self.frames.credit_s < self.frames.full_s / (4 if news else 2):
-            # What is left is kept for the frames without which replies would be stale.
-            interval_s = max(interval_s, _FRESH_S - self.period_s)
-        if self.now_s < self._frame_at + interval_s or not self.frames.affordable():
+        if self.now_s < self._frame_at + interval_s or not self.frames.affordable(self.period_s):
             return False
         self._frame_at = self.now_s
         self.frames.unsettled[-1] += 1

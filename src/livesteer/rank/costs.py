@@ -11,7 +11,7 @@ from time import monotonic
 
 from livesteer.frames import control, mailbox
 from livesteer.frames.writer import FrameWriter
-from livesteer.model.budget import PERIOD_S, Budget, Period
+from livesteer.model.budget import Budget, Period
 
 _AGE, _WAIT, _QUERIES, _BUDGET, _NOTES = range(5)
 _BLANK = (0.0,) * (_NOTES - _BUDGET + len(Period._fields) - 1)
@@ -88,7 +88,7 @@ class Costs:
         if self._notes is not None:
             self._settle(votes)
         self.budget.age_s = age_s = spans_s - votes[_AGE]
-        if (age_s >= PERIOD_S and self._stepped) or not self.budget.period_s:
+        if (age_s >= self.budget.length_s and self._stepped) or not self.budget.period_s:
             self._end_period(now)
 
     def _end_period(self, now: float) -> None:
@@ -135,6 +135,6 @@ class Costs:
                 floats[at + control.FULL_S] = account.full_s / price
                 floats[at + control.PRICE] = price
             floats[control.COUNTED_AT], floats[control.STEP_S] = self._began_at, budget.step_s
-            floats[control.OVERHEAD] = budget.overhead
+            floats[control.OVERHEAD], floats[control.PERIOD_S] = budget.overhead, budget.period_s
             for at, share in enumerate(budget.shares, control.SHARES):
                 floats[at] = share
