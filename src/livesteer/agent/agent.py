@@ -179,7 +179,7 @@ class Agent:
 
     def _receive(self, link: Link, message: Any) -> None:
         if isinstance(message, tree.Asks):
-            self._take_asks(message.asks)
+            self._take_asks(message.asks, link.bytes_behind > 0)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
             self.meter.charge(mailbox.UPKEEP_S)
@@ -195,7 +195,8 @@ class Agent:
             self._wanted = None
         self._want()
 
-    def _take_asks(self, asks: list[tree.Ask]) -> None:
+    def _take_asks(self, asks: list[tree.Ask], more: bool) -> None:
+        """Batches that were read together are answered together, since each reply costs a send."""
         self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + _WATCHED_S
         if any(ask.rationed for ask in asks):
             self._box.floats[mailbox.RATIONED_UNTIL] = monotonic() + _RATIONED_S
@@ -205,7 +206,9 @@ class Agent:
         idle = not self._waiting
         self.answerer.pin(asks[:room])
         self._waiting += asks[:room]
-        if idle:
+        if idle and more:
+            self._loop.call_soon(self._work)
+        elif idle:
             self._work()
         # A gateway that can't hear every node knows of a frame only by its proof, and till then asks about an old one.
         if 0 < asks[-1].serial < self._reported and asks[-1].serial < self.frames.most(control.PROVED):

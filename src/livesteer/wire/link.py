@@ -96,6 +96,7 @@ class Link(asyncio.BufferedProtocol):
         self.farewell: Callable[[str], Any] | None = None  # makes the message that tells a peer why it is dropped
         self.closed = False
         self.message_bytes = 0  # of the message being handled
+        self.bytes_behind = 0  # that have been read after it
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
         self._clock = asyncio.get_running_loop().time
         self.heard_at = self.sent_at = self._clock()
@@ -160,7 +161,7 @@ class Link(asyncio.BufferedProtocol):
                 return self._drop(f"a message is malformed: {error}"[:300])
             rest = rest[4 + size :]
             self.received_messages += 1
-            self.message_bytes = size
+            self.message_bytes, self.bytes_behind = size, len(rest)
             self.on_message(self, message)
         self._held = len(rest)
         self._chunks = [rest] if rest else []
