@@ -9,8 +9,12 @@ from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
-from livesteer.model.jit import IntTable, helper
+from livesteer.model.jit import IntTable, helper, subroutine
 from livesteer.model.table import BASE, GROUP, HI, KIND, LO, PART, ROW, ROW_STRIDE
+
+_KIND_SHIFT = 56  # addresses are below this bit
+_ADDRESS = (1 << _KIND_SHIFT) - 1
+_AHEAD = 256  # cells that are on their way from memory while one is read
 
 
 @intrinsic
@@ -20,6 +24,15 @@ def _load(typing_context: Any, address: Any, number: Any) -> Any:
         return builder.load(pointer, align=1)
 
     return number.instance_type(types.int64, number), build
+
+
+@intrinsic
+def _store(typing_context: Any, address: Any, number: Any) -> Any:
+    def build(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        builder.store(args[1], builder.inttoptr(args[0], args[1].type.as_pointer()), align=1)
+        return context.get_dummy_value()
+
+    return types.none(types.int64, number), build
 
 
 @intrinsic
@@ -50,6 +63,7 @@ def _count_ones(typing_context: Any, number: Any) -> Any:
 count_ones: Any = _count_ones
 load: Any = _load
 prefetch: Any = _prefetch
+store: Any = _store
 trailing_zeros: Any = _trailing_zeros
 
 
@@ -75,6 +89,25 @@ def value_at(kind: int, address: int) -> Any:
     if kind == 8:
         return np.float64(load(address, np.uint16))
     return np.float64(load(address, np.uint8))
+
+
+@helper
+def tagged(address: int, kind: int) -> int:
+    """An address as `fetch` takes it. Offsets can still be added."""
+    return address | kind << _KIND_SHIFT
+
+
+@subroutine
+def fetch(first: int, count: int, step: int) -> None:
+    """Replace evenly spaced tagged addresses with their values. They are too scattered for the CPU to foresee."""
+    last = first + (count - 1) * step
+    for n in range(min(_AHEAD, count)):
+        prefetch(load(first + n * step, np.int64) & _ADDRESS)
+    for n in range(count):
+        at = first + n * step
+        prefetch(load(min(at + _AHEAD * step, last), np.int64) & _ADDRESS)
+        word = load(at, np.int64)
+        store(at, load(word, np.float64) if word <= _ADDRESS else value_at(word >> _KIND_SHIFT, word & _ADDRESS))
 
 
 @helper

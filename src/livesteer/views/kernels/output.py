@@ -25,17 +25,7 @@ def _as_bytes(typing_context: Any, array: Any) -> Any:
     return types.Bytes(types.uint8, 1, "C", readonly=True)(array), build
 
 
-@intrinsic
-def _store(typing_context: Any, address: Any, number: Any) -> Any:
-    def build(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        builder.store(args[1], builder.inttoptr(args[0], args[1].type.as_pointer()), align=1)
-        return context.get_dummy_value()
-
-    return types.none(types.int64, number), build
-
-
 as_bytes: Any = _as_bytes
-store: Any = _store
 
 
 @helper

@@ -8,9 +8,9 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.grid import COUNT, DENSITY, END, ORIGIN
-from livesteer.model.jit import FloatTable, Ints, IntTable, helper, kernel
+from livesteer.model.jit import FloatTable, Ints, IntTable, helper, kernel, subroutine
 from livesteer.model.table import HI, LEVEL, LO, PART, SCALE, STRIDE
-from livesteer.views.kernels.access import coarsen, meets, members, origin, prefetch, value_at
+from livesteer.views.kernels.access import coarsen, fetch, meets, members, origin, tagged, value_at
 from livesteer.views.kernels.output import as_bytes
 
 
@@ -99,6 +99,32 @@ def _walk(axes: FloatTable, start: Any, end: Any, path: IntTable, paces: FloatTa
     return min(x0, x1), min(y0, y1), min(z0, z1), max(x0, x1) + 1, max(y0, y1) + 1, max(z0, z1) + 1
 
 
+@subroutine
+def _claim(patches: IntTable, groups: IntTable, where: IntTable, line: Any, records: IntTable) -> int:
+    """Give each sample in a patch its number, level and tagged address. Those move to the front, and are counted."""
+    path, paces, reach = line
+    for group in range(groups.shape[1]):
+        low, high = _crossed(groups, group, path, paces) if meets(groups, group, reach) else (0, 0)
+        for patch in members(patches, group) if low < high else range(0):
+            first, end = _crossed(patches, patch, path, paces)
+            if first >= end:
+                continue
+            slot, base, kind = origin(patches, where, patch)
+            scale, level = patches[SCALE, patch], patches[LEVEL, patch]
+            x0, y0, z0 = patches[LO, patch], patches[LO + 1, patch], patches[LO + 2, patch]
+            dx, dy, dz = where[slot, STRIDE], where[slot, STRIDE + 1], where[slot, STRIDE + 2]
+            for n in range(np.uint64(first), np.uint64(end)):
+                if records[n, 0] >> 32 < level:
+                    x, y, z = max(path[0, n], ~path[0, n]), max(path[1, n], ~path[1, n]), max(path[2, n], ~path[2, n])
+                    offset = coarsen(x - x0, scale) * dx + coarsen(y - y0, scale) * dy + coarsen(z - z0, scale) * dz
+                    records[n, 0], records[n, 1] = np.int64(n) | level << 32, tagged(base + offset, kind)
+    count = 0
+    for n in range(len(records)):
+        records[count, 0], records[count, 1] = records[n, 0], records[n, 1]
+        count += records[n, 0] >= 0
+    return count
+
+
 @kernel
 def trace(
     patches: IntTable,
@@ -114,26 +140,8 @@ def trace(
     z1: float,
 ) -> Any:
     """A line's samples on this node, as records of an int32 number, an int32 level and a float64 value."""
-    path, paces, owners = np.empty((3, samples), np.int64), np.empty((3, 2), np.float64), np.full(samples, -1)
-    reach, count = _walk(axes, (x0, y0, z0), (x1, y1, z1), path, paces), 0
-    for group in range(groups.shape[1]):
-        low, high = _crossed(groups, group, path, paces) if meets(groups, group, reach) else (0, 0)
-        for patch in members(patches, group) if low < high else range(0):
-            first, end = _crossed(patches, patch, path, paces)
-            for n in range(first, end):
-                count += owners[n] < 0
-                if owners[n] < 0 or patches[LEVEL, patch] > patches[LEVEL, owners[n]]:
-                    owners[n] = patch
-    out, count = np.empty(16 * count, np.uint8), 0
-    words, values = out.view(np.int64), out.view(np.float64)
-    for n in range(samples):
-        patch = owners[n]
-        if patch >= 0:
-            x, y, z = path[0, n], path[1, n], path[2, n]
-            address, owners[count] = _address(patches, where, patch, max(x, ~x), max(y, ~y), max(z, ~z))
-            words[2 * count], words[2 * count + 1] = n | patches[LEVEL, patch] << 32, address
-            prefetch(address)
-            count += 1
-    for n in range(count):  # `owners` now holds the kinds of number
-        values[2 * n + 1] = value_at(owners[n], words[2 * n + 1])
-    return as_bytes(out)
+    path, paces, out = np.empty((3, samples), np.int64), np.empty((3, 2), np.float64), np.full(2 * samples, -1)
+    reach = _walk(axes, (x0, y0, z0), (x1, y1, z1), path, paces)
+    count = _claim(patches, groups, where, (path, paces, reach), out.reshape(samples, 2))
+    fetch(np.int64(out.ctypes.data) + 8, count, 16)
+    return as_bytes(out[: 2 * count].view(np.uint8))

@@ -1,7 +1,8 @@
 """The kernel that cuts a node's blocks out of a window. `livesteer.views.window` describes them.
 
 A cell's place among a block's values is the number of bits that are set before its own. So patches can be read in
-the order of the table, once all their bits have been set.
+the order of the table, once all their bits have been set. Each place is first given its cell's address, and
+one pass then turns those into values.
 """
 
 from __future__ import annotations
@@ -10,14 +11,13 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.model.jit import FloatTable, Ints, IntTable, allocating, helper, kernel
+from livesteer.model.jit import FloatTable, Ints, IntTable, allocating, helper, kernel, subroutine
 from livesteer.model.table import HI, LEVEL, LO, SCALE, STRIDE
-from livesteer.views.kernels.access import coarsen, count_ones, load, meets, members, origin, prefetch, value_at
-from livesteer.views.kernels.output import BINARY, LIST, NUMBER, put, store
+from livesteer.views.kernels.access import coarsen, count_ones, fetch, meets, members, origin, store, tagged
+from livesteer.views.kernels.output import BINARY, LIST, NUMBER, put
 from livesteer.views.kernels.samples import cell_at, count_below, pace_of
 
 _SMALL = 4096  # cells in a layer
-_PENDING = 1024  # cells that are fetched together, and then read
 
 # Columns of a hit: a patch, the window's columns and rows that fall in it, and its layer.
 _PATCH, _LEFT, _RIGHT, _TOP, _BOTTOM, _LAYER = range(6)
@@ -92,8 +92,8 @@ def _heads(patches: IntTable, hits: IntTable, columns: IntTable, rows: IntTable,
     for n in range(len(hits)):
         hit = hits[n]
         layer = patches[LEVEL, hit[_PATCH]]
-        # A layer of its own costs a pass when the picture is made, which pays only if it saves most of the bytes.
-        if not nested and (finest <= _SMALL or 3 * heads[layer, _ROWS] * heads[layer, _COLUMNS] > finest):
+        # A layer of its own costs a pass when the picture is made, which pays only if it saves a third of the bytes.
+        if not nested and (finest <= _SMALL or 3 * heads[layer, _ROWS] * heads[layer, _COLUMNS] > 2 * finest):
             layer = len(heads) - 1
         left, right = columns[layer, hit[_LEFT]], columns[layer, hit[_RIGHT] - 1] + 1
         top, bottom = rows[layer, hit[_TOP]], rows[layer, hit[_BOTTOM] - 1] + 1
@@ -143,7 +143,7 @@ def _encode(heads: IntTable, bits: Ints, before: Ints) -> np.ndarray:
     for head in heads:
         blocks += head[_HEIGHT] > 0
         size += _HEAD_BYTES * (head[_HEIGHT] > 0) + (head[_HEIGHT] * head[_WIDTH] + 7 >> 3)
-    out, octets = np.empty(size, np.uint8), bits.view(np.uint8)
+    out, octets = np.zeros(size, np.uint8), bits.view(np.uint8)  # filling it is the quickest way into the cache
     at = put(out, 0, LIST, blocks)
     for head in heads:
         if head[_HEIGHT]:
@@ -160,28 +160,27 @@ def _encode(heads: IntTable, bits: Ints, before: Ints) -> np.ndarray:
     return out
 
 
-@helper
-def _fetch(row: int, offsets: Ints) -> None:
-    """Start loading a row's cells. Rows are too short for the CPU to foresee."""
-    first, last = offsets[0], offsets[len(offsets) - 1]
-    if 0 <= last - first < 32 * len(offsets):
-        for line in range((row + first) >> 6, ((row + last) >> 6) + 1):
-            prefetch(line << 6)
-    else:
-        for offset in offsets:
-            prefetch(row + offset)
-
-
-@helper
-def _copy(kind: int, runs: IntTable, offsets: Ints) -> None:
-    for n in range(len(runs)):
-        source, target, own = runs[n, 0], runs[n, 1], offsets[runs[n, 2] : runs[n, 3]]
-        if kind == 0:
-            for column in range(len(own)):
-                store(target + 8 * column, load(source + own[column], np.float64))
-        else:
-            for column in range(len(own)):
-                store(target + 8 * column, value_at(kind, source + own[column]))
+@subroutine
+def _address_cells(
+    patches: IntTable, where: IntTable, hits: IntTable, heads: IntTable, marks: Any, cells: Any, offsets: Ints
+) -> None:
+    """Put each cell's address in its value's place. `cells` is the axes, and the finest cells along each."""
+    (bits, before), (u, v, w, xs, ys, depth) = marks, cells
+    for n in range(len(hits)):
+        patch, layer, left, count = hits[n, _PATCH], hits[n, _LAYER], hits[n, _LEFT], hits[n, _RIGHT] - hits[n, _LEFT]
+        (slot, plane, kind), scale = origin(patches, where, patch), patches[SCALE, patch]
+        plane = tagged(plane + coarsen(depth - patches[LO + w, patch], scale) * where[slot, STRIDE + w], kind)
+        low, stride, along = patches[LO + u, patch], where[slot, STRIDE + u], xs[layer, left:]
+        for column in range(count):
+            offsets[column] = coarsen(along[column] - low, scale) * stride
+        low, stride, bit = patches[LO + v, patch], where[slot, STRIDE + v], _first_bit(heads[layer], hits[n])
+        values, step = heads[layer, _VALUES], heads[layer, _WIDTH]
+        for y in ys[layer, hits[n, _TOP] : hits[n, _BOTTOM]]:
+            source, word = plane + coarsen(y - low, scale) * stride, np.uint64(bit >> 6)
+            target = values + 8 * (before[word] + count_ones(bits[word] & ~(-1 << (bit & 63))))
+            for column in range(count):
+                store(target + 8 * column, source + offsets[column])
+            bit += step
 
 
 @kernel
@@ -214,37 +213,9 @@ def cut(
     (columns, xs), (rows, ys) = _layers(across[0], scales, levels), _layers(up[0], scales, levels)
     heads = _heads(patches, hits, columns, rows, nested)
     bits, before = _mark(hits, heads)
-    out, offsets = _encode(heads, bits, before), np.empty(_PENDING + width, np.int64)
-    runs = np.empty((_PENDING + height, 4), np.int64)
-    pending = kind = first = cells = 0
-    for n in range(len(hits)):
-        patch, layer, left, count = hits[n, _PATCH], hits[n, _LAYER], hits[n, _LEFT], hits[n, _RIGHT] - hits[n, _LEFT]
-        (slot, plane, its_kind), scale = origin(patches, where, patch), patches[SCALE, patch]
-        if cells >= _PENDING or its_kind != kind:
-            _copy(kind, runs[:pending], offsets)
-            pending, first, cells, kind = 0, 0, 0, its_kind
-        plane += coarsen(depth - patches[LO + w, patch], scale) * where[slot, STRIDE + w]
-        low, stride, own, along = (
-            patches[LO + u, patch],
-            where[slot, STRIDE + u],
-            offsets[first : first + count],
-            xs[layer, left:],
-        )
-        for column in range(count):
-            own[column] = coarsen(along[column] - low, scale) * stride
-        low, stride, bit = patches[LO + v, patch], where[slot, STRIDE + v], _first_bit(heads[layer], hits[n])
-        values, step = heads[layer, _VALUES], heads[layer, _WIDTH]
-        for y in ys[layer, hits[n, _TOP] : hits[n, _BOTTOM]]:
-            source = plane + coarsen(y - low, scale) * stride
-            _fetch(source, own)
-            target = values + 8 * (before[bit >> 6] + count_ones(bits[bit >> 6] & ~(-1 << (bit & 63))))
-            runs[pending, 0], runs[pending, 1], runs[pending, 2], runs[pending, 3] = (
-                source,
-                target,
-                first,
-                first + count,
-            )
-            pending, bit, cells = pending + 1, bit + step, cells + count
-        first += count
-    _copy(kind, runs[:pending], offsets)
+    out, offsets = _encode(heads, bits, before), np.empty(width, np.int64)
+    _address_cells(patches, where, hits, heads, (bits, before), (u, v, w, xs, ys, depth), offsets)
+    for head in heads:
+        first, end = before[head[_WORD]], before[head[_WORD_END]]
+        fetch(head[_VALUES] + 8 * first, end - first, 8)
     return out, samples
