@@ -201,10 +201,14 @@ class Flights:
                 self._retry(flight)
         elif flight.epoch != picture.epoch or (tally.lost and flight.tries < _TRIES_MAX) or tally.expires_at < now:
             self._retry(flight)
-        elif picture.given_up(now):
+        elif picture.given_up(now) and not (tally.lost and flight.mark != picture.mark and self._persists(flight, now)):
             self._finish_in_part(flight, flight.waiters)
-        elif tally.lost and flight.mark != picture.mark:  # a failover uses tries up, on old steps and changing ways
+        elif tally.lost and flight.mark != picture.mark:  # a failover or a busy machine uses tries up
             self._retry(flight)
+
+    def _persists(self, flight: Flight, now: float) -> bool:
+        """A quick query that loses frames has only been unlucky, so it is tried for half of its timeout."""
+        return self._is_quick(flight) and all(it.deadline - now > it.query.timeout_s / 2 for it in flight.waiters)
 
     def _finish(self, flight: Flight, tally: Tally) -> None:
         try:
