@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import pytest
 
+from livesteer.agent.answers import Answerer
 from livesteer.gateway import Gateway
 from tests.races.support import answered
 from tests.simulator.seams import watch
@@ -68,3 +69,60 @@ def test_an_answer_that_was_held_up_stands_while_queries_are_in_debt(boot):
     heal()
     assert answered(world, asked).reply.complete
     assert asked.finished - asked.began < 1 and not gateway.counters["queries_retried"]
+
+
+def hold_up(world, name, at_s, for_s):
+    """As a busy machine does."""
+    world.scheduler.later(at_s, lambda: world.scheduler.later(for_s, world.freeze(name)))
+
+
+def test_a_gateway_that_is_held_up_again_and_again_still_notices_a_cut_station(boot):
+    world = boot()
+    user = world.user("ann").ready()
+    for turn in range(8):
+        hold_up(world, "gateway0", 0.3 + 0.6 * turn, 0.21)
+    mend = world.cut("station0")
+    asked, sent = user.ask(), user.send()
+    world.run(1.3)
+    assert asked.reply.complete and sent.outcome
+    mend()
+
+
+def test_a_deaf_station_that_keeps_its_link_is_not_waited_for_once_it_hears_no_node(boot):
+    world = boot()
+    user = world.user("ann").ready()
+    world.roles["station0"]._uplinks[0]._watch.cancel()  # as if it had been held up, or had grown patient
+    mend = world.cut("*", "station0", one_way=True)
+    asked = user.ask()
+    world.run(1.0)
+    assert asked.reply.complete
+    mend()
+
+
+def test_an_agent_that_is_briefly_held_up_leaves_a_frozen_station_hardly_later(boot):
+    world = boot()
+    user, uplink = world.user("ann").ready(), world.roles["agent0"]._uplink
+    thaw = world.freeze("station0")
+    asked = user.ask()
+    world.run(0.01)
+    due_s = uplink.link.heard_at + world.cluster.silence_s - world.now
+    hold_up(world, "agent0", due_s - 0.01, 0.12)
+    world.run(due_s + 0.3)
+    assert asked.reply.complete
+    thaw()
+
+
+def test_a_quick_query_that_keeps_losing_its_frame_on_a_busy_node_is_tried_until_it_is_whole(boot):
+    def lose(answerer, parts):
+        for part in parts if answerer is world.roles["agent1"].answerer else ():
+            part.ranks, part.partials, part.area, part.lost = b"", [], 0, True
+
+    world = boot(step_s=0.02, delay_s=0.015)
+    user = world.user("ann").ready()
+    for _ in range(3):
+        answered(world, user.ask())
+        world.run(1)
+    with watch(Answerer, "take_parts", after=lose):
+        asked = user.ask()
+        world.run(1.5)
+    assert answered(world, asked).reply.complete

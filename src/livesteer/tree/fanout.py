@@ -52,7 +52,7 @@ class Fanout:
                     tally.found |= cover is not None
                     self.skipped += 1
                     continue
-            (tally.late if child.silent else tally.expected).add(child)
+            (tally.expected if child.heard else tally.late).add(child)
             if ask.urgent:
                 self._wake(child)
             if not self._flushing:
@@ -77,9 +77,9 @@ class Fanout:
                 tally.on_news(tally)
 
     def child_changed(self, child: Child) -> None:
-        """Stop waiting for a child that has gone, and stop expecting one that is silent."""
+        """Stop waiting for a child that has gone, and stop expecting one that is silent or hears none of its nodes."""
         gone = child.link.closed
-        if not gone and not child.silent:
+        if not gone and child.heard:
             return
         for tally in list(self.open.values()):
             if child in tally.expected or (gone and child in tally.late):

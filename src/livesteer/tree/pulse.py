@@ -3,27 +3,36 @@
 from __future__ import annotations
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
+
+_HOLDUPS_MAX = 64
 
 
 class Pulse:
     def __init__(self, interval_s: float, tick: Callable[[], None]) -> None:
         self._loop = asyncio.get_running_loop()
         self._interval_s, self._tick = interval_s, tick
-        self._due_at = self._awake_since = self._loop.time()
+        self._fired_at = self._loop.time()
+        self._holdups: deque[tuple[float, float]] = deque(maxlen=_HOLDUPS_MAX)  # when each began and ended
         self._timer = self._loop.call_soon(self._fire)
 
     def silence_s(self, heard_at: float) -> float:
         """How long a peer has been silent, leaving out time in which we could not have heard it."""
-        return self._loop.time() - max(heard_at, self._awake_since)
+        silence_s = self._loop.time() - heard_at
+        for began, ended in reversed(self._holdups):
+            if ended <= heard_at:
+                break
+            silence_s -= ended - max(began, heard_at)
+        return silence_s
 
     def cancel(self) -> None:
         self._timer.cancel()
 
     def _fire(self) -> None:
         now = self._loop.time()
-        if now - self._due_at > self._interval_s:
-            self._awake_since = now
-        self._due_at = now + self._interval_s
+        if now - self._fired_at > 2 * self._interval_s:
+            self._holdups.append((self._fired_at + self._interval_s, now))
+        self._fired_at = now
         self._timer = self._loop.call_later(self._interval_s, self._fire)
         self._tick()

@@ -156,7 +156,7 @@ class Uplink:
             self._patience = 1
         left_s = link.heard_at + cluster.silence_s * self._patience - now
         if now - due_at > cluster.heartbeat_s / 2:  # it was this process that was held up: listen a little longer
-            left_s = max(left_s, 2 * cluster.heartbeat_s)
+            left_s = max(left_s, min(now - due_at, 2 * cluster.heartbeat_s))
         if left_s > 0.002:
             self._watch = self._loop.call_later(left_s, self._check, link, now + left_s)
             return
