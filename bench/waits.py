@@ -97,6 +97,7 @@ class Waits:
             unrecorded -= 1
             wait = self._query_wait(asked, steps)
             kinds = ["queries", asked.question.kind] + ["whole domain"] * asked.question.whole
+            kinds += ["large window"] * asked.question.large
             kinds += ["after upheaval"] * bool(((upheavals <= asked.due) & (asked.due < upheavals + 1)).any())
             for kind in kinds:
                 self.by_kind[kind].append(wait)

@@ -22,7 +22,8 @@ QUERY_SHARES = {
 }
 COMMAND_SHARES = {"add": 0.5, "set": 0.25, "breach": 0.15, "refine": 0.1}
 STORM_SHARES = {"add": 0.7, "set": 0.3}
-MIXES = ("standard", "storm", "costly", "runaway")
+MIXES = ("standard", "storm", "costly", "runaway", "large")
+LARGE_SHAPE, LARGE_SHARE = (768, 1024), 0.02  # of the windows in the mix "large", which is otherwise the standard one
 STORM_RATE = 2000.0
 BURST_MEAN, BURST_MAX, BURST_GAP_S = 4, 16, 0.002
 HOT_PLACES, HOT_SHARE, WHOLE_SHARE = 5, 0.8, 0.1
@@ -96,6 +97,11 @@ class Question(Struct, frozen=True, array_like=True):
     shape: tuple[int, ...] = ()  # of a window (rows, columns), a line (samples,) or a layout (limit,)
     whole: bool = False
 
+    @property
+    def large(self) -> bool:
+        """Whether its reply is several MB."""
+        return self.kind == "window" and self.shape[1] > LARGE_SHAPE[1] / 2
+
 
 class Order(Struct, frozen=True, array_like=True):
     kind: str
@@ -157,6 +163,8 @@ class Schedule:
         shape: tuple[int, ...] = ()
         if kind == "window":
             rows, columns = (640, 1024) if self.load.mix == "costly" else (200, 320)
+            if self.load.mix == "large" and random.random() < LARGE_SHARE:
+                rows, columns = LARGE_SHAPE
             shape = (rows - int(random.integers(8)), columns - int(random.integers(8)))
         elif kind == "line":
             shape = (800,)

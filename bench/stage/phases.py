@@ -24,8 +24,9 @@ from bench.turns import LOADS, Plan, service, take_turns
 from bench.waits import Waits
 from bench.workload import Load
 
-# With steering on throughout: the standard load alone, with three upheavals in a row, and beside one whole gather.
-STEADY = ("waits", "upheavals", "whole-gather")
+# With steering on throughout: the standard load alone, with some windows of several MB, with three upheavals in a row,
+# and beside one whole gather.
+STEADY = ("waits", "large", "upheavals", "whole-gather")
 PHASES = (*LOADS, *STEADY)
 WARM_UP_S, WARM_UP_CYCLES = 3.0, 4
 
@@ -87,7 +88,8 @@ class Client:
         self.verdict.add(verdict)
 
     def _steady(self, name: str, plan: Plan, folder: Path) -> tuple[dict[str, Any], Verdict]:
-        load = Load(plan.seed, self.duration_s, WARM_UP_S, plan.rate, witness=True, processes=plan.processes)
+        mix = "large" if name == "large" else "standard"
+        load = Load(plan.seed, self.duration_s, WARM_UP_S, plan.rate, mix=mix, witness=True, processes=plan.processes)
         gatherer = Gatherer(witness=True)
         record = run_load(self.connection, load, folder, (), lambda at: asyncio.run(self._stir(name, at, gatherer)))
         steps, (begin, end) = self.reports.steps(), record.header.measured

@@ -108,3 +108,13 @@ def test_a_twins_clock_stands_still_while_it_is_frozen(tmp_path):
     steps = runner.own_steps()
     assert steps.step.tolist() == [1, 2, 3, 4, 5]
     assert steps.mean_ms(1, 5) == pytest.approx(400)
+
+
+def test_the_large_mix_asks_for_a_few_windows_of_several_megabytes():
+    def windows(mix: str) -> list[Question]:
+        requests = Schedule(Load(1, 1000, mix=mix), Grid((0, 0, 1, 1), (64, 64)), 0).requests()
+        return [what for _, what in requests if what.kind == "window"]
+
+    large = [window for window in windows("large") if window.large]
+    assert 30 < len(large) < 100 and min(rows * columns for rows, columns in (it.shape for it in large)) > 750_000
+    assert not any(window.large for window in windows("standard"))
