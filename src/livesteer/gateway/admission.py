@@ -91,9 +91,9 @@ class Admission:
 
     @property
     def has_slack(self) -> bool:
-        """Whether nothing waits, little is in flight, and that will leave the greatest reserve."""
-        pace = self._pace
-        return not self._length and pace.is_light and self._foresee_s(0.0, _RESERVE * pace.saves_s)[1] <= 0
+        """Whether nothing waits, little is in flight, and that will leave credit for a burst."""
+        reserve_s = min(_FREE_S, _RESERVE * self._pace.saves_s)
+        return not self._length and self._pace.is_light and self._foresee_s(0.0, reserve_s)[1] <= 0
 
     @property
     def _waits(self) -> Waits:
