@@ -35,6 +35,7 @@ class Model:
         self._flying, self._booked, self._order = deque(), [], count()
         self.free_at, self._random, self.frame_s = -self.saves_s, Random(1), 0.04
         self.speed = SHARE if shared else 1.0
+        self.trip_s = 0.0
         self._frame_at, self.ages = 0.0, []  # of the frames that queries were launched at
 
     def run(self, seconds: float, *loads: tuple[list[Caller], float, float]) -> None:
@@ -86,7 +87,7 @@ class Model:
             pace.occupy(flight)
             self.ages.append(self.now - self._frame_at)
             self.free_at = max(self.free_at, self.now - self.saves_s) + flight.plan.cost_s / self.speed
-            self._flying.append((self.now if self.shared else self.free_at, flight))
+            self._flying.append((self.now if self.shared else self.free_at + self.trip_s, flight))
 
 
 def callers(number: int) -> list[Caller]:
@@ -286,3 +287,14 @@ def test_a_burst_of_modest_callers_beside_a_runaway_waits_for_the_credit_as_it_w
     assert not of(model.refusals, light)
     model.run(3, *loads)
     assert not of(model.refusals, light) and max(of(model.waits, light)) > 0.5
+
+
+def test_trips_that_a_busy_machine_slows_do_not_shrink_the_window_to_nothing():
+    model, crowd = Model(), callers(40)
+    load = (crowd, 400, 1e-4)
+    model.run(1, load)
+    model.trip_s = 0.04
+    model.run(2, (crowd, 10_000, 1e-4))
+    model.run(3, load)
+    model.run(2, load)
+    assert not model.refusals and len(model.queue) < 20

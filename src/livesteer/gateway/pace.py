@@ -18,6 +18,9 @@ from livesteer.tree.credit import Credit
 from livesteer.wire.tree import Vitals
 
 WINDOW_S, WINDOW_S_MAX = 0.03, 0.05  # the most cost in flight; it must be well under the life of a frame
+# So little that a query hardly waits behind it. The window is never less: on a busy machine trips are slow however
+# little is in flight, so a smaller window would measure a smaller capacity, and so on down to one query.
+_LIGHT_S = 0.005
 # What a query and its answer cost each process on the way. On shared cores it is the agent's part that is scarce.
 _PASSING_S, _PASSING_SHARED_S, _BYTE_S = 1e-4, 3e-5, 1.5e-9
 # How much work to keep in flight beyond two round trips. On shared cores waking is dear, so batches are larger.
@@ -125,10 +128,8 @@ class Pace:
 
     @property
     def is_light(self) -> bool:
-        """Whether so little is in flight that a new query would hardly wait. The window is far too wide for that
-        until the capacity has been measured, and other gateways have theirs.
-        """
-        return self.flying_s < _AHEAD_S / 2 + self._trip_s
+        """The window can't tell: it is far too wide until the capacity is measured, and other gateways have theirs."""
+        return self.flying_s < _LIGHT_S + self._trip_s
 
     def note_idle(self) -> None:
         """There is room, and nothing to send."""
@@ -165,7 +166,7 @@ class Pace:
         # It takes several samples to lower the median, so a frozen station does not.
         self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self._nodes
         wanted_s = self.capacity * ((_AHEAD_SHARED_S if self.shared else _AHEAD_S) + 2 * self._trip_s)
-        self._window_s = min(wanted_s, max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
+        self._window_s = min(max(wanted_s, _LIGHT_S), max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
 
     def _end_sample(self, now: float) -> None:
         elapsed_s = now - self._sampled_at
