@@ -128,8 +128,8 @@ class Pace:
 
     @property
     def is_light(self) -> bool:
-        """The window can't tell: it is far too wide until the capacity is measured, and other gateways have theirs."""
-        return self.flying_s < _LIGHT_S + self._trip_s
+        """Whether a new query would wait neither for a place nor at the nodes, which an unmeasured window swamps."""
+        return self.flying_s < min(0.75 * self.window_s, _LIGHT_S + self._trip_s)
 
     def note_idle(self) -> None:
         """There is room, and nothing to send."""
