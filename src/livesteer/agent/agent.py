@@ -126,12 +126,13 @@ class Agent:
 
     def _arm(self) -> None:
         """Ask the rank that is furthest behind to ring. Look again afterwards, in case it has just moved on."""
+        readers = self.frames.readers
         while True:
-            last = min(self.frames.readers, key=_events)
-            events = _events(last)
+            events = [reader.ints[control.EVENTS] for reader in readers]
+            last = readers[events.index(least := min(events))]
             self._box.ints[mailbox.ARMED] = last.rank
             full_fence()
-            if _events(last) == events and all(_events(reader) >= events for reader in self.frames.readers):
+            if last.ints[control.EVENTS] == least:
                 return
 
     def _report(self, needs_proof: bool = False) -> None:
@@ -267,10 +268,6 @@ class Agent:
             "bytes_out": link.sent_bytes,
         }
         return {self.node: figures}, self.frames.ranks
-
-
-def _events(reader: RankReader) -> int:
-    return reader.ints[control.EVENTS]
 
 
 def _state(reader: RankReader) -> str:

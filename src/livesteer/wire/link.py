@@ -28,7 +28,7 @@ GREETING_BYTES_MAX = 4096
 MESSAGE_BYTES_MAX = 64 << 20
 UNSENT_BYTES_MAX = 96 << 20
 _READ_BYTES = 16 << 10
-_APART_BYTES_MIN = 16 << 10
+_APART_BYTES_MIN = 4 << 10
 _GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
 _GAP = msgspec.Raw(_GAP_BYTES)
 
