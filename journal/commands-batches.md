@@ -24,3 +24,4 @@ A log of 4,000 mixed commands, made by the old code, replays to the same checksu
 **The target is still missed.** In a running solver a batch costs about 400 µs, and then 20 for each command. A storm on
 two ranks applied 430 a second at 34 ms steps (210 before), and 1,270 at 116 ms. Letting a batch go 2 ms into debt, so
 that there are fewer, gave 910 at 46 ms steps, but doubled a bystander's wait. The largest part, about 40%, is finding the slices.
+`commands-kernels.md` goes on from here.

@@ -58,5 +58,5 @@ steps also vary, which the simulator's don't: a `refine` adds a regrid to the ve
 | Option | Result |
 |---|---|
 | Refill the commands' savings before other accounts' | p99 256 to 284 ms in the third row. No gain in the fourth, and mixed in the last. Not kept |
-| Carry the handlers' fates in the next ballot | It removes the reduction. But a checkpoint taken in between would call a failed command applied. Not built |
+| Carry the handlers' fates in the next ballot | It removes the reduction. But a checkpoint taken in between would call a failed command applied. See `commands-fates.md` |
 | Let the question about outcomes cut an agent's rest short | 1 to 15 ms off the median with shared cores. Kept |

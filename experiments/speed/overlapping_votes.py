@@ -1,7 +1,7 @@
 """Would several votes in flight shorten waits? A model: `python -m experiments.speed.overlapping_votes`.
 
 Four uncoupled ranks have uneven steps. A vote starts every `gap` steps, and each rank finishes it `window` steps later.
-A command applies at the end of the first vote that no rank had started when it came. Today the gap is the window plus 1.
+A command applies at the end of the first vote that no rank had started when it came. Today, gap = window + 1.
 """
 
 from __future__ import annotations

@@ -130,6 +130,14 @@ def stretch(milliseconds: str) -> None:
     budget._STRETCH_S = float(milliseconds) / 1e3
 
 
+def debt(milliseconds: str) -> None:
+    """A batch of commands may go this much further into debt, so that a storm has fewer of them."""
+    from livesteer.model.budget import Budget
+
+    affordable = Budget.commands_affordable
+    Budget.commands_affordable = lambda self, batch_s: affordable(self, batch_s + float(milliseconds) / 1e3)
+
+
 def polite() -> None:
     """An agent offers its core after every answer, in case a rank has a message to pass on."""
     from livesteer.agent.answers import Answerer
