@@ -1,7 +1,7 @@
 """The layout of a rank's file: a control block, then a sparse arena of buffers.
 
-The rank writes everything except the pins, RESERVED_UNTIL and the pages of reserves. Each word is eight aligned bytes,
-so it is never seen half written.
+The rank writes everything except the pins, RESERVED_UNTIL, LEAN_UNTIL and the pages of reserves. Each word is eight
+aligned bytes, so it is never seen half written.
 """
 
 from __future__ import annotations
@@ -18,6 +18,7 @@ ARENA_BYTES = 5 << 36  # address space only: pages are allocated buffer by buffe
 SLOTS = 1024
 RESERVES = 4  # for each of RESERVED_SPANS: buffers that lie ready to stand in for pinned ones
 RESERVED_SPANS = tuple(1 << bits for bits in range(22, 36, 2))  # smaller buffers take no time to make
+LASTING_PIN_S = 1.0  # a gather's pin always has this long left, and a quick query's never
 FRAME_RING = 4
 OUTCOME_RING = 2 * BACKLOG_MAX
 ERROR_RING, ERROR_BYTES = 32, 256
@@ -26,6 +27,7 @@ FATES = (*get_args(Fate), "failed elsewhere")
 # Integer words.
 SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)
 # Float words.
+LEAN_UNTIL = 14
 PERIOD_S, COUNTED_AT, STEP_S, OVERHEAD, QUERIES_REST_UNTIL, BULK_REST_UNTIL, RESERVED_UNTIL = range(15, 22)
 # An allowance is for one of the agent's running totals, and in its units: how high that may be at COUNTED_AT, how fast
 # this limit rises, the most credit that can be saved, and what a second of it is charged.

@@ -6,6 +6,7 @@ are handed out, so full shared memory is an OSError here and never a SIGBUS in t
 
 A pinned buffer has to be replaced, and allocating a large one would lengthen a step. So a few buffers of each span are
 held in reserve, with no pages until the agent allocates them ahead of a pin. The pinned one then takes its place.
+Or the agent asks for a lean spell, in which the older kept frame gives up a buffer a step early and none is allocated.
 """
 
 from __future__ import annotations
@@ -21,6 +22,8 @@ import numpy as np
 from livesteer.frames.arena import HUGE_BYTES, Arena
 from livesteer.frames.control import (
     CONTROL_BYTES,
+    LASTING_PIN_S,
+    LEAN_UNTIL,
     RESERVED_SPANS,
     RESERVED_UNTIL,
     RESERVES,
@@ -55,6 +58,7 @@ class Pool:
         self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
         self._reserves: dict[int, list[Buffer]] = {}
         self._lent: dict[int, Buffer] = {}
+        self.older: list[Buffer] = []  # the holds of the older kept frame, which a lean spell may take away
         self._slots = self._frames = 0
         self._end = CONTROL_BYTES
 
@@ -165,14 +169,27 @@ class Pool:
         return best
 
     def _grow(self, buffer: Buffer, size: int) -> Buffer:
-        """A free buffer with pages for `size` bytes: this one, or a reserve that has more of them."""
+        """A free buffer with pages for `size` bytes: this one, or a reserve or the older frame's that has more."""
         pages = self._control.pages
         if buffer.span in RESERVED_SPANS:
-            buffer = self._call_up(buffer)
+            buffer = self._reclaim(buffer) or self._call_up(buffer)
         if buffer.committed < size:
             wanted = pages[buffer.slot] if pages[buffer.slot] >= size else min(buffer.span, size + size // 32)
             buffer.committed = pages[buffer.slot] = self._arena.commit(buffer.offset, buffer.committed, wanted)
         return buffer
+
+    def _reclaim(self, buffer: Buffer) -> Buffer | None:
+        """In a lean spell, one that only the older frame holds, if it has more pages than this one."""
+        control, now = self._control, monotonic()
+        if now < control.floats[LEAN_UNTIL]:
+            for it in self.older:
+                alone = it.holds == self.older.count(it) and control.pins[it.slot] < now + LASTING_PIN_S
+                if alone and it.span == buffer.span and it.committed > buffer.committed:
+                    while it.holds:
+                        self.older.remove(it)
+                        self.drop(it)
+                    return it
+        return None
 
     def _call_up(self, buffer: Buffer) -> Buffer:
         control, span, now = self._control, buffer.span, monotonic()

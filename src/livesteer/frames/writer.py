@@ -79,6 +79,7 @@ class FrameWriter:
         if len(self._kept) > FRAMES_KEPT:
             for buffer in self._kept.popleft():
                 self.pool.drop(buffer)
+            self.pool.older = self._kept[0]
         self.pool.trim()
 
     def record(self, entry: Entry, step: int, fate: Fate, pieces: int, error: str, only_here: bool = False) -> None:
