@@ -13,12 +13,13 @@ import numpy as np
 
 import livesteer
 from livesteer.agent.frames import NodeFrames
-from livesteer.bulk import wire
+from livesteer.bulk import lean, wire
 from livesteer.bulk.holds import Holds
+from livesteer.bulk.lean import Lean
 from livesteer.bulk.pin import pin as pin_step
 from livesteer.bulk.reserves import Reserves
 from livesteer.frames import arena, pool
-from livesteer.frames.control import RESERVED_SPANS
+from livesteer.frames.control import LEAN_UNTIL, NEWEST, RESERVED_SPANS, STEP_S
 from livesteer.frames.reader import RankReader
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.view import load_view
@@ -116,6 +117,50 @@ def test_a_pin_goes_ahead_if_the_agent_cannot_allocate(tmp_path, monkeypatch):
     assert node.holds(*pin) and node.buffers == 4
 
 
+def test_progress_is_not_claimed_while_allocation_is_stuck_and_frames_differ_in_size(tmp_path):
+    node, go, begun = Node(tmp_path), threading.Event(), threading.Event()
+    node.reserves._pacer.allocated = lambda size: (begun.set(), go.wait())
+    try:
+        node.reserves.prepare([(node.reader, node.newest)])
+        assert begun.wait(TIMEOUT_S)
+        lacking = node.reserves.prepare([(node.reader, node.newest)])
+        node.reader.control.pages[node.newest.slot] += 4096
+        assert node.reserves.prepare([(node.reader, node.newest)]) == lacking > 0
+    finally:
+        go.set()
+
+
+def pin_for(node, seconds):
+    node.reader.control.pins[node.newest.slot] = time.monotonic() + seconds
+    return node.newest, node.step
+
+
+def test_in_a_lean_spell_a_pin_costs_no_memory_and_the_newest_frame_is_kept(tmp_path):
+    node = Node(tmp_path)
+    pin, node.reader.floats[LEAN_UNTIL] = pin_for(node, 1000), time.monotonic() + 1000
+    for _ in range(6):
+        node.advance(1)
+        newest = pin_for(node, 0.9)  # as a quick query does
+        node.advance(1)
+        assert node.holds(*pin) and node.holds(*newest) and node.buffers == 3
+    node.advance(1)
+    assert not node.reader.intact([newest[0]])
+    node.reader.control.pins[pin[0].slot] = node.reader.floats[LEAN_UNTIL] = 0.0
+    node.advance(2)
+    older = node.newest, node.step
+    node.advance(2)
+    assert node.holds(*older) and node.buffers == 3
+
+
+def test_a_lean_spell_never_takes_another_gathers_step(tmp_path):
+    node = Node(tmp_path)
+    pins, node.reader.floats[LEAN_UNTIL] = [pin_for(node, 1000)], time.monotonic() + 1000
+    node.advance(3)
+    pins.append(pin_for(node, 1000))
+    node.advance(6)
+    assert all(node.holds(*pin) for pin in pins) and node.buffers == 4
+
+
 class HeldBack:
     """Stands in for a gateway, with one node whose allocation stops part of the way until `go` is set."""
 
@@ -131,8 +176,10 @@ class HeldBack:
         frames, meter = NodeFrames(folder), SimpleNamespace(shared=True)
         frames.scan()
         self.go, self.asks, self.spec, self.counters = threading.Event(), asyncio.Queue(), spec, Counter()
-        agent = SimpleNamespace(frames=frames, meter=meter, folder=self.writer.folder)
-        self.holds = Holds("node", frames, meter, Reserves(agent, SimpleNamespace(allocated=lambda _: self.go.wait())))
+        self.answerer = SimpleNamespace(lost=0)
+        agent = SimpleNamespace(frames=frames, meter=meter, folder=self.writer.folder, answerer=self.answerer)
+        self.reserves, self.lean = Reserves(agent, SimpleNamespace(allocated=lambda _: self.go.wait())), Lean(agent)
+        self.holds = Holds("node", frames, meter, self.reserves, self.lean)
         self.queries, self.picture = self, SimpleNamespace(spec=lambda _: spec, vitals=meter)
         self.control = frames.readers[0].control
 
@@ -160,6 +207,37 @@ def test_a_gather_waits_with_nothing_pinned_until_its_reserve_is_allocated(tmp_p
             manifest = await pinning
             assert manifest.cells == 1024 * 1024 and any(node.control.pins)
             assert node.reserved_bytes >= 8 * manifest.cells
+        finally:
+            node.go.set()
+            node.holds.close()
+
+    asyncio.run(gather())
+
+
+def test_a_large_gather_with_long_steps_allocates_only_once_queries_miss_the_older_frame(tmp_path, monkeypatch):
+    monkeypatch.setattr(lean, "_LACKING_BYTES_MIN", 1 << 20)
+
+    async def gather():
+        node = HeldBack(tmp_path)
+        node.control.floats[STEP_S] = 1.0
+
+        def look(new_frames, lost):
+            node.control.ints[NEWEST] += new_frames
+            node.answerer.lost += lost
+            node.lean._look()
+            node.holds._tick()
+
+        try:
+            await asyncio.wait_for(pin_step(node, None, wire.Pin("water", "age", timeout_s=TIMEOUT_S)), TIMEOUT_S)
+            for new_frames, lost in [(0, 0), (1, 3), (0, 2), (0, 0), (0, 0)]:  # as a step ends
+                look(new_frames, lost)
+            assert not node.reserves.filling and not node.reserved_bytes
+            look(0, 1)
+            assert node.reserves.filling and node.control.floats[LEAN_UNTIL] > time.monotonic()
+            node.go.set()
+            node.reserves._thread.join()
+            look(0, 0)
+            assert node.reserved_bytes >= 8 << 20 and not node.control.floats[LEAN_UNTIL]
         finally:
             node.go.set()
             node.holds.close()

@@ -18,6 +18,7 @@ from livesteer.agent import Agent
 from livesteer.bulk import offers, wire
 from livesteer.bulk.depot import Depot
 from livesteer.bulk.holds import Hold, Holds
+from livesteer.bulk.lean import Lean
 from livesteer.bulk.lending import Lender
 from livesteer.bulk.pacing import Pacer
 from livesteer.bulk.port import Caller, Crew, Work, give_way
@@ -38,7 +39,7 @@ class AgentBulk:
     def __init__(self, agent: Agent) -> None:
         self._agent, self._secret = agent, agent.cluster.secret.encode()
         self._pacer = Pacer(agent)
-        self.holds = Holds(agent.node, agent.frames, agent.meter, Reserves(agent, self._pacer))
+        self.holds = Holds(agent.node, agent.frames, agent.meter, Reserves(agent, self._pacer), Lean(agent))
         self._depot = Depot(agent, self._pacer)
         self._crew = Crew(STREAMS_MAX)
         agent.answerer.services.update({offers.PIN: self.holds.pin, offers.KEEP: self.holds.keep})

@@ -1,7 +1,8 @@
 """The steps that a node keeps for gathers. Gathers of one step share its buffers.
 
 A rank never waits for a pin. It uses other buffers meanwhile, so a pin costs memory, and there are few of them.
-A step is pinned only once those other buffers have their pages, unless the gather should end before they are needed.
+A step is pinned only once those other buffers have their pages, unless the gather should end before they are needed,
+or the ranks can do without them (see `lean`).
 """
 
 from __future__ import annotations
@@ -12,8 +13,9 @@ from typing import Any
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
 from livesteer.bulk.cargo import Cargo, MeshCargo, PointsCargo, stored_inputs
+from livesteer.bulk.lean import Lean
 from livesteer.bulk.offers import LATE_STEPS, Offer
-from livesteer.bulk.reserves import Reserves
+from livesteer.bulk.reserves import Reserves, lacking_bytes
 from livesteer.frames import control
 from livesteer.frames.control import Ref
 from livesteer.frames.fence import fence
@@ -25,6 +27,7 @@ ARRAYS_MAX, STEPS_MAX = control.RESERVES, 2  # pinned in each rank: in all, and 
 AGE_S_MAX = 3600.0
 SHARED_CHUNK_BYTES = 1 << 20
 _TICK_S = 0.5
+_PIN_SLACK_S = _TICK_S + control.LASTING_PIN_S
 _BRIEF = 1 / 16  # of the pinned bytes: so few are read in less than the step that wrote them all
 
 
@@ -42,7 +45,7 @@ class Hold:
         self.until = min(monotonic() + self._lease_s, self._last_until)
 
     def pin(self) -> None:
-        self.frame.pin(self.key, self.until - monotonic() + 2 * _TICK_S, self.fields)
+        self.frame.pin(self.key, self.until - monotonic() + _PIN_SLACK_S, self.fields)
 
     def intact(self) -> bool:
         """Whether all that has been read so far was still the pinned step's."""
@@ -51,9 +54,9 @@ class Hold:
 
 
 class Holds:
-    def __init__(self, node: str, frames: NodeFrames, meter: Any, reserves: Reserves) -> None:
+    def __init__(self, node: str, frames: NodeFrames, meter: Any, reserves: Reserves, lean: Lean) -> None:
         self.by_gather: dict[str, Hold] = {}
-        self._node, self._frames, self._meter, self._reserves = node, frames, meter, reserves
+        self._node, self._frames, self._meter, self._reserves, self._lean = node, frames, meter, reserves, lean
         self._timer: asyncio.TimerHandle | None = None
 
     def pin(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
@@ -75,7 +78,7 @@ class Holds:
         refs = frame.refs(ask.key, fields)
         if self._reserves.filling and not args["join"] and (lacking := self._prepare(refs)):
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
-        frame.pin(ask.key, 2 * _TICK_S, fields)
+        frame.pin(ask.key, _PIN_SLACK_S, fields)
         pieces = frame.pieces(ask.key)
         bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
         cargo = (MeshCargo if pieces.spec.kind == "mesh" else PointsCargo)(pieces, args, bytes_max)
@@ -87,10 +90,13 @@ class Holds:
         self.by_gather[args["gather"]] = hold
         lot, pinned_bytes = cargo.lot(self._node, frame.ranks), sum(it.control.pages[ref.slot] for it, ref in refs)
         if not args["join"] and lot.cells * cargo.dtype.itemsize > _BRIEF * pinned_bytes:
-            if lacking := self._prepare(refs):
+            if len(self.by_gather) == 1 and self._lean.suits(pieces.spec, fields, lacking_bytes(refs)):
+                self._lean.begin(hold.until + _PIN_SLACK_S)
+            elif lacking := self._prepare(refs):
                 self._end(args["gather"])
                 return [Offer(None, lacking_bytes=lacking)], frame.ranks
-            hold.covered = True
+            else:
+                hold.covered = True
         self._keep_ticking()
         return [Offer(lot, [frame.mark])], frame.ranks
 
@@ -107,6 +113,7 @@ class Holds:
         if self._timer:
             self._timer.cancel()
         self._reserves.close()
+        self._lean.end()
         for gather in list(self.by_gather):
             self._end(gather)
 
@@ -146,6 +153,16 @@ class Holds:
                 self._end(gather)
             else:
                 hold.pin()
-                hold.covered = hold.covered or not self._prepare([])
-        self._reserves.keep()
+        self._cover(list(self.by_gather.values()))
         self._keep_ticking()
+
+    def _cover(self, holds: list[Hold]) -> None:
+        """See to reserves for holds that began without them, unless a lean spell makes up for all that is pinned."""
+        self._reserves.keep()
+        lean = self._lean.bearable and all(hold.refs == holds[0].refs for hold in holds)
+        if all(hold.covered for hold in holds) or not (lean or self._prepare([])):
+            self._lean.end()
+            for hold in holds:
+                hold.covered = True
+        else:
+            self._lean.extend(max(hold.until for hold in holds) + _PIN_SLACK_S)

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from livesteer.agent import Agent
 
 Refs = Iterable[tuple[RankReader, Ref]]
+Short = list[tuple[RankReader, int, int]]  # slots that need more pages, and how many bytes each should have
 _LEASE_S = 10.0  # for which reserves are filled, and kept, after anybody last wanted them
 _ENOUGH = 15 / 16  # of a buffer's pages, since those that take turns differ a little
 logger = logging.getLogger(__name__)
@@ -34,6 +35,7 @@ class Reserves:
     def __init__(self, agent: Agent, pacer: Pacer) -> None:
         self._agent, self._pacer = agent, pacer
         self._thread: threading.Thread | None = None
+        self._job: Short = []
         self._until = self._failed_until = 0.0
 
     @property
@@ -41,16 +43,20 @@ class Reserves:
         return self._thread is not None and self._thread.is_alive()
 
     def prepare(self, refs: Refs) -> int:
-        """See to a reserve for each of these buffers. Returns the bytes that are still to be allocated."""
+        """See to a reserve for each of these buffers. Returns 0 if they are ready.
+
+        Otherwise it returns the bytes that the filling under way has left, which change only as it makes progress.
+        """
         if monotonic() < self._failed_until:
             return 0
         self.keep()
         short = _short_reserves(refs)
         if short and not self.filling:
+            self._job = short
             arguments = (self._agent.frames.attempt, short)
             self._thread = threading.Thread(target=self._fill, args=arguments, name="bulk", daemon=True)
             self._thread.start()
-        return sum(size - reader.control.pages[slot] for reader, slot, size in short)
+        return max(_left_bytes(self._job), 1) if short else 0
 
     def keep(self) -> None:
         self._until = monotonic() + _LEASE_S
@@ -60,7 +66,7 @@ class Reserves:
     def close(self) -> None:
         self._until = 0.0
 
-    def _fill(self, attempt: int, short: list[tuple[RankReader, int, int]]) -> None:
+    def _fill(self, attempt: int, short: Short) -> None:
         if not self._agent.meter.shared:
             give_way()
         try:
@@ -74,10 +80,21 @@ class Reserves:
         except OSError as error:
             logger.info("gathers go ahead with no buffers in reserve: %s", error)
             self._failed_until = monotonic() + _LEASE_S
+        finally:
+            self._job = []  # or it would keep an ended attempt's memory mapped
 
 
-def _short_reserves(refs: Refs) -> list[tuple[RankReader, int, int]]:
-    """The slots that need more pages, and how many bytes each should have. The fullest serve the largest buffers."""
+def lacking_bytes(refs: Refs) -> int:
+    """What reserves for these buffers would take to fill."""
+    return _left_bytes(_short_reserves(refs))
+
+
+def _left_bytes(short: Short) -> int:
+    return sum(max(size - reader.control.pages[slot], 0) for reader, slot, size in short)
+
+
+def _short_reserves(refs: Refs) -> Short:
+    """The fullest serve the largest buffers."""
     sizes: defaultdict[tuple[RankReader, int], list[int]] = defaultdict(list)
     for reader, slot in dict.fromkeys((reader, ref.slot) for reader, ref in refs):
         if not reader.ints[control.ENDED]:
