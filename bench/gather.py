@@ -14,6 +14,7 @@ import asyncio
 import json
 import os
 import secrets
+import shutil
 import tempfile
 import threading
 import time
@@ -107,8 +108,8 @@ class Trial:
                 while time.time() < begin + self.span_s:
                     await self._once(run["water"])
                 self.busy.append((begin, time.time()))
-                detail = (await run.status(nodes=True)).nodes[0].detail
-                self.charged = {name: round(it, 4) for name, it in detail.items() if name.startswith("bulk_")}
+                figures = (await run.status(nodes=True)).nodes[0].detail.items()
+                self.charged = {name: round(it, 4) for name, it in figures if name.endswith(("bulk_price", "_share"))}
                 await self._pause()
                 if 2 * time.time() - begin > until:
                     break
@@ -128,9 +129,11 @@ class Trial:
         self.quiet.append((begin, time.time()))
 
 
-def warm_up(connection: Path) -> None:
+def warm_up(connection: Path, budget: float | None) -> None:
     """A run's first steps make its buffers, and would flatter those that follow."""
     with livesteer.connect(connection, timeout=CONNECT_S) as run:
+        if budget:
+            run.set_budget(budget)
         while run["water"].layout(limit=1).step <= WARM_UP_STEPS:
             time.sleep(RETRY_S)
 
@@ -145,13 +148,14 @@ def tiles(spec: Any, patches: np.ndarray) -> bool:
 
 @contextmanager
 def peak_memory(pids: dict[str, list[int]]) -> Iterator[dict[str, int]]:
-    """The greatest resident size of any one gateway, and of any one station, in MB."""
+    """The greatest resident size of any one gateway, and of any one station, and the growth of /dev/shm, in MB."""
     peaks = {role: 0 for role in ("gateway", "station") if role in pids}
-    done = threading.Event()
+    done, roles, shared = threading.Event(), list(peaks), shutil.disk_usage("/dev/shm").used
 
     def watch() -> None:
         while not done.wait(0.1):
-            for role in peaks:
+            peaks["shared"] = max(peaks.get("shared", 0), (shutil.disk_usage("/dev/shm").used - shared) // 10**6)
+            for role in roles:
                 peaks[role] = max(peaks[role], *(psutil.Process(pid).memory_info().rss // 10**6 for pid in pids[role]))
 
     watcher = threading.Thread(target=watch)
@@ -176,6 +180,7 @@ def rates(gatherer: Gatherer) -> dict[str, Any]:
         "gathers": len(each),
         "gb": round(gatherer.whole[-1]["bytes"] / 1e9, 3),
         "gb_per_s": {"in_all": round(size / seconds / 1e9, 3), "first": each[0], "median": float(np.median(each))},
+        "least_gb_per_s": min(each),
         "streams_resumed": sum(it["resumed"] for it in gatherer.whole),
     }
 
@@ -208,6 +213,7 @@ def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str,
 @click.option("--regrid-every", type=click.IntRange(1), default=4)
 @click.option("--work", type=click.FloatRange(1), default=1.0, help="Saltmarsh's. At 1 it is bound by memory.")
 @click.option("--streams", type=click.IntRange(1), help="By default the client chooses.")
+@click.option("--budget", type=click.FloatRange(0.001, 1), help="At 1, the gather is as fast as its path allows.")
 @click.option("--rate", type=click.FloatRange(1), default=400.0, help="The other clients' queries a second.")
 @click.option("--span", "span_s", type=click.FloatRange(0.1), default=4.0, help="The least seconds in a span.")
 @click.option("--pause", "pause_s", type=click.FloatRange(0.1), help="Seconds between spans. By default --span.")
@@ -250,7 +256,7 @@ def main(connection: Path | None, step_log: Path | None, gb: float, one_field: b
             time.sleep(max(begin - time.time(), 0))
             asyncio.run(trial.alternate(options["rounds"], end))
 
-        warm_up(connection)
+        warm_up(connection, options["budget"])
         with peak_memory(pids) as peaks:
             record = run_load(connection, load, folder / "load", cores, meanwhile)
         cpu_s = {role: cpu_seconds(pids[role]) for role in ("agent", "gateway") if role in pids}
