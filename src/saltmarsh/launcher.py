@@ -109,6 +109,7 @@ def _warm_up(options: Options) -> None:
     Grid.holding(options.patches, options.patch_size).root_of(np.zeros(1, np.int64))
     if options.steering:
         importlib.import_module("saltmarsh.steered")
+        importlib.import_module("livesteer").attach  # noqa: B018 (naming it loads the ranks' side)
 
 
 @contextmanager

@@ -117,6 +117,22 @@ class _Link:
         return [parts[0][count:], *parts[1:]] if parts else parts
 
 
+@dataclass(slots=True)
+class _Rider:
+    """Stands for an MPI request."""
+
+    comm: Communicator
+    array: np.ndarray
+    done: bool = False
+
+    def Test(self) -> bool:
+        return self.done
+
+    def Wait(self) -> None:
+        if not self.done:
+            self.comm.minimum(np.empty(0))
+
+
 def _tree(rank: int, size: int) -> tuple[list[int], list[int]]:
     """A rank's parent (none for rank 0) and children. Clearing its lowest non-zero digit gives the parent."""
     children: list[int] = []
@@ -145,6 +161,7 @@ class SocketCommunicator(Communicator):
         self._links: dict[int, _Link] = {}
         self._callers: dict[int, socket.socket] = {}  # ranks that are ahead of this one, and have dialled already
         self._calls = 0
+        self._riders: list[_Rider] = []
         self._parent, self._children = _tree(rank, self.size)
 
     def exchange(self, sends: Mapping[int, Buffer], sources: Iterable[int]) -> dict[int, np.ndarray]:
@@ -152,7 +169,21 @@ class SocketCommunicator(Communicator):
         return self._swap(sends, list(sources))
 
     def minimum(self, array: np.ndarray) -> None:
-        self._reduce(array, np.minimum)
+        if not self._riders or array.dtype != np.float64:
+            return self._reduce(array, np.minimum)
+        riders, self._riders = self._riders, []
+        arrays = [array, *[rider.array for rider in riders]]
+        joined = np.concatenate(arrays, axis=None)
+        self._reduce(joined, np.minimum)
+        for each in arrays:
+            each[...], joined = joined[: each.size].reshape(each.shape), joined[each.size :]
+        for rider in riders:
+            rider.done = True
+
+    def start_minimum(self, array: np.ndarray) -> _Rider:
+        """Have some float64s ride in the next `minimum`. Until then, waiting for them is collective."""
+        self._riders.append(_Rider(self, array))
+        return self._riders[-1]
 
     def sum(self, array: np.ndarray) -> None:
         self._reduce(array, np.add)
