@@ -123,7 +123,7 @@ class Voter:
         start = getattr(self._comm, "start_minimum", None)
         if not self._calls_left:
             step_s = self._costs.budget.step_s
-            steps = max(int(self._drift_steps), int(PERIOD_S / step_s)) if step_s else 0
+            steps = max(int(self._drift_steps), int(self._costs.budget.length_s / step_s)) if step_s else 0
             self._calls = self._calls_left = 1 + min(steps, 2 * self._calls, 10_000)  # early steps may mislead
             if start:
                 self._request = start(self.cast(0.0, step))
