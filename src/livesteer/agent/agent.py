@@ -54,7 +54,7 @@ class Agent:
         self._roster: tree.Roster | None = None
         self._vitals: tree.Vitals | None = None
         self._objects: list[bytes] = []
-        self._reported = 0
+        self._reported = self._armed = 0
         self._wanted: int | None = None
         self._placed: tuple[int, bytes] = (0, b"")
         self._ballots, self._moved_at, self._stall = 0, 0.0, ""
@@ -125,14 +125,19 @@ class Agent:
         self.meter.charge(mailbox.UPKEEP_S if self._reported == reported else mailbox.REPORTS_S)
 
     def _arm(self) -> None:
-        """Ask the rank that is furthest behind to ring. Look again afterwards, in case it has just moved on."""
+        """Ask a rank that is furthest behind to ring. Look again afterwards, in case it has just moved on.
+
+        The one that was last before is likely to be last again, and then a frame costs only one wake.
+        """
         readers = self.frames.readers
         while True:
             events = [reader.ints[control.EVENTS] for reader in readers]
-            last = readers[events.index(least := min(events))]
-            self._box.ints[mailbox.ARMED] = last.rank
+            least = min(events)
+            if self._armed >= len(events) or events[self._armed] != least:
+                self._armed = events.index(least)
+            self._box.ints[mailbox.ARMED] = readers[self._armed].rank
             full_fence()
-            if last.ints[control.EVENTS] == least:
+            if readers[self._armed].ints[control.EVENTS] == least:
                 return
 
     def _report(self, needs_proof: bool = False) -> None:
