@@ -100,6 +100,14 @@ def rest(milliseconds: str) -> None:
     meter._REST_S_MAX = meter._SPARE_REST_S_MAX = float(milliseconds) / 1e3
 
 
+def batched(milliseconds: str) -> None:
+    """An agent always has its questions held for this long, whatever its credit."""
+    from livesteer.agent.meter import Meter
+
+    terms = Meter.terms
+    Meter.terms = lambda self, readers: (0.0, float(milliseconds) / 1e3, terms(self, readers)[2])
+
+
 def price(value: str) -> None:
     """No trials: an agent's time is charged at this price."""
     from livesteer.model.audit import Price
@@ -143,7 +151,7 @@ def polite() -> None:
     from livesteer.agent.answers import Answerer
 
     answer = Answerer.answer
-    Answerer.answer = lambda self, ask: (answer(self, ask), os.sched_yield())
+    Answerer.answer = lambda self, ask: (answer(self, ask), os.sched_yield())[0]
 
 
 if variants := os.environ.get("LIVESTEER_VARIANT"):

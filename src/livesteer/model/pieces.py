@@ -116,10 +116,6 @@ class _Index:
         self.part = np.repeat(np.arange(len(tables)), [len(rows) for rows in owned])[order]
         self.row = np.concatenate([np.empty(0, np.int64), *owned])[order]
 
-    @cached_property
-    def cover(self) -> int:
-        return cover.of_positions(self.spec, self.positions)
-
 
 class PointsPieces:
     """Rows are numbered in order of id, and ghosts are left out. `pieces[field]` is a whole column."""
@@ -138,7 +134,7 @@ class PointsPieces:
 
     @property
     def count(self) -> int:
-        return len(self._index.ids) if self.parts else 0
+        return sum([len(it.ghost) - int(np.count_nonzero(it.ghost)) for it in self._tables])
 
     @property
     def ids(self) -> np.ndarray:
@@ -153,7 +149,9 @@ class PointsPieces:
         return np.array([part.rank for part in self.parts], np.int64)[self._index.part]
 
     def cover(self) -> int:
-        return self._index.cover if self.parts else 0
+        """Like `count`, this is wanted after every change, queries or not, so it does without the index."""
+        owned = [table.positions[~table.ghost] for table in self._tables]
+        return cover.of_positions(self.spec, np.concatenate(owned)) if owned else 0
 
     def select(self, region: Region | None = None, ids: Any = None) -> np.ndarray:
         """The numbers of the rows that are in the region and have one of the ids."""
