@@ -40,7 +40,7 @@ Each layer costs a pass over the picture, so a level that saves little is sent a
 
 The first assembled up to about 100 microseconds sooner on wide windows, in noisy runs. But the more nodes share a
 window, the less each saves, so with 32 it would seldom compress at all. The second depends on the window alone, and
-was kept.
+was kept. Its third is now two thirds (`views-busy.md`).
 
 ## Moving the work off the gateway
 
