@@ -283,6 +283,21 @@ def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, ro
     assert memory.sum() == inside.sum()
 
 
+@pytest.mark.usefixtures("either_way")
+def test_a_write_does_not_fail_where_the_simulation_has_numpy_raise():
+    target = one_patch(Field(), np.zeros((1, 4, 4)))
+    with np.errstate(all="raise"):
+        assert Batch(target, "f").write([Write((-1, -1, 1, 0), False, 1.0), Write((0, 0, 1, 1), True, 2.0)]) == [0, 1]
+    assert (target.part().fields["f"] == 2).all()
+
+
+@pytest.mark.usefixtures("either_way")
+def test_a_masked_array_is_written_by_its_own_rules():
+    target = one_patch(Field(), np.ma.MaskedArray(np.zeros((1, 4, 4)), True))
+    Batch(target, "f").write([Write((0, 0, 1, 1), False, 1.0)])
+    assert (target.part().fields["f"].filled(0) == 1).all()
+
+
 def test_a_rank_never_loads_numba_but_uses_it_if_the_simulation_has():
     script = "import sys, livesteer; {}; livesteer.attach(); print(*sys.modules)"
     for before, expected in (("pass", False), ("livesteer.attach; import numba", platform.machine() == "x86_64")):

@@ -57,12 +57,13 @@ class Batch:
         if self.kernels and (pieces := self._write_compiled(writes, low, high)):
             return pieces
         most = max(_PAIRS_MAX // max(len(self._layout.row), 1), 1)
-        return [pieces for first in range(0, len(writes), most) for pieces in self._write(writes[first : first + most])]
+        with np.errstate(all="ignore"):  # whatever the simulation has set, which the kernels never heed
+            return [count for at in range(0, len(writes), most) for count in self._write(writes[at : at + most])]
 
     def _write_compiled(self, writes: Sequence[Write], low: float, high: float) -> list[int]:
         """Empty, with nothing written, if the array is not one that a kernel could keep within."""
         spec, layout, storage = self._target.spec, self._layout, self._storage
-        if not storage.flags.carray or storage.ndim != spec.dim + 1:
+        if type(storage) is not np.ndarray or not storage.flags.carray or storage.ndim != spec.dim + 1:
             return []
         numbers: list[float] = []
         for it in writes:
@@ -154,9 +155,8 @@ class _Cells:
             storage[index] = cells
 
     def _add_within_limits(self, views: list[np.ndarray], amount: np.ndarray) -> None:
-        with np.errstate(all="ignore"):
-            for view in views:
-                view[...] = added(self._field, view, amount.item())
+        for view in views:
+            view[...] = added(self._field, view, amount.item())
 
 
 def _add_freely(views: list[np.ndarray], amount: np.ndarray) -> None:

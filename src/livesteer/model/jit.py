@@ -1,4 +1,4 @@
-"""Declaring compiled kernels. Only a process that answers views imports this, and with it Numba."""
+"""Declaring compiled kernels. This loads Numba, so only a process that answers views, or has it anyway, imports it."""
 
 from __future__ import annotations
 
