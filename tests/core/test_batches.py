@@ -75,10 +75,9 @@ def replay(folder):
 @pytest.mark.parametrize("frames", [True, False])
 def test_handlers_reactions_and_outcomes_see_no_difference(tmp_path, monkeypatch, frames):
     monkeypatch.setattr("livesteer.model.budget.Budget.frame_due", lambda self, news: frames)
-    one, many, results = Applier.apply_next, Applier.apply_until, []
-    for apply in (lambda it, step, *_: one(it, step), lambda it, step, *_: many(it, step, 0, {"react"})):
-        monkeypatch.setattr(Applier, "apply_next", apply)
-        monkeypatch.setattr(Applier, "apply_until", apply)
+    many, results = Applier.apply_until, []
+    for stops in ({"applied"}, {"react"}):  # every command has the first effect
+        monkeypatch.setattr(Applier, "apply_until", lambda it, step, *_, stops=stops: many(it, step, 0, stops))
         (folder := tmp_path / str(len(results))).mkdir()
         results.append(replay(folder))
     assert results[0] == results[1]

@@ -7,6 +7,7 @@ aligned bytes, so it is never seen half written.
 from __future__ import annotations
 
 import mmap
+import struct
 from typing import Any, get_args
 
 import numpy as np
@@ -36,6 +37,7 @@ LIMIT_S, RATE, FULL_S, PRICE = range(4)
 SHARES = 30  # of step time, lately: one word for each of the budget's KINDS
 
 _OUTCOME = np.dtype([("hash", "<i8"), ("step", "<i8"), ("pieces", "<i4"), ("fate", "<i4")])
+OUTCOME_ROW = struct.Struct("<6s2xqii")  # the same, for packing: a short hash is a digest's first bytes
 _SIZES = [512, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]
 _SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8]
 CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import struct
 from collections import deque
 from pathlib import Path
 
@@ -19,7 +18,6 @@ from livesteer.model.entries import ONLY_HERE, Entry, Fate
 from livesteer.wire import codec
 
 FRAMES_KEPT = 2
-_OUTCOME = struct.Struct("<6s2xqii")  # a row of `Control.outcomes`; the short hash is a digest's first bytes
 _NUMBERS = {fate: number for number, fate in enumerate(control.FATES)}
 
 
@@ -84,9 +82,8 @@ class FrameWriter:
 
     def record(self, entry: Entry, step: int, fate: Fate, pieces: int, error: str, only_here: bool = False) -> None:
         at, pieces = entry.index % control.OUTCOME_RING, 0 if pieces < 0 else pieces if pieces < 2**31 else 2**31 - 1
-        _OUTCOME.pack_into(
-            self._outcomes, at * _OUTCOME.size, entry.hash, step, pieces, _NUMBERS[fate] + ONLY_HERE * only_here
-        )
+        row, number = control.OUTCOME_ROW, _NUMBERS[fate] + ONLY_HERE * only_here
+        row.pack_into(self._outcomes, at * row.size, entry.hash, step, pieces, number)
         if error:
             self.control.write_error(entry.index, error)
 

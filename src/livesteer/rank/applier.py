@@ -61,16 +61,10 @@ class Applier:
             )
         return bool(self.due) and self.due[0] == step
 
-    def apply_next(self, step: int) -> tuple[str, ...]:
-        """Apply one entry, and return its effects. Collective if the command has a check."""
-        effects = self._begin(step, *self.ledger.pop())
-        self._finish_writes(step)
-        return effects
-
     def apply_until(self, step: int, last: int, reactions: Collection[str]) -> tuple[str, ...]:
-        """As `apply_next` for each entry that is due, or else up to `last`; but small writes cost far less together.
+        """Apply the entries that are due, or else those up to `last`, and return their effects.
 
-        It stops after a command that has a check, or an effect with a reaction.
+        It stops after a command that has a check, which is collective, or an effect with a reaction.
         """
         effects: dict[str, None] = {}
         ledger, stop = self.ledger, False
