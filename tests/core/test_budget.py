@@ -154,8 +154,8 @@ def frame_gaps_s(step_s: float, upkeep: float, frame_s: float, queries: float, s
 
 @pytest.mark.parametrize("seed", range(3))
 def test_frames_that_are_short_of_credit_come_evenly_enough_to_stay_fresh(seed):
-    """The income buys one in about 80 ms."""
-    gaps_s = frame_gaps_s(0.005, upkeep=0.025, frame_s=0.08 * 0.3 * BUDGET, queries=0, seed=seed)
+    """The income buys one in about 87 ms."""
+    gaps_s = frame_gaps_s(0.005, upkeep=0.025, frame_s=1.3e-3, queries=0, seed=seed)
     assert sum(gaps_s) / len(gaps_s) > 0.07 and max(gaps_s) < 0.1
 
 
