@@ -26,5 +26,10 @@ The last two rows were far worse at e931819. Changes since then had already cure
 Under MPI, with drifting ranks and five own commands a second, steering added 1.3 to 1.5% to the step before and 0.4 to 0.7%
 after, in three pairs (`python -m tests.examples.measure drifting-own 4 1 --spin --side 256 --steps 800`).
 
-Left as it was: a command with a check still takes a blocking reduction, and so does every such batch on a communicator
-with no `start_minimum`. Nothing was measured on separate machines.
+A wrong guess was that a started reduction ends by itself. With four MPICH ranks, a checkpoint on rank 0 hung while the others
+polled for its file, since MPI makes progress only inside its calls. The wait there is now a second at most, and the checkpoint
+names what it has not heard. A communicator whose `Wait` does the reduction mismatched its collectives in the same case, so
+one must now say that it `overlaps`.
+
+Left as it was: a command with a check still takes a blocking reduction, and so does every such batch on any other
+communicator. Nothing was measured on separate machines.

@@ -11,6 +11,7 @@ from livesteer.wire import codec
 from tests.races.support import outcome, restart_ranks, steer
 from tests.races.test_objects import Gauged
 from tests.simulator.checks import history
+from tests.simulator.ranks import Comm, Request
 
 
 async def poke(run, fails_on=2):
@@ -63,6 +64,15 @@ def test_one_rank_may_take_a_checkpoint_without_the_others(boot):
     done = steer(world.user("ann").ready(), "gauges", "poke", fails_on=2)
     world.run(0.2)
     assert (done.step, done.index) in world.job.ranks[0].failed
+
+
+def test_a_communicator_whose_wait_is_the_reduction_allows_that_too(boot, monkeypatch):
+    class Deferring(Comm):
+        def start_minimum(self, values):
+            return Request(partial(self.minimum, values))
+
+    monkeypatch.setattr("tests.simulator.toy.OverlappingComm", Deferring)
+    test_one_rank_may_take_a_checkpoint_without_the_others(boot)
 
 
 def test_closing_tells_of_a_handler_that_raised_behind_a_silent_agent(boot):

@@ -70,6 +70,7 @@ class Comm:
 class OverlappingComm(Comm):
     """Like MPI, it can start a reduction and finish it later."""
 
+    overlaps = True
     start_minimum = Comm._start_minimum
 
 

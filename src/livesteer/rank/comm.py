@@ -10,7 +10,10 @@ from livesteer.model.errors import UsageError
 
 
 class Communicator(Protocol):
-    """One may also offer `start_minimum(values)`, returning a request with MPI's `Test` and `Wait`."""
+    """One may also offer `start_minimum(values)`, returning a request with MPI's `Test` and `Wait`.
+
+    Only if its `overlaps` is true are several under way at once, or is one waited for in `checkpoint`.
+    """
 
     @property
     def rank(self) -> int: ...
@@ -36,6 +39,8 @@ class Alone:
 
 class Mpi:
     """Works on a duplicate, so that its messages never meet the solver's."""
+
+    overlaps = True
 
     def __init__(self, comm: Any) -> None:
         from mpi4py import MPI

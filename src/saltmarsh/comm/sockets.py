@@ -146,6 +146,8 @@ def _tree(rank: int, size: int) -> tuple[list[int], list[int]]:
 class SocketCommunicator(Communicator):
     """The communicator interface on TCP. With no arguments it is a world of one rank, and opens nothing."""
 
+    overlaps = True  # for Livesteer. A rider's wait is collective, and so are Saltmarsh's checkpoints
+
     def __init__(
         self,
         rank: int = 0,
