@@ -8,6 +8,9 @@ import numpy as np
 
 from livesteer.model.errors import UsageError
 
+# A request holds its array, which MPI goes on writing to even if steering is dropped. One that has ended is false.
+_unfinished: list[Any] = []
+
 
 class Communicator(Protocol):
     """One may also offer `start_minimum(values)`, returning a request with MPI's `Test` and `Wait`.
@@ -53,7 +56,9 @@ class Mpi:
         self._comm.Allreduce(self._in_place, values, self._min)
 
     def start_minimum(self, values: np.ndarray) -> Any:
-        return self._comm.Iallreduce(self._in_place, values, self._min)
+        request = self._comm.Iallreduce(self._in_place, values, self._min)
+        _unfinished[:] = [*filter(None, _unfinished), request]
+        return request
 
     def broadcast(self, data: bytes | None, root: int) -> bytes:
         size = np.array([len(data or b"")])
