@@ -30,7 +30,8 @@ A wrong guess was that a started reduction ends by itself. With four MPICH ranks
 polled for its file, since MPI makes progress only inside its calls. The wait there is now a second at most, and the checkpoint
 names what it has not heard. A communicator whose `Wait` does the reduction mismatched its collectives in the same case, so
 one must now say that it `overlaps`. And when an exception dropped steering with a reduction under way, MPI wrote into the
-freed array, so its adapter now keeps unfinished requests for the life of the process.
+freed array, so its adapter now keeps such arrays for the life of the process. Keeping the request alone failed: mpi4py's
+doesn't hold its array.
 
 Left as it was: a command with a check still takes a blocking reduction, and so does every such batch on any other
 communicator. Nothing was measured on separate machines.

@@ -8,8 +8,8 @@ import numpy as np
 
 from livesteer.model.errors import UsageError
 
-# A request holds its array, which MPI goes on writing to even if steering is dropped. One that has ended is false.
-_unfinished: list[Any] = []
+# MPI writes to a request's array even if steering has been dropped. A request that has ended is false.
+_unfinished: list[tuple[Any, np.ndarray]] = []
 
 
 class Communicator(Protocol):
@@ -57,7 +57,7 @@ class Mpi:
 
     def start_minimum(self, values: np.ndarray) -> Any:
         request = self._comm.Iallreduce(self._in_place, values, self._min)
-        _unfinished[:] = [*filter(None, _unfinished), request]
+        _unfinished[:] = [*[it for it in _unfinished if it[0]], (request, values)]
         return request
 
     def broadcast(self, data: bytes | None, root: int) -> bytes:
