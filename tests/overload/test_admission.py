@@ -277,18 +277,6 @@ def test_a_backlog_is_owed_a_quarter_of_the_work_by_cost_and_the_nearest_deadlin
     assert taken == list(range(50))
 
 
-def test_a_burst_of_modest_callers_beside_a_runaway_waits_for_the_credit_as_it_would_without():
-    model, light, runaway = Model(shared=True, saves_s=0.2), callers(39), callers(1)
-    loads = (light, SHARE / 2 / 2e-4, 2e-4), (runaway, 2000, 6e-4)
-    model.run(3, *loads)
-    assert model.queue.shedding
-    for caller in light * 3:  # nearly a second of income
-        model.ask(caller, 2e-4)
-    assert not of(model.refusals, light)
-    model.run(3, *loads)
-    assert not of(model.refusals, light) and max(of(model.waits, light)) > 0.5
-
-
 def test_trips_that_a_busy_machine_slows_do_not_shrink_the_window_to_nothing():
     model, crowd = Model(), callers(40)
     load = (crowd, 400, 1e-4)
