@@ -52,8 +52,8 @@ the rows for 400 are from before the exception for busy nodes.
 | 4,000 a second, e931819 | 1,616, 381, 1,284 | 853, 0, 0 | 2,145, 8,689, 10,566 |
 | With the three changes | 306, 815, 110 | 0, 0, 0 | 0, 8,072, 5,797 |
 
-The refusals follow a node's return, when all that waited is asked at once. They are not cured: other runs at 400 a second
-had 106 to 965, with the changes in place. `faults targets --peak --rate 4000 --budget 1 --seed 712` had no violation and no
+The refusals follow a node's return, when all that waited is asked at once. [A later design](recovery.md) deals with them. Other
+runs at 400 a second had 106 to 965, with these three changes in place. `faults targets --peak --rate 4000 --budget 1 --seed 712` had no violation and no
 partial reply, and 4,774 refusals after five of its six faults of agents.
 
 One cut station gave 25 stale replies, which were skipped frames as above. Nothing failed behind a station that could not send.

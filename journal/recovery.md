@@ -1,0 +1,87 @@
+# Recovering under load
+
+All runs had 9 cores of a busy 32-core EPYC. "Before" is the gateway, station, tree and client of c5bbe94, beside the same
+agents and ranks as "after".
+
+## When a lost agent returns
+
+At 4,000 queries a second, an agent that was away for 1.5 s leaves about 2,000 waiting. A trace of each gateway's sweeps, and
+the times of the clients' replies, showed why new queries then suffered too.
+
+| Cause | Change |
+|---|---|
+| Second tries went before the queue, which grew and could look like a flood | They wait in a backlog of their own. It gets the slack, or a quarter of the work if there is none |
+| A gateway that had never been saturated had the widest window. Three of them sent 90 ms of work at once, and frames were gone before their turn | Slack means about 5 ms in flight, and a quarter of the window free |
+| A client's first overdue query moved all its others, so about 2,000 were answered twice | Only overdue ones are repeated: about 550 |
+| Second tries that had lost a frame pinned the next, and none shared an equal query's answer | A frame lost in a failover pins nothing. Equal queries share |
+
+`python -m experiments.returns SEED 4000 agent:down agent:freeze agent:down station:freeze`, seeds 101 to 103, in turn:
+
+| In ms | Before | After |
+|---|---|---|
+| p99 of new queries in the second after an agent's return, nine faults | 313 to 589 | 29 to 79 |
+| The longest wait of any query, from the return | 363 to 657 | 371 to 625 |
+| p99 of new queries after a frozen station's failover, three faults | 159 to 240 | 28 to 48 |
+| The longest wait behind that station | 817 to 876 | 781 to 848 |
+
+The backlog drains no sooner: it is still work that must be done beside the load. In `faults targets --peak --rate 4000
+--budget 1 --seed 472686`, run once on each side, the longest wait from a return went from 1,445 to 1,372 ms. That after a
+station's kill went from 814 to 50, and after its freeze from 999 to 850. Neither run refused a query.
+
+Above half of the capacity, putting new queries first lengthens the longest wait, which first come, first served would keep
+least. We accept that: the backlog's queries are late either way.
+
+Two first tries failed. With the backlog free to fill the window, the p99 of new queries was still 116 to 230 ms. And a backlog
+that had to leave half of all the credit that can be saved, 5 s of it on a busy machine, waited until its deadlines.
+
+## Refusals on busy cores
+
+One campaign refused 3% of a light load. Four `storm` trials of 100 faults at once on 9 cores refused up to a fifth, with
+seconds of credit unspent. The window is the measured capacity times 10 ms and two of the quickest trips. Where scheduling
+slows every trip, the rate measured is only the window over the trip, so each sample shrank the next, down to 0.2 ms: one
+query. The window is now 5 ms at least.
+
+| Refused of about 65,000 | Seeds from 652378 | From 700100 | From 700200 |
+|---|---|---|---|
+| Without the floor | 10,823 | 4,599 | 7,717 |
+| With it | 1,825 | 3 | 1,276 |
+
+The first column was tuned on, and its two sides also differ in the backlog's reserve. In the others, "without" is "before".
+Most of what is left is at a lone gateway. In the one case that we traced it had just restarted, and met all that was resent
+with no view timed.
+
+## Long waits behind a deaf or cut station
+
+The records of the 2.0 and 2.8 s waits are gone, and 48 faults of stations, two thirds of them beside busy loops, gave 1.4 s at
+most before the changes below, apart from slow drains. With no process held up, the simulator never passed 1 s. Holding
+processes up at random for up to 0.25 s showed the first two of these. The third was read from the code. Each has a test.
+
+| Cause | Change |
+|---|---|
+| Each hold-up of a parent restarted its clock of silence, so that it might never notice | Only the time lost is left out |
+| Each hold-up of a child, at the end of the silence, added 0.4 s | It adds as much as was lost, up to 0.4 s |
+| A deaf station's roster, saying that it heard no node, counted as a sign of life. It was expected for another 0.7 s | A child with no ranks in reach is not expected |
+
+Of about 150 such faults, 20 held a query for over 1.3 s before, and 5 after. The longest went from 1.9 to 1.6 s. That these
+caused the campaign's waits is inferred, not shown.
+
+Starved nodes also lost six frames running, and replies then named a healthy node as missing. A quick query is now tried for
+half of its timeout, from the backlog.
+
+## What lost
+
+**Never refusing a query that was let in** makes every refusal instant. In the model of `tests/overload/test_admission.py`,
+with `_cut` emptied, a tenfold flood's first three seconds then had a median wait of 0.8 s and a p99 of 2.1 s, against 0.03
+and 0.25 s. So the cut stays, and those that it takes are refused after up to 0.2 s, or longer during a trial's rest.
+
+**Letting modest callers wait 2 s for credit in a flood** (63ca786) was meant for the 39 beside a runaway. Traces showed that
+the runaway, which must leave a reserve, gets little once it is refused. The 39 lose queries when they alone ask for about the
+whole income: with no runaway, in one run, 40 clients got 88 of 106 a second.
+
+| 100 a second beside a runaway, on shared cores | The short wait | 2 s |
+|---|---|---|
+| Refused or stale in `bench turns --load runaway`, six seeds | 22, 5, 0, 3, 0, 3% | 19, 5, 0, 0, 0, 37% |
+| Served a second in `experiments.admission shared`, with 1,950 patches | 58, 59, 37 | 64, 59, 42 |
+| The p99 of refusals there, ms | 0.6, 35, 0.7 | 302, 395, 881 |
+
+In the first row the short wait is "before", and agents became cheaper after the third seed.
