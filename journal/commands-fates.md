@@ -23,15 +23,18 @@ usual confirmation is no later. One that doesn't saves outcomes only up to the f
 
 The last two rows were far worse at e931819. Changes since then had already cured most of that.
 
-Under MPI, with drifting ranks and five own commands a second, steering added 1.3 to 1.5% to the step before and 0.4 to 0.7%
-after, in three pairs (`python -m tests.examples.measure drifting-own 4 1 --spin --side 256 --steps 800`).
+## Under MPI it lost
 
-A wrong guess was that a started reduction ends by itself. With four MPICH ranks, a checkpoint on rank 0 hung while the others
-polled for its file, since MPI makes progress only inside its calls. The wait there is now a second at most, and the checkpoint
-names what it has not heard. A communicator whose `Wait` does the reduction mismatched its collectives in the same case, so
-one must now say that it `overlaps`. And when an exception dropped steering with a reduction under way, MPI wrote into the
-freed array, so its adapter now keeps such arrays for the life of the process. Keeping the request alone failed: mpi4py's
-doesn't hold its array.
+With drifting ranks and five own commands a second, steering added 1.3 to 1.5% to the step with the blocking reduction, and 0.4
+to 0.7% with the started one, in three pairs (`python -m tests.examples.measure drifting-own 4 1 --spin --side 256 --steps 800`).
 
-Left as it was: a command with a check still takes a blocking reduction, and so does every such batch on any other
-communicator. Nothing was measured on separate machines.
+But we had guessed that a started reduction ends by itself. With four MPICH ranks, a checkpoint on rank 0 hung while the others
+polled for its file, since MPI makes progress only inside its calls. Waiting a second at most (efbfb22) cured the hang. A resume
+from such a checkpoint could then call a failed command applied, with only a note of doubt. A point of step time isn't worth
+that, so MPI blocks as before. Only a communicator that says it `overlaps` gets the new way, as Saltmarsh's sockets do, and
+those are where reductions are slow.
+
+The review also found that when an exception dropped steering with a reduction under way, MPI wrote into the freed array. Its
+adapter now keeps such arrays. Keeping the request alone failed: mpi4py's doesn't hold its array.
+
+A command with a check still takes a blocking reduction.

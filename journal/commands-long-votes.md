@@ -6,7 +6,7 @@ uncoupled ranks whose steps take 30 to 300 ms. Three seeds each:
 | Commands | Median wait, s | Worst | Added to the step |
 |---|---|---|---|
 | The simulation's own, at c5bbe94 | 18 to 19 | 29 to 31 | 5.1 to 6.8% |
-| The same, with fates shared in the background (`commands-fates.md`) | 6 to 11 | 12 to 21 | 0.3 to 1.5% |
+| The same, with fates shared in the background, which MPI lacks (`commands-fates.md`) | 6 to 11 | 12 to 21 | 0.3 to 1.5% |
 | Stock, before and after | 6 to 11 | 12 to 21 | 0.3 to 1.5% |
 | Either, with no `start_minimum`, before and after | 11 | 19 | **5.0 to 6.7%** |
 

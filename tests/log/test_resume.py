@@ -75,11 +75,3 @@ async def test_what_closing_applied_after_the_last_checkpoint_moves_to_the_next_
     await export(log, tmp_path / "copy")
     assert read_script(tmp_path / "copy").steps == [50, 51, 51]
     assert await log.begin_attempt("c", await checkpoint(log, 60, [50, 51, 51]), []) == 4
-
-
-async def test_a_checkpoint_that_never_heard_from_every_handler_says_so(log):
-    await fill(log, 2)
-    progress = replace(await checkpoint(log, 7, [7, 7]), uncompared=[2])
-    await log.begin_attempt("again", progress, [])
-    sure, unsure = await log.outcomes(0, 2)
-    assert sure == Outcome(1, 7) and unsure.step == 7 and "may have raised" in unsure.error

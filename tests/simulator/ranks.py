@@ -67,11 +67,16 @@ class Comm:
         return collective.given
 
 
-class OverlappingComm(Comm):
+class StartingComm(Comm):
     """Like MPI, it can start a reduction and finish it later."""
 
-    overlaps = True
     start_minimum = Comm._start_minimum
+
+
+class OverlappingComm(StartingComm):
+    """Like Saltmarsh's sockets, it can have several under way."""
+
+    overlaps = True
 
 
 class Request:

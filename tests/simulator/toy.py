@@ -15,7 +15,7 @@ import numpy as np
 import livesteer
 from livesteer.model.errors import UsageError
 from tests.simulator.loop import Process
-from tests.simulator.ranks import Collective, Comm, OverlappingComm
+from tests.simulator.ranks import Collective, Comm, OverlappingComm, StartingComm
 
 if TYPE_CHECKING:
     from tests.simulator.world import World
@@ -116,7 +116,7 @@ class Toy:
         world, shape = job.world, job.world.shape
         self.job, self.rank, self.shape, self.phase = job, rank, shape, "opening"
         self.process: Process = world.new_process(f"rank{rank}", job.nodes[rank])
-        kind = OverlappingComm if shape.overlaps else Comm
+        kind = (StartingComm if shape.like_mpi else OverlappingComm) if shape.overlaps else Comm
         self.comm = kind(self.process, rank, len(job.nodes), job.collectives, shape.collective_s)
         self.steering: Any = None
         self.step = job.resume.step if job.resume else -1

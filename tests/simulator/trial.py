@@ -52,6 +52,7 @@ def random_shape(random: Random) -> Shape:
         delay_s=pick((1e-4, 1e-3, 8e-3)),
         splitting=pick((0.0, 0.1, 0.5)),
         log_s=pick((2e-4, 3e-3, 0.015)),
+        like_mpi=(nodes + round(step_s * 100)) % 2 == 1,  # not drawn, so that a seed keeps its load and faults
     )
 
 

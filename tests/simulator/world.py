@@ -49,6 +49,7 @@ class Shape:
     lends: bool = True
     reduces: bool = True  # False for a solver that never calls `agree`
     overlaps: bool = True  # whether the communicator has `start_minimum`
+    like_mpi: bool = False  # and if so, whether only votes may use it
     shared_cores: bool = False
     cpu_s: float = 2e-6  # between two readings of a CPU clock
     collective_s: float = 5e-5

@@ -81,8 +81,7 @@ async def _check_steps(history: History, progress: Progress) -> list[Outcome]:
         raise _contradiction(f"neither says at which steps commands {saved + 1} to {progress.index} applied")
     fates: dict[int, Fate] = dict.fromkeys(progress.rejected, "rejected")
     fates.update(dict.fromkeys(progress.failed, "failed"))
-    doubts = dict.fromkeys(progress.uncompared, "its handler may have raised on a rank that the checkpoint didn't hear")
-    return [Outcome(index, steps[index], fates.get(index, "applied"), error=doubts.get(index, "")) for index in lacking]
+    return [Outcome(index, steps[index], fates.get(index, "applied")) for index in lacking]
 
 
 async def _last_at_same_step(history: History, progress: Progress) -> int:

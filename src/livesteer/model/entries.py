@@ -81,7 +81,6 @@ class Progress(Struct, frozen=True):
     values: dict[str, dict[str, Any]] = {}  # of parameters objects, by key
     rejected: list[int] = []  # those of the recent entries whose checks failed
     failed: list[int] = []  # those whose handlers raised
-    uncompared: list[int] = []  # those whose handlers may have, on a rank that didn't report in time
     format: int = 1
 
 

@@ -43,8 +43,6 @@ class Alone:
 class Mpi:
     """Works on a duplicate, so that its messages never meet the solver's."""
 
-    overlaps = True
-
     def __init__(self, comm: Any) -> None:
         from mpi4py import MPI
 

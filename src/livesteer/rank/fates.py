@@ -4,24 +4,22 @@ It takes a reduction for each batch with one of the simulation's own commands. T
 since a rank may take a checkpoint before then, alone. So it is started at once, and where the communicator allows,
 it is finished only when it can hold nobody up, or a checkpoint needs it.
 
-MPI moves a reduction on only inside its own calls, and the other ranks may be outside them, waiting for that very
-checkpoint. So its wait is bounded, and it then says which entries it has not heard of.
+Under MPI it blocks. MPI moves a reduction on only inside its own calls, and the other ranks may be outside them,
+waiting for that very checkpoint.
 """
 
 from __future__ import annotations
 
 from collections import deque
 from collections.abc import Iterator
-from time import monotonic, sleep
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from livesteer.model.entries import Fate
-from livesteer.rank.comm import Communicator, Mpi
+from livesteer.rank.comm import Communicator
 
 _WORST_FIRST: tuple[Fate, ...] = ("failed", "applied", "deleted")
-_PATIENCE_S = 1.0
 
 
 class _Comparison(NamedTuple):
@@ -50,19 +48,6 @@ class Fates:
             self._comm.minimum(worst)
         self.under_way.append(_Comparison(own, worst, self._start and self._start(worst)))
         return not self._start
-
-    def can_wait_alone(self) -> bool:
-        """Whether all that is under way will end, whatever the other ranks do next."""
-        deadline = monotonic() + _PATIENCE_S
-        while isinstance(self._comm, Mpi) and not all(it.request.Test() for it in self.under_way):
-            if monotonic() > deadline:
-                return False
-            sleep(1e-4)
-        return True
-
-    def unsettled(self) -> dict[int, Fate]:
-        """The fates here, by index."""
-        return {index: fate for it in self.under_way for index, fate in it.own}
 
     def settled(self, needed: int) -> Iterator[tuple[int, Fate, Fate]]:
         """Each index, with its fate here and its worst anywhere. It waits for those up to `needed`, and no others."""

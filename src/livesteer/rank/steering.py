@@ -248,8 +248,7 @@ class Steering:
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
         ledger, applier = self._ledger, self._applier
-        applier.settle_fates(ledger.applied if applier.fates.can_wait_alone() else 0)
-        own = applier.fates.unsettled()
+        applier.settle_fates(ledger.applied)
         values = {it.key: it.values for it in self._objects.values() if isinstance(it, Parameters)}
         recent = [(outcome.index, outcome.step or 0) for outcome in applier.recent]
         rejected = [outcome.index for outcome in applier.recent if outcome.status == "rejected"]
@@ -264,8 +263,7 @@ class Steering:
                 self._incarnations,
                 values,
                 rejected=rejected,
-                failed=[it.index for it in applier.recent if own.get(it.index, it.status) == "failed"],
-                uncompared=[index for index, fate in own.items() if fate != "failed"],
+                failed=[outcome.index for outcome in applier.recent if outcome.status == "failed"],
             )
         )
 
