@@ -1,6 +1,6 @@
 # What a gather adds to the step
 
-**A 20 GB gather can pass 2 GB/s, but not within 5%.** One cause is gone. The other is priced only roughly.
+These are the first measurements, and the reserves that came of them. `bulk-lean.md` has what 20 GB needed besides.
 
 Figures are from otherwise idle 32-core AMD EPYC virtual machines, a fresh one for each series: 4 nodes of 4 ranks, with a
 spare core for each agent. Intervals are 95%.
@@ -19,7 +19,7 @@ rank would have reused the pinned buffer, and had to allocate another. Nothing w
 | Option | |
 |---|---|
 | A fourth buffer for good | One more copy of each field, for runs that never gather |
-| Keep one frame fewer during a pin | No allocation at all. But with one silent node, queries use the older frame. Not built |
+| Keep one frame fewer during a pin | No allocation at all. But with one silent node, queries use the older frame. Built later, for long steps |
 | The agent allocates after the pin | It has under two steps, and allocating took from 0.06 to 2.4 s a GB. Not built |
 | **The agent allocates before the pin** | The third step then read -7 to +9% in eight runs of nine, and 23% in one |
 
