@@ -1,6 +1,7 @@
 """Links and the codec, fed whole, split and damaged bytes."""
 
 import asyncio
+import socket
 
 import numpy as np
 import pytest
@@ -66,6 +67,52 @@ def test_partials_that_are_set_apart_arrive_in_their_places():
 
     expected = [tree.Parts([tree.Part(1, b"", partials)]), tree.Parts([])]
     assert uvloop.run(run()) == (3, sum(len(link.frame(it)) for it in expected), expected)
+
+
+def to_a_slow_reader(send):
+    """The bytes that come from `send(link)`, of which none are read until it has returned."""
+
+    async def run():
+        near, far = socket.socketpair()
+        near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        loop, received = asyncio.get_running_loop(), bytearray()
+        end = link.Link(codec.decoder(), print, lambda _: None, accepted=True)
+        await loop.create_connection(lambda: end, sock=near)
+        await send(end)
+        end.close(flush=True)
+        with far:
+            far.setblocking(False)
+            while data := await loop.sock_recv(far, 3001):
+                received += data
+        return received
+
+    return uvloop.run(run())
+
+
+def test_partials_that_are_set_apart_outlast_their_sender_on_a_slow_link():
+    rng, expected = np.random.default_rng(0), []
+
+    async def send(end):
+        for count in (3, 0, 1, 700, 2):  # 700 makes more pieces than one system call takes
+            sizes = rng.integers(3000, 9000, count)
+            arrays = [np.frombuffer(codec.encode(rng.bytes(size)), np.uint8).copy() for size in sizes]
+            expected.append(link.frame(list(map(Raw, arrays))))
+            apart = []
+            end.send([link.set_apart(Raw(it), apart) for it in arrays], apart)
+            await asyncio.sleep(0)
+
+    assert to_a_slow_reader(send) == b"".join(expected)
+
+
+def test_partials_that_are_set_apart_count_towards_the_unsent_limit():
+    async def send(end):
+        partial = Raw(codec.encode(bytes(link.UNSENT_BYTES_MAX // 8)))
+        for _ in range(20):
+            apart = []
+            end.send(link.set_apart(partial, apart), apart)
+        assert end.sent_messages <= 9 and end.transport.is_closing()
+
+    to_a_slow_reader(send)
 
 
 def test_an_oversized_message_is_refused_on_its_length():
