@@ -8,7 +8,8 @@ and frames 7%. The aim was to halve the whole.
 
 `python -m experiments.views.busy`, on a 32-core EPYC virtual machine at a load of 10 to 40. Runs in turn differed by more
 than the change did, and one pair of three had the new code slower. So old and new ran at once, on the same cores.
-Microseconds a query, by run, less what the agent takes with no queries:
+Microseconds a query, by run, less what the agent takes with no queries. "After" includes the tracing of maxima, which is
+not kept (see below):
 
 | Options | Before | After |
 |---|---|---|
@@ -17,7 +18,7 @@ Microseconds a query, by run, less what the agent takes with no queries:
 | `rate=1000 rest_ms=20 ranks=32 patches=4000 work=1 placement=scattered` | 116, 125 | 89, 102 |
 | Percent of a core with no queries, on shared cores | 1.56, 1.58, 1.60 | 1.36, 1.35, 1.34 |
 
-**The aim was missed: a query costs 15 to 23% less.** With warm caches the Python around a kernel takes 2 to 3 microseconds,
+**The aim was missed: a query cost 15 to 23% less.** With warm caches the Python around a kernel takes 2 to 3 microseconds,
 and a whole maximum 10. In a running agent they take three to five times that, because each batch starts cold, and no
 line of Python stands out. Fewer batches are what is left to gain. Resting 24 ms between them, not 12, took 85, 89 and 94
 down to 72, 74 and 78. In two runs with the cores to itself it raised the p99 to 29 and 36 ms, from about 21.
@@ -29,11 +30,21 @@ down to 72, 74 and 78. In two runs with the cores to itself it raised the p99 to
   (`python -m experiments.views.sending`). Links between machines keep the system's choice.
 - **Windows and lines** first write each cell's address in its value's place, and one pass then fetches them. Levels get
   their own layers sooner, for 9% fewer bytes and 20 microseconds more in the client.
-- **Maxima** of plain arithmetic are derived in the kernel, from steps that are traced once: 147 microseconds against 203,
-  cold and alone. Unlike the compiled scan of `views-maximum.md`, this needs no compiler and agrees with NumPy to the bit.
-  Sums keep the old way, so that their rounding can't depend on which way a node took.
 - **Wakes.** The agent waits for the rank that was last before. A frame wakes it once, not 1.3 times; with 32 ranks, about
   2.5 times, not 5.
+
+## Maxima derived in the kernel
+
+Commit e2632a5 called a field's function once, on stand-ins that noted its arithmetic, and a kernel then repeated those
+steps. A maximum took 147 microseconds against 203, cold and alone. But a trace sees one call, and not with arrays. A function
+that read a changing global kept its first value, so its maximum disagreed with its window. One that asked
+`isinstance(u, np.ndarray)` took the wrong branch, and one that raised on overflow no longer did
+(`tests/views/test_derived.py`). Trial values can't rule these out, and a check of the bytecode would be a second
+interpreter. So the commit was reverted.
+
+With the table's first options, and two runs at once on six cores, a query took 111, 97 and 91 microseconds with tracing, and 120,
+105 and 96 without. The guess from the profile had been 3%, not 5 to 8%. In three more pairs, the code from before all these changes
+took 108, 124 and 100, and the code without tracing 90, 104 and 85: **15 to 17% less**.
 
 ## What did not pay
 

@@ -30,8 +30,8 @@ passes read the 3 likeliest patches, then 16, then all that can still win. Those
 - The compiled scan is 1.6 times quicker than the NumPy one, and I had guessed that they would tie. It lost anyway.
   It took 0.25 s to compile, which is 8 s of an agent's 3%, on every node at once. It would also limit derived
   fields to what Numba can compile, and could differ from NumPy in the last bit. Beside a factor of 30 from bounds,
-  1.6 was not worth that. A code with no bounds and many sums of derived fields would gain from it. Maxima now trace
-  simple functions instead (`views-busy.md`).
+  1.6 was not worth that. A code with no bounds and many sums of derived fields would gain from it. Tracing simple
+  functions in its place gave wrong answers (`views-busy.md`).
 
 ## Details that matter
 

@@ -11,7 +11,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec
-from livesteer.views.common import load_kernels
+from livesteer.views import reductions
 from livesteer.views.window import unpack
 from tests.views.meshes import Mesh, ask, on_nodes
 from tests.views.test_mesh_views import same_samples, window_points
@@ -122,12 +122,12 @@ def test_a_sum_that_overflows_says_so():
 
 def test_a_maximum_reads_only_patches_that_could_win(monkeypatch):
     spec, [part] = plain(128, 4, 1)
-    read, sift = [], load_kernels().sift
-    monkeypatch.setattr(load_kernels(), "sift", lambda *args: read.append(sift(*args)))
+    read, measure = [], reductions._Scan._measure
+    monkeypatch.setattr(reductions._Scan, "_measure", lambda scan, chosen: read.extend(chosen) or measure(scan, chosen))
     for values, position in [(part.fields["level"], [127.5, 127.5]), (part.fields["level"] * 0, [0.5, 0.5])]:
         bounded = replace(part, fields={"level": values}, bounds={"level": (None, values.max((1, 2)))})
         assert ask(on_nodes(spec, [bounded], 1), "max", field="level")["position"] == position
-    assert 2 <= sum(read) <= 6
+    assert len(read) <= 6
 
 
 def test_a_table_outlives_its_step_but_summaries_do_not():

@@ -23,7 +23,6 @@ _TYPES = {
     "Ints": types.int64[::1],
     "Floats": types.float64[::1],
     "IntTable": types.int64[:, ::1],
-    "IntTables": types.int64[:, :, ::1],
     "FloatTable": types.float64[:, ::1],
     "Box": types.UniTuple(types.float64, 6),
     "Cells": types.UniTuple(types.int64, 6),
@@ -35,15 +34,13 @@ Key = tuple[int, ...]
 Ints = np.ndarray
 Floats = np.ndarray
 IntTable = np.ndarray
-IntTables = np.ndarray
 FloatTable = np.ndarray
 
 
 def _fingerprint() -> str:
     """Numba notices changes only in a function's own file, and kernels take in code and constants from others."""
     here = Path(__file__)
-    views = here.parent.with_name("views")
-    paths = [here, here.with_name("table_kernel.py"), views / "formula.py", *sorted(views.glob("kernels/*.py"))]
+    paths = [here, here.with_name("table_kernel.py"), *sorted(here.parent.parent.glob("views/kernels/*.py"))]
     sources = [path.read_bytes() for path in paths]
     constants = [
         item for module in (cover, grid, region, table) for item in vars(module).items() if type(item[1]) is int

@@ -3,7 +3,7 @@
 Selected cells are copied out in chunks, derived by the simulation's own NumPy function if need be, and summarised
 patch by patch. Summaries of whole patches are kept for the step's other queries, and for later steps while a static
 field and the layout stay the same. A maximum reads only the patches that could still win, going by those summaries
-and the solver's bounds. If its field has a formula, one kernel does that reading and deriving.
+and the solver's bounds.
 
 Where levels are nested, the patch that covers a coarse cell may be on another node. So a first round collects the
 boxes of the finer levels, and a second leaves out the cells whose centres they cover.
@@ -25,13 +25,12 @@ from livesteer.model.stacks import read_field
 from livesteer.model.table import HI, LEVEL, LO, SIZE
 from livesteer.model.view import Again, Plan
 from livesteer.views.common import FIELD, QUERY_S, REGION, edges_of, load_kernels, plan_region
-from livesteer.views.formula import formula_of
 from livesteer.views.tally import Extreme, Tally, Total
 
 CHUNK_CELLS = 1 << 15  # stays in a core's cache, with a derived field's temporaries
 JOB_CELLS_MAX = 1 << 18  # larger patches are read in slabs
 COVERING_BOXES_MAX = 50_000
-_BATCHES = np.array([3, 16, 1 << 62])  # how many of the most promising patches each pass of a maximum reads
+_BATCHES = (3, 16, 1 << 62)  # how many of the most promising patches each pass of a maximum reads
 _SEARCH_S, _SCAN_S = 1e-4, 2e-3  # for all of a node's cells: with the solver's bounds, and reading every one
 
 _BOX = 7  # numbers in a covering box: its low and high corners in finest cells, and its level
@@ -41,7 +40,7 @@ _NO_BOXES = np.empty((0, _BOX), np.int64)
 class _Scan:
     """One query's pass over a node's cells. `sign` is 1 for a maximum, -1 for a minimum and 0 for a sum."""
 
-    __slots__ = ("_field", "_formula", "_masks", "_memo", "_pieces", "_region", "_sign", "area", "outcome", "state")
+    __slots__ = ("_field", "_masks", "_memo", "_pieces", "_region", "_sign", "area", "state")
 
     def __init__(self, pieces: MeshPieces, args: dict[str, Any], sign: int) -> None:
         self._pieces, self._field, self._sign = pieces, args["field"], sign
@@ -49,29 +48,25 @@ class _Scan:
         boxes = np.frombuffer(covering, np.int64).reshape(-1, _BOX).copy() if covering else _NO_BOXES
         self._masks = (pieces.grid.axes, edges_of(args), boxes)
         self._region = (tuple(args["box"]), tuple(args["reach"]))
-        key = self._field, sign
-        if key not in pieces.memo:
-            pieces.memo[key] = _first_memo(pieces, *key), _bind_formula(pieces, self._field) if sign else None
-        self._memo, self._formula = pieces.memo[key]
+        memo = pieces.memo.get((self._field, sign))
+        if memo is None:
+            memo = pieces.memo[self._field, sign] = _first_memo(pieces, self._field, sign)
+        self._memo = memo
 
-    def run(self, floor: float, batches: np.ndarray) -> float:
+    def run(self, floor: float, batches: tuple[int, ...]) -> float:
         """Read what matters of the patches that may reach a floor. An infinite one is chosen here, and returned."""
         compiled, table = load_kernels(), self._pieces.table
         most = JOB_CELLS_MAX if table.cells_max > JOB_CELLS_MAX else 0
         jobs, found, floor, self.area = compiled.survey(
             table.patches, table.groups, *self._masks, *self._region, self._memo, floor, most
         )
-        state = self.state = (table.patches, jobs, found)
-        if self._formula:
-            compiled.sift(*state, self._memo, *self._formula, batches, self._sign, *self._masks)
-        else:
-            for most in batches.tolist():
-                chosen = compiled.shortlist(*state, most)
-                if not len(chosen):
-                    break
-                while len(chosen):
-                    chosen = chosen[self._measure(chosen) :]
-        self.outcome = compiled.outcome(*state)
+        self.state = (table.patches, jobs, found)
+        for most in batches:
+            chosen = compiled.shortlist(table.patches, jobs, found, most)
+            if not len(chosen):
+                break
+            while len(chosen):
+                chosen = chosen[self._measure(chosen) :]
         return floor
 
     def _measure(self, chosen: np.ndarray) -> int:
@@ -83,15 +78,6 @@ class _Scan:
 
         values = read_field(pieces.spec, self._field, read)
         return compiled.measure(patches, jobs, found, self._memo, chosen, values, self._sign, *self._masks)
-
-
-def _bind_formula(pieces: MeshPieces, field: str) -> tuple[np.ndarray, np.ndarray] | None:
-    """The address tables and steps for `sift`. Large patches would gain nothing, and need too much memory."""
-    formula = formula_of(pieces.spec, field) if pieces.table.cells_max <= CHUNK_CELLS else None
-    if formula is None:
-        return None
-    wheres = list(map(pieces.addresses, formula.stored))
-    return (np.array(wheres), formula.steps) if len({where.shape for where in wheres}) == 1 else None
 
 
 def _first_memo(pieces: MeshPieces, field: str, sign: int) -> np.ndarray:
@@ -129,8 +115,8 @@ class _OverCells(Tally):
             return None, 0
         scan = _Scan(pieces, args, self.sign)
         body = self.body(scan, pieces)
-        _, _, bad, first_bad = scan.outcome
-        partial = [body, bad, list(first_bad) if bad else None, finer] if body or bad or finer else None
+        bad, *first_bad = load_kernels().first_bad(*scan.state)
+        partial = [body, bad, first_bad if bad else None, finer] if body or bad or finer else None
         return partial, scan.area if pieces.grid.areas_fit else 0
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
@@ -195,9 +181,10 @@ class Max(Extreme, _OverCells):
 
     def body(self, scan: _Scan, pieces: MeshPieces) -> Any:
         floor = scan.run(math.inf, _BATCHES)
-        if scan.outcome[0] < floor:  # so a patch that was left out may still win
-            scan.run(scan.outcome[0], _BATCHES[1:])
-        value, place, _, _ = scan.outcome
+        value, *place = load_kernels().best(*scan.state)
+        if value < floor:  # so a patch that was left out may still win
+            scan.run(value, _BATCHES[1:])
+            value, *place = load_kernels().best(*scan.state)
         return [-value, *place] if value > -math.inf else None
 
 

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.grid import SPACING
-from livesteer.model.jit import Box, Cells, Floats, FloatTable, Ints, IntTable, allocating, helper, kernel, subroutine
+from livesteer.model.jit import Box, Cells, Floats, FloatTable, Ints, IntTable, allocating, helper, kernel
 from livesteer.model.table import LEVEL, LO, PART, ROW, STRIDE
 from livesteer.views.kernels.access import load, meets, members, origin, value_at, within
 from livesteer.views.kernels.selection import (
@@ -125,8 +125,8 @@ def _leader(patches: IntTable, jobs: IntTable, found: FloatTable) -> int:
     return leader
 
 
-@allocating
-def next_jobs(patches: IntTable, jobs: IntTable, found: FloatTable, most: int) -> Ints:
+@kernel
+def shortlist(patches: IntTable, jobs: IntTable, found: FloatTable, most: int) -> Ints:
     """The jobs to read next: all that must be, and the `most` likeliest to win."""
     leader, ranking = _leader(patches, jobs, found), most < len(jobs)
     chosen, likely = np.empty(len(jobs), np.int64), np.empty(most + 1 if ranking else 0, np.int64)
@@ -149,11 +149,6 @@ def next_jobs(patches: IntTable, jobs: IntTable, found: FloatTable, most: int) -
     return chosen[: count + ranked]
 
 
-@kernel
-def shortlist(patches: IntTable, jobs: IntTable, found: FloatTable, most: int) -> Ints:
-    return next_jobs(patches, jobs, found, most)
-
-
 @helper
 def _read_run(kind: int, address: int, stride: int, values: Floats, start: int, count: int) -> None:
     out = values[start : start + count]
@@ -165,22 +160,6 @@ def _read_run(kind: int, address: int, stride: int, values: Floats, start: int, 
             out[n] = value_at(kind, address + n * stride)
 
 
-@subroutine
-def read_job(patches: IntTable, where: IntTable, job: Ints, values: Floats, at: int) -> int:
-    """Copy a job's cells into `values`, and return where they end."""
-    slot, base, kind = origin(patches, where, job[PATCH])
-    along, between, planes = where[slot, STRIDE], where[slot, STRIDE + 1], where[slot, STRIDE + 2]
-    base += job[FIRST] * along + job[FIRST + 1] * between
-    width, rows = job[END] - job[FIRST], job[END + 1] - job[FIRST + 1]
-    if between == width * along:
-        width, rows = width * rows, 1
-    for k in range(job[FIRST + 2], job[END + 2]):
-        for j in range(rows):
-            _read_run(kind, base + k * planes + j * between, along, values, at, width)
-            at += width
-    return at
-
-
 @kernel
 def read_jobs(patches: IntTable, where: IntTable, jobs: IntTable, chosen: Ints, chunk_cells: int) -> Floats:
     """The first jobs' cells, end to end: as many jobs as it takes to fill a chunk."""
@@ -189,7 +168,16 @@ def read_jobs(patches: IntTable, where: IntTable, jobs: IntTable, chosen: Ints, 
         count, cells = count + 1, cells + cells_in(jobs[chosen[count]])
     values, at = np.empty(cells, np.float64), 0
     for job in chosen[:count]:
-        at = read_job(patches, where, jobs[job], values, at)
+        slot, base, kind = origin(patches, where, jobs[job, PATCH])
+        along, between, planes = where[slot, STRIDE], where[slot, STRIDE + 1], where[slot, STRIDE + 2]
+        base += jobs[job, FIRST] * along + jobs[job, FIRST + 1] * between
+        width, rows = jobs[job, END] - jobs[job, FIRST], jobs[job, END + 1] - jobs[job, FIRST + 1]
+        if between == width * along:
+            width, rows = width * rows, 1
+        for k in range(jobs[job, FIRST + 2], jobs[job, END + 2]):
+            for j in range(rows):
+                _read_run(kind, base + k * planes + j * between, along, values, at, width)
+                at += width
     return values
 
 
@@ -243,21 +231,6 @@ def _summarise(values: Floats, keep: Ints, sign: int, summary: Floats) -> None:
     summary[VALUE], summary[AT], summary[COUNT], summary[BAD], summary[BAD_AT] = best, at, count, bad, bad_at
 
 
-@allocating
-def measure_job(
-    patches: IntTable, job: Ints, summary: Floats, memo: FloatTable, cells: Floats, sign: int, masks: Any
-) -> None:
-    """Summarise a job from its cells, and remember that if it is a whole patch."""
-    if job[FLAGS] & (CLIPPED | COVERED) or not _summarise_plain(cells, sign, summary):
-        keep = np.empty(len(cells), np.int64)
-        mask(patches, job, masks[0], masks[1], masks[2], keep)
-        _summarise(cells, keep, sign, summary)
-    if job[FLAGS] & WHOLE:
-        for column in range(_COLUMNS):
-            memo[column, job[PATCH]] = summary[column]
-        memo[_CEILING, job[PATCH]] = summary[VALUE] if sign and not summary[BAD] else math.inf
-
-
 @kernel
 def measure(
     patches: IntTable,
@@ -271,19 +244,37 @@ def measure(
     edges: FloatTable,
     boxes: IntTable,
 ) -> int:
-    """Summarise the first chosen jobs from their cells. Returns how many."""
-    at = count = 0
+    """Summarise the first chosen jobs from their cells, and remember those that are whole patches. Returns how many."""
+    keep, at, count = np.empty(0, np.int64), 0, 0
     while at < len(values):
         job, count = chosen[count], count + 1
         cells = values[at : at + cells_in(jobs[job])]
         at += len(cells)
-        measure_job(patches, jobs[job], found[job], memo, cells, sign, (axes, edges, boxes))
+        if jobs[job, FLAGS] & (CLIPPED | COVERED) or not _summarise_plain(cells, sign, found[job]):
+            if len(keep) < len(cells):
+                keep = np.empty(len(cells), np.int64)
+            mask(patches, jobs[job], axes, edges, boxes, keep)
+            _summarise(cells, keep, sign, found[job])
+        if jobs[job, FLAGS] & WHOLE:
+            for column in range(_COLUMNS):
+                memo[column, jobs[job, PATCH]] = found[job, column]
+            memo[_CEILING, jobs[job, PATCH]] = found[job, VALUE] if sign and not found[job, BAD] else math.inf
     return count
 
 
 @kernel
-def outcome(patches: IntTable, jobs: IntTable, found: FloatTable) -> Any:
-    """The greatest value, or minus infinity, and its place. Then how many cells are not finite, and the first."""
+def best(patches: IntTable, jobs: IntTable, found: FloatTable) -> Any:
+    """The greatest value, which is minus infinity if there is none, and its place."""
+    leader = _leader(patches, jobs, found)
+    if leader < 0:
+        return -math.inf, 0, 0, 0, 0
+    z, y, x, level = _place(patches, jobs, leader, found[leader, AT])
+    return found[leader, VALUE], z, y, x, level
+
+
+@kernel
+def first_bad(patches: IntTable, jobs: IntTable, found: FloatTable) -> Any:
+    """How many cells are not finite, and the least of their places."""
     bad, first = 0, (0, 0, 0, 0)
     for job in range(len(jobs)):
         if found[job, BAD]:
@@ -291,10 +282,7 @@ def outcome(patches: IntTable, jobs: IntTable, found: FloatTable) -> Any:
             if not bad or place < first:
                 first = place
             bad += int(found[job, BAD])
-    leader = _leader(patches, jobs, found)
-    if leader < 0:
-        return -math.inf, (0, 0, 0, 0), bad, first
-    return found[leader, VALUE], _place(patches, jobs, leader, found[leader, AT]), bad, first
+    return bad, first[0], first[1], first[2], first[3]
 
 
 @helper
