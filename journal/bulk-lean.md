@@ -45,3 +45,7 @@ machine B 4 ± 12. Together that is 9 ± 4, so the guess went from 15 to 12.5 fo
 
 The budget sets the pace, and it is below what one gateway carries. With `--gb 6 --budget 1`, in turn, one gateway gave 3.3, 3.4
 and 3.6 GB/s, and three gave 3.0, 3.3 and 3.3, trials' rests included.
+
+There the client's process is the limit. In `python -m experiments.bulk_clients`, through three gateways, one process read 3.0 to
+3.8 GB/s with 6 or 12 streams. Two read 5.0 and 5.6 in all, after 1.5 in a first round that included allocating reserves.
+We did not find what in the process limits it.
