@@ -50,6 +50,10 @@ The first column was tuned on, and its two sides also differ in the backlog's re
 Most of what is left is at a lone gateway. In the one case that we traced it had just restarted, and met all that was resent
 with no view timed.
 
+**The budget can still refuse this load.** On these cores queries earned about 0.03 of a core, which is about what 400 a second
+cost. Later, with three clusters on the same cores, one run refused 14,618 of 80,000, and in reruns the credit stood near 0.
+Nine single faults then cost 1,482 and 2,066 failed queries at c5bbe94, and 1,638 and 1,856 with these changes.
+
 ## Long waits behind a deaf or cut station
 
 The records of the 2.0 and 2.8 s waits are gone, and 48 faults of stations, two thirds of them beside busy loops, gave 1.4 s at
@@ -63,7 +67,12 @@ processes up at random for up to 0.25 s showed the first two of these. The third
 | A deaf station's roster, saying that it heard no node, counted as a sign of life. It was expected for another 0.7 s | A child with no ranks in reach is not expected |
 
 Of about 150 such faults, 20 held a query for over 1.3 s before, and 5 after. The longest went from 1.9 to 1.6 s. That these
-caused the campaign's waits is inferred, not shown.
+caused the wait behind the deaf station is inferred, not shown.
+
+**The commands' wait is not cured.** With three clusters on 9 cores, four cuts of a station held commands for 2.2 to 2.6 s, two
+before these changes and two after. In the three that we looked into, acks were prompt and steps went on, but the ranks applied
+nothing for about 2 s, and then caught up slowly. One pause ended before the cut did, and one began after entries had been
+applied during it. We suspect a debt of the commands' account after a relay, and have not checked that.
 
 Starved nodes also lost six frames running, and replies then named a healthy node as missing. A quick query is now tried for
 half of its timeout, from the backlog.
