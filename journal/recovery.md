@@ -69,10 +69,10 @@ processes up at random for up to 0.25 s showed the first two of these. The third
 Of about 150 such faults, 20 held a query for over 1.3 s before, and 5 after. The longest went from 1.9 to 1.6 s. That these
 caused the wait behind the deaf station is inferred, not shown.
 
-**The commands' wait is not cured.** With three clusters on 9 cores, four cuts of a station held commands for 2.2 to 2.6 s, two
+**The commands' wait had another cause.** With three clusters on 9 cores, four cuts of a station held commands for 2.2 to 2.6 s, two
 before these changes and two after. In the three that we looked into, acks were prompt and steps went on, but the ranks applied
 nothing for about 2 s, and then caught up slowly. One pause ended before the cut did, and one began after entries had been
-applied during it. We suspect a debt of the commands' account after a relay, and have not checked that.
+applied during it. The simulator does the same when relays empty the commands' account, and `relay.md` has the cure.
 
 Starved nodes also lost six frames running, and replies then named a healthy node as missing. A quick query is now tried for
 half of its timeout, from the backlog.

@@ -80,3 +80,17 @@ simulator:
 My first guess was to charge the true time. But the relay's cost is then taken for the cost of the commands, and they starve. The
 last rule needs no account: the least time that any rank waited in the ballot is what a collective costs, and all ranks know it.
 It counts a broadcast as one collective; over MPI it is two, the length and then the bytes.
+
+## Then it starved the commands
+
+Behind a cut station on busy cores, ranks applied nothing for 2 s (`recovery.md`). Relays had since been charged to the commands'
+account, and 0.4 of the budget is more than that account earns at short steps. So while its credit is low, they now get a quarter
+of its income. `python -m experiments.relay.share`, with 36 commands a second that take 0.4 ms each; simulated, one seed:
+
+| A collective, ms | Median and worst wait before, s | After |
+|---|---|---|
+| 0.3 | 1.23, 2.10 | 0.26, 1.35 |
+| 1 | 1.22, 1.93 | 0.09, 0.78 |
+| 3 | 1.25, 1.86 | 0.16, 0.78 |
+
+The 0.78 s is the time to notice the silence. The nine lighter cases did not change.

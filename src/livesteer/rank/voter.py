@@ -24,7 +24,7 @@ _VALUE, _FIRST, _LAST, _DECLARED, _BLOCKED, _COSTS = range(6)
 _OWN = _COSTS + Costs.WIDTH
 _VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
 _HABITS = 1 << 16
-_RELAY_SHARE = 0.4  # of the budget
+_RELAY_SHARE, _RELAY_SHORT_SHARE = 0.4, 0.25  # of the budget, and of the commands' income while their credit is low
 # A ballot of the library's own is given more steps while any rank is blocked for over this share of the budget.
 _BLOCKED_SHARE, _DRIFT_STEPS_MAX = 0.5, 64.0
 
@@ -107,7 +107,8 @@ class Voter:
 
     def _relay(self) -> None:
         costs, budget = self._costs, self._costs.budget
-        if (budget.now_s - self._relayed_s) * budget.budget * _RELAY_SHARE >= costs.collective_s:
+        share = _RELAY_SHORT_SHARE * budget.commands.income if budget.commands.lack else _RELAY_SHARE * budget.budget
+        if (budget.now_s - self._relayed_s) * share >= costs.collective_s:
             started, self._relayed_s = thread_time(), budget.now_s
             self.ballot.relay()
             # A rank's time in it may be mostly a wait for others, which under MPI is CPU time too.
