@@ -82,3 +82,12 @@ def test_handlers_reactions_and_outcomes_see_no_difference(tmp_path, monkeypatch
         results.append(replay(folder))
     assert results[0] == results[1]
     assert len(set(results[0][0])) > 2 * STEPS + 5
+
+
+def test_a_solver_may_count_its_steps_in_floats(tmp_path, monkeypatch):
+    apply, outcomes = livesteer.Steering.apply, []
+    for kind in (int, float):
+        monkeypatch.setattr(livesteer.Steering, "apply", lambda it, step, kind=kind: apply(it, kind(step)))
+        (folder := tmp_path / kind.__name__).mkdir()
+        outcomes.append(replay(folder)[2])
+    assert outcomes[0] == outcomes[1]

@@ -83,7 +83,7 @@ class FrameWriter:
     def record(self, entry: Entry, step: int, fate: Fate, pieces: int, error: str, only_here: bool = False) -> None:
         at, pieces = entry.index % control.OUTCOME_RING, 0 if pieces < 0 else pieces if pieces < 2**31 else 2**31 - 1
         row, number = control.OUTCOME_ROW, _NUMBERS[fate] + ONLY_HERE * only_here
-        row.pack_into(self._outcomes, at * row.size, entry.hash, step, pieces, number)
+        row.pack_into(self._outcomes, at * row.size, entry.hash, int(step), pieces, number)
         if error:
             self.control.write_error(entry.index, error)
 
