@@ -28,6 +28,10 @@ lost 0.1 s after a step's end fills reserves after all. With one of two agents f
 a timeout of 1 s lacked the live node too, and the next ones did not. Short steps keep reserves, since more queries would span
 a step's end; the threshold of 0.4 s is reasoned, not measured.
 
+Ranks also end a long step at different times. Until the slowest has, the gateway asks about a frame that the quickest has written
+over, and six tries take only about 0.1 s. So a query that has used them up on one frame waits for the next, for up to half of its
+timeout. The price is that a rank which can keep no frames is named as missing that much later.
+
 ## Savings
 
 Without the wait for reserves, the gather went at 3.3 GB/s, though the budget's income paid for 2. An account saves over

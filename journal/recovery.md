@@ -34,6 +34,14 @@ least. We accept that: the backlog's queries are late either way.
 Two first tries failed. With the backlog free to fill the window, the p99 of new queries was still 116 to 230 ms. And a backlog
 that had to leave half of all the credit that can be saved, 5 s of it on a busy machine, waited until its deadlines.
 
+**The share alone let admitted queries time out.** In `tests/overload/test_backlog.py` a flood meets 2,500 that waited with a
+timeout of 1.4 s. Going before the queue, 2,130 were answered, and from the backlog 623. Not charging the share for those that had
+timed out still gave 623: the nearest deadline was then always too near for a trip. Now one that has used half of its timeout
+goes before the queue again, which gives 2,130.
+
+**Sharing undid pins.** A second try that needed a pin joined the next equal query, which had none, and so on while others
+kept asking. In `tests/races/test_second_tries.py` the longest wait was 0.67 s. With no such joining it is 0.32 s.
+
 ## Refusals on busy cores
 
 One campaign refused 3% of a light load. Four `storm` trials of 100 faults at once on 9 cores refused up to a fifth, with

@@ -20,8 +20,8 @@ from tests.simulator.world import World
 class Load:
     """Distinct probes from a few clients, in an open loop."""
 
-    def __init__(self, world: World, rate: float) -> None:
-        self.world, self.rate = world, rate
+    def __init__(self, world: World, rate: float, timeout_s: float = 5) -> None:
+        self.world, self.rate, self.timeout_s = world, rate, timeout_s
         self.waits: list[float] = []
         self.errors: list[SteeringError] = []
         self._users, self._random = [world.user(f"user{number}").ready() for number in range(4)], Random(1)
@@ -35,7 +35,7 @@ class Load:
     async def _ask(self, row) -> None:
         began = asyncio.get_running_loop().time()
         try:
-            await row.probe("level", at=(self._random.uniform(0, PATCHES), 0.5), timeout=5)
+            await row.probe("level", at=(self._random.uniform(0, PATCHES), 0.5), timeout=self.timeout_s)
             self.waits.append(self.world.now - began)
         except SteeringError as error:
             self.errors.append(error)

@@ -1,12 +1,14 @@
 """Queries that waited for a node which was out of reach, and must now be asked again.
 
 There can be thousands at once. They are late already, so they get what new queries leave, and make no flood of those.
-When nothing is left they get a fixed share, since they were let in and must be answered.
+When nothing is left they get a fixed share, since they were let in and must be answered. That share could be too
+slow for their deadlines, so one that has used half of its timeout goes before new queries after all.
 """
 
 from __future__ import annotations
 
 import heapq
+from collections.abc import Iterator
 from itertools import count
 
 from livesteer.gateway.flight import Flight
@@ -40,3 +42,10 @@ class Backlog:
         if self._owed_s > 0:
             self._owed_s -= flight.cost_s
         return flight
+
+    def take_pressed(self, now: float) -> Iterator[Flight]:
+        """Those that can wait no longer. Any that have timed out are dropped."""
+        while self._heap and (not (flight := self._heap[0][2]).waiters or flight.is_pressed(now)):
+            heapq.heappop(self._heap)
+            if flight.waiters:
+                yield flight

@@ -43,6 +43,7 @@ class Flight:
     attempt: int = 0
     epoch: int = 0
     tries: int = 0
+    frames: int = 0  # that it has tried
     rounds: int = 0
     absent: int = 0  # the ranks that an earlier round went ahead without
     pin: bool = False
@@ -52,6 +53,10 @@ class Flight:
     cost_s: float = 0.0  # of this round
     slot_s: float = 0.0  # the size of its place in the window, while it has one
     held_bytes: int = 0  # of the parts that it keeps while it is stranded
+
+    def is_pressed(self, now: float) -> bool:
+        """Whether any of its queries has used half of its timeout."""
+        return any(it.deadline - now <= it.query.timeout_s / 2 for it in self.waiters)
 
 
 def fail(waiters: list[Waiter], error: Exception, counters: Counter[str]) -> None:

@@ -79,6 +79,7 @@ class Flights:
         picture = self._picture
         assert picture.mark
         flight.plan, flight.rounds, flight.absent, flight.tries = flight.first_plan, 0, 0, flight.tries + 1
+        flight.frames += flight.mark != picture.mark
         flight.attempt, flight.mark, flight.epoch = picture.attempt, picture.mark, picture.epoch
         flight.held_up = False
         self.open[flight] = None
@@ -92,7 +93,12 @@ class Flights:
         self._close_to_others(flight)
 
     def rejoin(self, flight: Flight) -> bool:
-        """Whether all who wait for a second try can share the answer of an equal query instead."""
+        """Whether all who wait for a second try can share the answer of an equal query instead.
+
+        Not if that one lacks the pin which this has been found to need: it would lose its frame too, and so on.
+        """
+        if flight.pin and not self._joinable.get(flight.key, flight).pin:
+            return False
         flight.waiters = [waiter for waiter in flight.waiters if not self.share(flight.key, waiter)]
         if not flight.waiters:
             self.land(flight)
@@ -201,14 +207,18 @@ class Flights:
                 self._retry(flight)
         elif flight.epoch != picture.epoch or (tally.lost and flight.tries < _TRIES_MAX) or tally.expires_at < now:
             self._retry(flight)
-        elif picture.given_up(now) and not (tally.lost and flight.mark != picture.mark and self._persists(flight, now)):
+        elif picture.given_up(now) and not (tally.lost and self._persists(flight, now)):
             self._finish_in_part(flight, flight.waiters)
         elif tally.lost and flight.mark != picture.mark:  # a failover or a busy machine uses tries up
             self._retry(flight)
 
     def _persists(self, flight: Flight, now: float) -> bool:
-        """A quick query that loses frames has only been unlucky, so it is tried for half of its timeout."""
-        return self._is_quick(flight) and all(it.deadline - now > it.query.timeout_s / 2 for it in flight.waiters)
+        """Whether it waits for a later frame, for up to half of its timeout, though its tries are used up.
+
+        One that is quick, or has lost only one frame, has been unlucky.
+        """
+        unlucky = self._is_quick(flight) or flight.frames == 1
+        return unlucky and not flight.is_pressed(now) and not self._picture.ends_with(flight.mark)
 
     def _finish(self, flight: Flight, tally: Tally) -> None:
         try:

@@ -138,7 +138,7 @@ class Pace:
     def occupy(self, flight: Flight) -> None:
         """Give a flight its place. A slow view leaves room for others, unless they would only add to its debt."""
         now = flight.launched_at = self._clock()
-        if flight.tries <= 1 and not flight.rounds:  # second tries go before the queue
+        if flight.tries <= 1 and not flight.rounds:  # second tries don't move the queue
             self._moved_at = now
         self._idle_s += max(now - max(self._idle_at, self.resume_at), 0.0)
         self._idle_at = math.inf

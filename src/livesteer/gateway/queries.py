@@ -144,8 +144,9 @@ class Queries:
                     self._next_round_at = now + min(self._nodes * _ROUND_S_PER_NODE, _ROUND_S_MAX)
 
     def _wanted(self, now: float) -> Iterator[Flight]:
-        """The flights that may go, in order. A second try must leave its caller's reserve, as the first did."""
-        queue, flights = self._queue, self._flights
+        """The flights that may go, in order. A second try that passes the queue must leave its caller's reserve."""
+        queue, flights, backlog = self._queue, self._flights, self._flights.backlog
+        flights.ready.extend(backlog.take_pressed(now))
         for _ in range(len(flights.ready)):
             if (flight := flights.ready.popleft()) not in flights.open:
                 continue
@@ -153,7 +154,6 @@ class Queries:
                 flights.ready.append(flight)
             else:
                 yield flight
-        backlog = flights.backlog
         while True:
             if not backlog.is_owed and len(flights.open) < FLIGHTS_MAX and (queued := queue.take()):
                 if self._still_wanted(queued, now):

@@ -1,0 +1,68 @@
+"""Queries that lost their frame, or waited for a lost node, and are asked again."""
+
+from __future__ import annotations
+
+import pytest
+
+from livesteer.agent.answers import Answerer
+from tests.races.support import answered
+from tests.simulator.seams import watch
+
+
+def losing(world, when):
+    """A patch by which agent1 finds a frame overwritten, for the questions that `when` picks."""
+
+    def lose(answerer, _):
+        if answerer is world.roles["agent1"].answerer and when(asks[-1]):
+            part = answerer._parts[-1]
+            part.ranks, part.partials, part.area, part.lost = b"", [], 0, True
+
+    asks = []
+    return watch(Answerer, "answer", before=lambda _, ask: asks.append(ask), after=lose)
+
+
+def timed(world):
+    """A user whose view the gateway knows to be quick."""
+    user = world.user("ann").ready()
+    for _ in range(3):
+        answered(world, user.ask())
+        world.run(1)
+    return user
+
+
+def test_a_query_that_needs_a_pin_gets_one_though_others_keep_asking_the_same(boot):
+    world = boot(step_s=0.02, delay_s=0.015)
+    user = timed(world)
+    with losing(world, lambda ask: not ask.pin):
+        asked = []
+        for _ in range(600):
+            asked.append(user.ask(timeout_s=2))
+            world.run(0.005)
+        world.run(2)
+    assert all(it.reply and it.reply.complete for it in asked)
+    assert max(it.finished - it.began for it in asked) < 0.5
+
+
+@pytest.mark.parametrize("view", ["census", "sum"])  # one that has been timed, and one that has not
+def test_a_query_waits_for_a_slow_rank_when_a_quick_one_has_written_over_the_last_step(boot, view):
+    """As in a lean spell, if ranks end a long step at different times."""
+    world = boot(step_s=1.0, unevenness=0.0)
+    user, picture = timed(world), world.roles["gateway0"].picture
+    world.run(2)
+    before = picture.mark
+    world.until(lambda: picture.mark != before, "no frame is published")
+    gone = picture.mark
+    world.run(0.5)
+    with losing(world, lambda ask: ask.serial == gone.serial):
+        reply = answered(world, user.ask(view)).reply
+    assert reply.complete and reply.step > gone.step
+
+
+def test_a_query_waits_for_no_later_step_once_the_run_has_ended(boot):
+    world = boot()
+    user = timed(world)
+    world.job.end()
+    world.until(lambda: world.roles["gateway0"].picture.vitals.ended, "the run has not ended")
+    with losing(world, lambda ask: True):
+        asked = answered(world, user.ask())
+    assert asked.reply.missing and asked.finished - asked.began < 0.5
