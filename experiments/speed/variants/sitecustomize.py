@@ -146,6 +146,21 @@ def debt(milliseconds: str) -> None:
     Budget.commands_affordable = lambda self, batch_s: affordable(self, batch_s + float(milliseconds) / 1e3)
 
 
+def reno() -> None:
+    """Links use Reno, in place of the kernel's own congestion control."""
+    import socket
+
+    from livesteer.wire.link import Link
+
+    made = Link.connection_made
+
+    def unpaced(self, transport):
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+        made(self, transport)
+
+    Link.connection_made = unpaced
+
+
 def polite() -> None:
     """An agent offers its core after every answer, in case a rank has a message to pass on."""
     from livesteer.agent.answers import Answerer

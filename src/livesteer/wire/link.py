@@ -7,7 +7,6 @@ that is sent too large a message, bytes that don't decode, or more than its peer
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import logging
 import os
 import socket
@@ -62,14 +61,6 @@ def _fill_gaps(data: bytearray, apart: Sequence[msgspec.Raw]) -> tuple[list[Any]
     return pieces, size
 
 
-def _stop_pacing(transport: asyncio.Transport) -> None:
-    """Within one machine there is no congestion, and BBR's timers would double the CPU time of a large send."""
-    stream = transport.get_extra_info("socket")
-    with contextlib.suppress(OSError, AttributeError):  # only Linux has the option
-        if stream and stream.family != socket.AF_UNIX and stream.getsockname()[0] == stream.getpeername()[0]:
-            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-
-
 def _blank(size: int) -> memoryview:
     """Unlike a bytearray's, its pages are not touched until they are written."""
     return np.empty(size, np.uint8).data
@@ -110,7 +101,6 @@ class Link(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        _stop_pacing(self.transport)
         if not self._accepted:
             self.transport.write(MAGIC)
 
