@@ -16,7 +16,8 @@ from livesteer.model.budget import EARNING_PERIODS, KINDS, PERIOD_S
 # itself. It still shares caches and memory with them.
 SPARE_WEIGHT = 0.1
 _PAUSE_S_MAX = 30.0
-_REST_S_MAX, _SPARE_REST_S_MAX = 0.05, 0.012
+_REST_S_MAX, _SPARE_REST_S_MAX = 0.05, 0.02
+_RESTS_FROM, _RESTS_OVER = 0.7, 0.3  # of the most credit: rests grow from nothing as it falls from the first
 
 
 class Meter:
@@ -78,7 +79,7 @@ class Meter:
             return 0.0, 0.0, math.inf
         saved_s = self._saved_s(readers[0], mailbox.QUERIES_S)
         longest_s = min(_period_s(readers[0]) / 2, _REST_S_MAX if self.shared else _SPARE_REST_S_MAX)
-        rest_s = longest_s * min(max(2 * (1 - saved_s / _saves_s(readers[0])) - 0.2, 0.0), 1.0)
+        rest_s = longest_s * min(max((_RESTS_FROM - saved_s / _saves_s(readers[0])) / _RESTS_OVER, 0.0), 1.0)
         return _pause_s(readers[0], mailbox.QUERIES_S, saved_s), rest_s, saved_s
 
     def figures(self, readers: list[RankReader]) -> dict[str, float]:

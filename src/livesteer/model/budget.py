@@ -108,7 +108,7 @@ class Budget:
         self.step_s = self.period_s = self.overhead = 0.0
         self.age_s, self.length_s = 0.0, PERIOD_S  # of the present period, and the age at which it ends
         self._accounts = (self.commands, self.frames, self.bulk, self.queries)
-        for account in (self.frames, self.queries):  # the first frames and answers fault their pages in
+        for account in self._accounts:  # the first of each kind of work faults its pages in
             account.credit_s = account.bursts * _AIM * budget * burst_s(0.0)
         self._baseline = Baseline()
         self._began_s = self._recent_s = self._upkeep = 0.0
