@@ -16,6 +16,7 @@ from typing import Any
 from tests.simulator.loop import Process, Scheduler
 
 RETRANSMIT_S = 0.2
+PACKET_BYTES = 32 << 10  # on a path that has a rate
 
 
 class Network:
@@ -23,6 +24,7 @@ class Network:
         self.scheduler, self.random, self.delay_s, self.splitting = scheduler, random, delay_s, splitting
         self.cuts: list[tuple[str, str]] = []  # (from, to); "*" is any host
         self.slow: dict[str, float] = {}  # extra delay, by host
+        self.rates: dict[tuple[str, str], float] = {}  # bytes a second of each connection, by (from, to)
         self.ends: dict[End, None] = {}
         self.digest = 0  # of every byte delivered, and when
         self._listeners: dict[tuple[str, int], Listener] = {}
@@ -103,10 +105,15 @@ class End(asyncio.Transport):
         self._protocol: Any = None
         self._early: list[Callable[[], None]] = []  # what came before the process had taken the connection
         self._sending = self._lost = False
+        self._sent_at = 0.0  # when all that has been written will have left, on a path that has a rate
 
     @property
     def opened(self) -> bool:
         return bool(self._protocol and self.peer._protocol)
+
+    @property
+    def _rate(self) -> float:
+        return self.network.rates.get((self.host, self.peer.host), 0.0)
 
     def attach(self, protocol: Any) -> Any:
         self._protocol = protocol
@@ -119,12 +126,16 @@ class End(asyncio.Transport):
         data, random = bytes(data), self.network.random
         while data and not self.closed:
             size = random.randint(1, len(data)) if random.random() < self.network.splitting else len(data)
+            if self._rate:
+                size = min(size, PACKET_BYTES)
+                self._sent_at = max(self._sent_at, self.network.scheduler.now) + size / self._rate
             piece, data = data[:size], data[size:]
             self.send(lambda piece=piece: self.peer.receive(piece))
 
     def send(self, arrival: Callable[[], Any]) -> None:
         network = self.network
-        self.outbound.append((network.scheduler.now + network.delay(self.host, self.peer.host), arrival))
+        sent_at = max(self._sent_at, network.scheduler.now)
+        self.outbound.append((sent_at + network.delay(self.host, self.peer.host), arrival))
         if not self._sending:
             self._sending = True
             network.scheduler.at(self.outbound[0][0], None, self.deliver)
@@ -174,4 +185,4 @@ class End(asyncio.Transport):
         return self._lost
 
     def get_write_buffer_size(self) -> int:
-        return 0
+        return int(max(self._sent_at - self.network.scheduler.now, 0.0) * self._rate)

@@ -52,6 +52,7 @@ class Flight:
     launched_at: float = 0.0
     cost_s: float = 0.0  # of this round
     slot_s: float = 0.0  # the size of its place in the window, while it has one
+    slot_bytes: float = 0.0  # and the answer that is expected there
     held_bytes: int = 0  # of the parts that it keeps while it is stranded
 
     def is_pressed(self, now: float) -> bool:

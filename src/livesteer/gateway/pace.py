@@ -3,7 +3,7 @@
 There are two limits. The budget's is told to the gateway: an income, and the credit that is left. The other is the CPU
 of this gateway, a station or an agent, and those are not told apart: while the window is full, the cost that lands in
 a second is the capacity. The window holds just enough to keep that stage busy, so queries wait in the fair queue,
-where they can't go stale.
+where they can't go stale. A slow link would take too long over even one window, so the bytes in flight are limited too.
 """
 
 from __future__ import annotations
@@ -31,6 +31,7 @@ _LOW_S, _GAP_S = 0.4, 0.2  # as the credit falls from the first to 0, the time b
 _STUCK_S = 0.05
 _FRESH_S, _FRAME_DUE_S = 0.05, 0.5  # beyond a step: a frame's age while it is fresh, and while another is expected
 _TIMINGS = 32
+_WINDOW_BYTES_MIN, _ARRIVING_S = 4 << 20, 0.05  # answers in flight: this much, or what has lately come in this long
 
 
 class Pace:
@@ -44,6 +45,9 @@ class Pace:
         self._window_s = self._step_s = self._passing_s = 0.0
         self._credit, self._told_at = Credit(clock), -math.inf
         self._scale: dict[str, float] = {}  # measured cost over estimated, by view
+        self._sizes: dict[str, float] = {}  # of an answer in bytes, by view
+        self._byte_rates: deque[float] = deque([0.0], maxlen=_SAMPLES)  # kept through a calm, unlike the others
+        self._window_bytes = self._flying_bytes = self._landed_bytes = 0.0
         self._timed: Counter[str] = Counter()
         self._rates: deque[float] = deque(maxlen=_SAMPLES)
         self._sampled_at = self._saturated_at = self._moved_at = self._frame_at = clock()
@@ -69,6 +73,9 @@ class Pace:
             scale = self._scale.get(path, 0.0)
             self._scale[path] = scale + (cost_s / max(flight.plan.cost_s, 1e-6) - scale) / min(timed, _TIMINGS)
         self._timed[path] += 1
+        size = self._sizes.get(path, 0.0)
+        self._sizes[path] = size + (size_bytes - size) / min(timed + 1, _TIMINGS)
+        self._landed_bytes += size_bytes
         if flight.slot_s:  # or it has waited for a failover
             self._trips_s += now - flight.launched_at
             self._trips += 1
@@ -124,7 +131,7 @@ class Pace:
 
     @property
     def has_room(self) -> bool:
-        return self.flying_s < self.window_s
+        return self.flying_s < self.window_s and self._flying_bytes < self._window_bytes
 
     @property
     def is_light(self) -> bool:
@@ -149,11 +156,14 @@ class Pace:
             flight.slot_s = self.window_s / 4
         else:
             flight.slot_s = flight.cost_s if self.shared else min(flight.cost_s, self.window_s / 2)
+        flight.slot_bytes = min(self._sizes.get(flight.path, 0.0), self._window_bytes / 2)
         self.flying_s += flight.slot_s
+        self._flying_bytes += flight.slot_bytes
 
     def vacate(self, flight: Flight) -> None:
         if flight.slot_s:
             self.flying_s = max(self.flying_s - flight.slot_s, 0.0)
+            self._flying_bytes -= flight.slot_bytes
             self._landed_s += flight.cost_s
             flight.slot_s = 0.0
 
@@ -165,7 +175,10 @@ class Pace:
         self._passing_s = _PASSING_SHARED_S if self.shared else _PASSING_S
         # It takes several samples to lower the median, so a frozen station does not.
         self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self._nodes
-        wanted_s = self.capacity * ((_AHEAD_SHARED_S if self.shared else _AHEAD_S) + 2 * self._trip_s)
+        ahead_s = _AHEAD_SHARED_S if self.shared else _AHEAD_S
+        wanted_s = self.capacity * (ahead_s + 2 * self._trip_s)
+        arriving_s = max(_ARRIVING_S, ahead_s + 2 * min(self._trip_s, _AHEAD_SHARED_S))
+        self._window_bytes = max(max(self._byte_rates) * arriving_s, _WINDOW_BYTES_MIN)
         self._window_s = min(max(wanted_s, _LIGHT_S), max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
 
     def _end_sample(self, now: float) -> None:
@@ -177,10 +190,12 @@ class Pace:
             self._rates.clear()
         if rate and (self.saturated or (self._rates and rate > self.capacity)):
             self._rates.append(rate)
+        if self.saturated or self._landed_bytes / elapsed_s > max(self._byte_rates):
+            self._byte_rates.append(self._landed_bytes / elapsed_s)
         if self._trips:
             trip_s = self._trips_s / self._trips
             calm = self._idle_s > 0.99 * elapsed_s and not self._rates
             self._trip_s = min(trip_s, 0.75 * self._trip_s + 0.25 * trip_s if calm else self._trip_s)
         self._sampled_at, self._trips = now, 0
-        self._idle_s = self._landed_s = self._trips_s = 0.0
+        self._idle_s = self._landed_s = self._landed_bytes = self._trips_s = 0.0
         self.adjust()

@@ -62,6 +62,11 @@ class Fanout:
             self.asked += 1
         return tally
 
+    @property
+    def all_quiet(self) -> bool:
+        """Then the fault may well be this machine's own link, and there is no other child to keep busy."""
+        return all(child.quiet or not child.heard for child in self._children.current)
+
     def close(self, tally: Tally) -> None:
         self.open.pop(tally.ask.id, None)
 

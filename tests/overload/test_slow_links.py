@@ -1,0 +1,108 @@
+"""A flood of queries with large answers, where the limit is the gateway's link."""
+
+from __future__ import annotations
+
+from random import Random
+from typing import Any
+
+import livesteer
+from livesteer.model.errors import Overloaded, SteeringError
+from livesteer.model.view import Plan
+from tests.races.conftest import boot  # noqa: F401
+from tests.simulator.toy import Toy
+from tests.simulator.world import World
+
+PART_BYTES, STEP_S = 40_000, 0.15
+
+
+class Bulky(livesteer.View):
+    def plan(self, spec: Any, args: dict[str, Any], nodes: int) -> Plan:
+        return Plan(args)
+
+    def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
+        return bytes(PART_BYTES), 0
+
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        return b"".join(partials)
+
+
+class WithBulky(Toy):
+    def declare(self) -> None:
+        super().declare()
+        self.mesh.view("bulky", f"{__name__}:Bulky")
+
+
+class Flood:
+    def __init__(self, world: World, rate: float) -> None:
+        self.world, self.rate = world, rate
+        self.ages: list[int] = []  # of the replies, in steps
+        self.waits: list[float] = []
+        self.refusals: list[float] = []
+        self.errors: list[SteeringError] = []
+        self.unsent_bytes = 0  # the most on any connection
+        self._users, self._random = [world.user(f"user{number}").ready() for number in range(8)], Random(1)
+
+    def run(self, seconds: float) -> None:
+        for _ in range(round(seconds * self.rate)):
+            user = self._random.choice(self._users)
+            user.process.create_task(self._ask(user.run["row"]))
+            self.world.run(1 / self.rate)
+            self.unsent_bytes = max(self.unsent_bytes, *(it.get_write_buffer_size() for it in self.world.network.ends))
+
+    async def _ask(self, row) -> None:
+        world, began = self.world, self.world.now
+        try:
+            reply = await row.query("bulky", nonce=self._random.random(), timeout=5)
+            self.ages.append(world.job.step - reply.step)
+            self.waits.append(world.now - began)
+        except Overloaded:
+            self.refusals.append(world.now - began)
+        except SteeringError as error:
+            self.errors.append(error)
+
+
+def flood_over(boot, stations: int, bytes_per_s: float) -> Flood:  # noqa: F811
+    world = boot(stations=stations, nodes=2, step_s=STEP_S, move_every=1000, splitting=0, toy=WithBulky)
+    world.network.rates = {(f"station{number}", "gateway0"): bytes_per_s / stations for number in range(stations)}
+    flood = Flood(world, 50)
+    flood.run(1.0)
+    flood.rate = 3000
+    return flood
+
+
+def test_each_flood_over_a_slow_link_is_served_fresh_or_refused(boot):  # noqa: F811
+    flood = flood_over(boot, 1, 50e6)
+    for _ in range(2):
+        flood.run(1.0)
+        flood.world.run(2.5)
+    assert flood.unsent_bytes < 8e6
+    assert len(flood.ages) > 800 and max(flood.ages) <= 2
+    assert max(flood.refusals) < 0.5 and not flood.errors
+
+
+def test_a_link_that_stalls_does_not_open_the_window(boot):  # noqa: F811
+    flood = flood_over(boot, 2, 50e6)
+    for _ in range(2):
+        flood.run(0.8)
+        for station in ("station0", "station1"):
+            flood.world.scheduler.later(0.15, flood.world.cut(station, "gateway0", one_way=True))
+    flood.run(0.8)
+    flood.world.run(5)
+    assert len(flood.waits) > 500 and max(flood.waits) < 1.0
+    assert not flood.errors
+
+
+def test_a_fast_link_serves_all_of_the_same_flood(boot):  # noqa: F811
+    flood = flood_over(boot, 1, 2e9)
+    flood.run(0.5)
+    flood.world.run(0.1)
+    assert len(flood.waits) == 1550 and max(flood.waits) < 0.05
+
+
+def test_a_stall_as_the_flood_begins_does_not_open_it_either(boot):  # noqa: F811
+    flood = flood_over(boot, 1, 50e6)
+    flood.world.scheduler.later(0.3, flood.world.cut("gateway0", "station0", one_way=True))
+    flood.run(1.0)
+    flood.world.run(5)
+    assert flood.unsent_bytes < 8e6
+    assert len(flood.waits) > 200 and max(flood.waits) < 1.0
