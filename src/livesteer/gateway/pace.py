@@ -31,6 +31,7 @@ _LOW_S, _GAP_S = 0.4, 0.2  # as the credit falls from the first to 0, the time b
 _STUCK_S = 0.05
 _FRESH_S, _FRAME_DUE_S = 0.05, 0.5  # beyond a step: a frame's age while it is fresh, and while another is expected
 _TIMINGS = 32
+_TRIP_S_MAX = 0.3  # for the bytes in flight, so that they are bounded before any trip is timed
 _WINDOW_BYTES_MIN, _ARRIVING_S = 4 << 20, 0.05  # answers in flight: this much, or what has lately come in this long
 
 
@@ -131,7 +132,8 @@ class Pace:
 
     @property
     def has_room(self) -> bool:
-        return self.flying_s < self.window_s and self._flying_bytes < self._window_bytes
+        """On shared cores the income keeps batches small, and splitting one would cost another waking."""
+        return self.flying_s < self.window_s and (self.shared or self._flying_bytes < self._window_bytes)
 
     @property
     def is_light(self) -> bool:
@@ -175,9 +177,8 @@ class Pace:
         self._passing_s = _PASSING_SHARED_S if self.shared else _PASSING_S
         # It takes several samples to lower the median, so a frozen station does not.
         self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self._nodes
-        ahead_s = _AHEAD_SHARED_S if self.shared else _AHEAD_S
-        wanted_s = self.capacity * (ahead_s + 2 * self._trip_s)
-        arriving_s = max(_ARRIVING_S, ahead_s + 2 * min(self._trip_s, _AHEAD_SHARED_S))
+        wanted_s = self.capacity * ((_AHEAD_SHARED_S if self.shared else _AHEAD_S) + 2 * self._trip_s)
+        arriving_s = max(_ARRIVING_S, _AHEAD_S + 2 * min(self._trip_s, _TRIP_S_MAX))
         self._window_bytes = max(max(self._byte_rates) * arriving_s, _WINDOW_BYTES_MIN)
         self._window_s = min(max(wanted_s, _LIGHT_S), max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
 
