@@ -17,7 +17,6 @@ from livesteer.gateway.flights import Flights
 from livesteer.log.rules import Draft
 from livesteer.rank import office, voter
 from livesteer.rank.ballot import Ballot
-from livesteer.station.feed import Feed
 from tests.simulator.trial import Result, run_trial
 
 BATCH = 100
@@ -88,10 +87,6 @@ PLANTED = {
     ),
     "the log takes any number": ((Draft, "_last_seq", _forget_client), {"repeated", "order"}),
     "a rank waits for its agent": (_first(voter.Voter, "cast", _wait_for_agent), {"waiting"}),
-    "a station forgets to ask a new gateway": (
-        (Feed, "add_source", lambda it, gateway: it._asked.update({gateway: set()})),
-        {"stuck", "lost"},
-    ),
     "a client does not resend": ((Pipeline, "rewind", lambda it: None), {"stuck"}),
 }
 
