@@ -311,7 +311,7 @@ def stage(
     """Run on separate machines. Start this on each, with the same options but for --index, within ten minutes.
 
     Each starts the roles that the run's folder gives its host. The last runs the phases, checks the replies, saves
-    results.jsonl as it goes and prints a table. Then all end. A phase is a load of `turns`, or one of waits,
+    results.jsonl as it goes and prints a table. Then all end. A phase is a load of `turns`, or one of waits, large,
     upheavals and whole-gather, which keep steering on. Clocks must agree within about 50 ms.
     """
     cluster, machines, setting = load_cluster(run), expand_hosts(hosts, distinct=True), Setting(**_take(Setting, given))

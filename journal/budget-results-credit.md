@@ -35,7 +35,7 @@ over in truth, by up to a point or so. **That is no better than before**, and th
 shared cores. Each figure includes what the flood's own generators do to the machine (`bench-neighbour.md`).
 
 An aim of 60% of the budget, in place of 72, would bring nearly all under. It would also halve what shared cores serve at 25 ms
-steps, to make up for a cost that is partly not steering's. We did not try it.
+steps, to make up for a cost that is partly not steering's. `budget-aim.md` has what it did.
 
 Queries served a second, whole and fresh, with the p99 of those in ms:
 

@@ -20,7 +20,7 @@ account pays only for a frame that can't wait another period without passing 100
 | Spend at once | 147, 431, 103 | 132, 179, 134 | Infinite |
 | Keep a reserve | 0, 0, 0 | 100, 101, 102 | 5.3, 4.9, 4.9 |
 
-It can't help where income buys fewer than one frame in 88 ms. With gaps near 88 ms, a trip of over 20 ms can still be stale.
+Longer periods have since replaced this reserve (`budget-aim.md`). It can't help where income buys fewer than one frame in 88 ms. With gaps near 88 ms, a trip of over 20 ms can still be stale.
 
 At 56b1eea the accounts are left a quarter of the aim at least, where they had half. That takes such steps below the line:
 

@@ -84,7 +84,8 @@ nothing was queued, and overhead was at most 1.3%. With a floor of 1% of a core,
 
 ## Can it fail?
 
-`tests/simulator/test_seeds.py` plants eight bugs, one at a time, and requires that the batch catches each with a fitting check.
+`tests/simulator/test_seeds.py` plants bugs, one at a time, and requires that the batch catches each with a fitting check. The station's
+is caught by one seed in twenty, and at last by none of the batch's hundred, so `tests/races/test_feed.py` scripts it.
 When they were first planted:
 
 | Planted bug | First seed to catch it | Check |

@@ -26,8 +26,6 @@ down to 72, 74 and 78. In two runs with the cores to itself it raised the p99 to
 ## What changed
 
 - **No copies.** A large answer goes from its kernel's buffer to `writev`. Batches that one read brings get one reply.
-- **No pacing within a machine.** Where BBR is the default, it added 0 to 120% to a loopback send of 1 or 2 MB
-  (`python -m experiments.views.sending`). Links between machines keep the system's choice.
 - **Windows and lines** first write each cell's address in its value's place, and one pass then fetches them. Levels get
   their own layers sooner, for 9% fewer bytes and 20 microseconds more in the client.
 - **Wakes.** The agent waits for the rank that was last before. A frame wakes it once, not 1.3 times; with 32 ranks, about
@@ -45,6 +43,21 @@ interpreter. So the commit was reverted.
 With the table's first options, and two runs at once on six cores, a query took 111, 97 and 91 microseconds with tracing, and 120,
 105 and 96 without. The guess from the profile had been 3%, not 5 to 8%. In three more pairs, the code from before all these changes
 took 108, 124 and 100, and the code without tracing 90, 104 and 85: **15 to 17% less**.
+
+## Reno within a machine
+
+Where BBR is the default, it added 0 to 120% to a loopback send of 1 or 2 MB (`python -m experiments.views.sending`), so for a while
+such links used Reno. **All the figures above include that.** Then the Desk's p99 at the standard load read 6.1 to 7.6 ms, against 4.0
+to 5.2 before. We blamed the budget's lower aim, but restoring it changed nothing, and bisecting led to 54b89f6. Runs of 4 s:
+
+| | p99, ms |
+|---|---|
+| Reno, with copies | 5.9, 7.3, 11.1 |
+| BBR, with copies | 5.6, 5.2, 4.5 |
+| **BBR, uncopied** | 4.5, 5.2, 6.1 |
+
+Three more pairs showed no difference, while resting batches added noise of their own (`budget-aim.md`). We don't know the mechanism.
+Reno could only ever help on one machine, so it went; the variant `reno` brings it back.
 
 ## What did not pay
 
