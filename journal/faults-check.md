@@ -283,3 +283,43 @@ from the log held acks for 1.5 s. The test suite shared the cores meanwhile, but
 same, and so are its gaps: 72 to 73 ms on average, and 92 at most. Of 15 changes planted in the budget, the old version caught
 11. The new one caught those and the floor's removal. Both pass if news ignores the reserve, if news has the same reserve as
 other frames, or if frames skip the check for credit.
+
+## The eleventh check
+
+At e031a34, a model that had written none of the code ran each of these once. No answer was wrong, and no command was lost,
+repeated or reordered. None measures the 5%. **The budget refused much of the standard load, and recovery targets were missed.**
+
+| Run | Result |
+|---|---|
+| The campaign, seed 658656, on 16 cores beside the next two | 1,240 faults; 247,705 replayed replies, and 3,876 that no log can vouch for; 33,461 commands applied. 22% of queries were refused |
+| 2,000 fresh simulator seeds from 728350393 | 11,684 faults |
+| `experiments.lean_faults`, seeds 229589, 370643 and 611765 | 7 faults, each begun with both ranks lean; 12,951 replayed replies; 783 commands applied |
+| `targets`, seed 379763, alone on 16 cores | 30 faults. Of 40,668 queries, 17,153 were refused and 380 stale |
+| `targets` at peak, seed 161687, beside two other trials | 30 faults. Of 402,873 queries, 22,030 were refused, 36 stale and 3 partial |
+
+The longest waits of answered queries were 2.7 s at 400 a second and 3.0 s at peak. Those of acks were 0.8 and 0.9 s, and
+commands applied within 1.4 and 0.9 s. At 400 a second, queries were refused during 26 of the 30 faults.
+
+**The refusals are older than this code.** They begin 10 to 30 s into a trial, and go on between faults. Steps took 15 to 16 ms,
+against 9 to 13 in the earlier tables. All but the first of these trials had 7 or 8 cores, beside others. The cause was not traced.
+
+| `targets` at 400 a second | Queries refused |
+|---|---|
+| e031a34 | 42 and 29% with seed 379763; 23% with 446894 |
+| c5bbe94, before the aim was lowered | 36% with 379763; 29% with 446894 |
+| e031a34 with the old aim of 72% | 0 and 2% with 379763 |
+
+**Lean gathers held.** Two nodes had about 290 MB of the witness field each, and steps of 0.7 or 1.3 s. Streams were whole through
+two gateway kills, two station kills and two freezes of an agent for 3 s. A freeze of 16 s gave `Incomplete`, naming the node.
+Every chunk came from its step. Queries beside them waited up to 3.3 s.
+
+**The script for a station that forgets a new gateway is stricter** than the seeds that it replaced. It caught the planted bug
+under each of 40 timings, and passed all 40 without it. The batch of seeds still runs, but is no longer shown to catch that bug.
+
+**A newcomer can be refused for a runaway's debt.** `Admission` learns what the refused have had only from refusals on arrival,
+and not from cutting the queue. In the tests' model, a burst of 400 had 381 cut, and with a debt of 0.5 s a new caller's one
+query was refused. After one more query from the runaway it was let in. That breaks no promise, and is not fixed. It may be why
+`test_refusals_say_why_and_when_to_retry_and_service_comes_back` once failed, but 56 repeats on two crowded cores all passed.
+
+Not covered with real processes: lean gathers with several ranks a node, derived fields or two at once; the limit on bytes over a
+slow link; a handler that raises on a silent node; fates under MPI; and writes in 3-D or without Numba.
