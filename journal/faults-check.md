@@ -323,3 +323,7 @@ query was refused. After one more query from the runaway it was let in. That bre
 
 Not covered with real processes: lean gathers with several ranks a node, derived fields or two at once; the limit on bytes over a
 slow link; a handler that raises on a silent node; fates under MPI; and writes in 3-D or without Numba.
+
+The author then ran `targets` with the budget lifted, on 16 cores each, and found no violation. At 400 a second, seed 379763 refused nothing.
+At peak, seed 161687, alone, refused 12,024 of 403,609. We suspected the new limit on bytes in flight. But side by side with seed 472686, the
+commit before it refused 3,433, and e031a34 none. So whether a peak trial refuses depends on the run; `docs/guarantees.md` has both.
