@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from tests.overload.test_faults_under_load import Load
+from tests.overload.load import Load
 from tests.races.conftest import boot  # noqa: F401
 
 

@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from random import Random
 from typing import Any
 
 import livesteer
 from livesteer.model.errors import Overloaded, SteeringError
 from livesteer.model.view import Plan
+from tests.overload.load import Load
 from tests.races.conftest import boot  # noqa: F401
 from tests.simulator.toy import Toy
 from tests.simulator.world import World
@@ -32,22 +32,16 @@ class WithBulky(Toy):
         self.mesh.view("bulky", f"{__name__}:Bulky")
 
 
-class Flood:
+class Flood(Load):
     def __init__(self, world: World, rate: float) -> None:
-        self.world, self.rate = world, rate
+        super().__init__(world, rate, users=8)
         self.ages: list[int] = []  # of the replies, in steps
-        self.waits: list[float] = []
         self.refusals: list[float] = []
-        self.errors: list[SteeringError] = []
         self.unsent_bytes = 0  # the most on any connection
-        self._users, self._random = [world.user(f"user{number}").ready() for number in range(8)], Random(1)
 
-    def run(self, seconds: float) -> None:
-        for _ in range(round(seconds * self.rate)):
-            user = self._random.choice(self._users)
-            user.process.create_task(self._ask(user.run["row"]))
-            self.world.run(1 / self.rate)
-            self.unsent_bytes = max(self.unsent_bytes, *(it.get_write_buffer_size() for it in self.world.network.ends))
+    def _send_one(self) -> None:
+        super()._send_one()
+        self.unsent_bytes = max(self.unsent_bytes, *(it.get_write_buffer_size() for it in self.world.network.ends))
 
     async def _ask(self, row) -> None:
         world, began = self.world, self.world.now
