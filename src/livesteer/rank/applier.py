@@ -98,8 +98,12 @@ class Applier:
         if compared := not refused and not command.stock:
             self.fates.note(entry.index, fate)
         if self._writer:
-            self._writer.record(entry, step, fate, pieces, error, only_here=compared and fate != "failed")
+            self._writer.record(entry, step, fate, pieces, error, compared and self._is_marked(fate))
         return () if refused else ("applied", *command.effects)
+
+    def _is_marked(self, own: Fate) -> bool:
+        """Whether the record of a command that is being compared says that it speaks only for this rank."""
+        return self.fates.overlap and own != "failed"
 
     def _finish_writes(self, step: int) -> None:
         for entry, pieces, failure in self._writes.finish():
@@ -114,7 +118,7 @@ class Applier:
             back = self.ledger.applied - index + 1
             if fate != "applied" and back <= len(self.recent):
                 self.recent[-back] = replace(self.recent[-back], status=fate)
-            if self._writer and back <= OUTCOME_RING:
+            if self._writer and back <= OUTCOME_RING and (fate != own or self._is_marked(own)):
                 self._writer.amend(index, "failed elsewhere" if fate == "failed" != own else fate)
 
     def _run(self, command: Command, payload: dict[str, Any]) -> tuple[Fate, int, str]:

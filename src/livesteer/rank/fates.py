@@ -35,6 +35,11 @@ class Fates:
         self._comm = comm
         self._start = getattr(comm, "start_minimum", None) if getattr(comm, "overlaps", False) else None
 
+    @property
+    def overlap(self) -> bool:
+        """Whether a comparison may outlast its boundary, so that agents can see a fate before it is known to hold."""
+        return self._start is not None
+
     def note(self, index: int, fate: Fate) -> None:
         self._batch.append((index, fate))
 
