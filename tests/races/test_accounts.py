@@ -7,7 +7,7 @@ from collections import defaultdict
 import pytest
 
 from tests.races.support import answered, outcome
-from tests.simulator.toy import Knobbed, Toy
+from tests.simulator.toy import PATCHES, Knobbed, Toy
 
 
 def test_looking_is_alike_on_all_ranks_and_nothing_is_used_without_it(boot):
@@ -55,6 +55,26 @@ def test_commands_that_wait_for_credit_are_charged_nothing_meanwhile(boot):
     tickets = [user.call(lambda run, number=number: run["knobs"].set(gain=number)) for number in range(50)]
     assert user.call(lambda run: tickets[-1].wait(5)).status == "applied"
     assert world.now - began < 2
+
+
+def test_commands_that_wait_for_credit_do_not_make_the_solver_bind_its_arrays(boot):
+    looks = []
+
+    class Costly(Toy):
+        def between_steps(self):
+            looks.append((self.steering.looking, self.steering.index))
+
+        def _stir(self, target, number: int, first: int = 0, end: int = PATCHES):
+            self.process.cpu_s += 2e-3
+            return super()._stir(target, number, first, end)
+
+    world = boot(toy=Costly, step_s=0.004, nodes=1, ranks=1, stations=1)
+    user = world.user("ann").ready()
+    for _ in range(50):
+        user.send()
+    world.until(lambda: looks[-1][1] >= 50, "commands are not applied", 60)
+    waiting = [looking for looking, index in looks if 0 < index < 50]
+    assert len(waiting) > 200 and sum(waiting) < len(waiting) / 2
 
 
 def test_a_flood_on_shared_cores_rests_in_some_steps_and_every_answer_is_whole(boot):

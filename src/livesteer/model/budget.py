@@ -169,19 +169,23 @@ class Budget:
     def count_commands(self, count: int) -> None:
         self.commands.unsettled[-1] += count
 
-    def frame_due(self, news: bool) -> bool:
-        """Whether to keep this step. `news` means that commands have applied since the last frame."""
+    def frame_possible(self, news: bool) -> bool:
+        """Whether this step could be kept. `news` means that commands have applied since the last frame."""
         # Frames begin periods, so that gateways hear of a rest as it starts. Others need ample credit.
         if not (self.begun or (news and self.length_s == PERIOD_S)):
             return False
-        self.begun, interval_s = False, PERIOD_S / 2
+        interval_s = PERIOD_S / 2
         if not (news or self._watched):
             interval_s = min(self.frames.unit_s / _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S)
-        if self.now_s < self._frame_at + interval_s or not self.frames.affordable(self.period_s):
-            return False
-        self._frame_at = self.now_s
-        self.frames.unsettled[-1] += 1
-        return True
+        return self.now_s >= self._frame_at + interval_s and self.frames.affordable(self.period_s) > 0
+
+    def frame_due(self, news: bool) -> bool:
+        """Whether to keep this step. If so, the frame is counted."""
+        due, self.begun = self.frame_possible(news), False
+        if due:
+            self._frame_at = self.now_s
+            self.frames.unsettled[-1] += 1
+        return due
 
     def _odds(self, account: Priced) -> float:
         """Of a trial. They become rare once what is in doubt is a small part of the budget."""

@@ -107,11 +107,10 @@ class Steering:
 
         It is the same on all ranks.
         """
-        return not self._agreed or self._costs.budget.begun or self._has_commands or self._ledger.applied != self._shown
-
-    @property
-    def _has_commands(self) -> bool:
-        return self._voter.ballot.frontier > self._ledger.applied or bool(self._applier.due)
+        budget, applied = self._costs.budget, self._ledger.applied
+        if not self._agreed or budget.begun or self._applier.due or self._last_affordable() > applied:
+            return True
+        return applied != self._shown and budget.frame_possible(news=True)
 
     def mesh(
         self,
@@ -219,12 +218,10 @@ class Steering:
             started = thread_time()
             self._applier.settle_fates(voter.applied_by_all)
             self._costs.commands_s += thread_time() - started
-        if not self._has_commands:
+        last = self._last_affordable()
+        if last <= self._ledger.applied and not self._applier.due:
             return _NOTHING
-        limit = self._costs.budget.commands_affordable(self._costs.collective_s)
-        if not (limit or self._applier.due):
-            return _NOTHING
-        return self._apply_batch(min(voter.ballot.frontier, self._ledger.applied + limit), closing=False)
+        return self._apply_batch(last, closing=False)
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
@@ -295,6 +292,13 @@ class Steering:
         self._publisher.close()
         if writer:
             writer.close()
+
+    def _last_affordable(self) -> int:
+        """The index at which this step's batch would end."""
+        frontier, applied = self._voter.ballot.frontier, self._ledger.applied
+        if frontier <= applied:
+            return frontier
+        return min(frontier, applied + self._costs.budget.commands_affordable(self._costs.collective_s))
 
     def _apply_batch(self, last: int, closing: bool) -> frozenset[str]:
         applier, ledger, costs, comm = self._applier, self._ledger, self._costs, self._commands_comm
