@@ -6,6 +6,7 @@ from collections import defaultdict
 
 import pytest
 
+import livesteer
 from tests.races.support import answered, outcome
 from tests.simulator.toy import PATCHES, Knobbed, Toy
 
@@ -90,3 +91,55 @@ def test_a_flood_on_shared_cores_rests_in_some_steps_and_every_answer_is_whole(b
     assert rests == {frozenset([True]), frozenset([False])}
     replies = [asked.reply for asked in user.asked if asked.reply]
     assert len(replies) > 100 and all(reply.complete for reply in replies)
+
+
+class Reacting(Toy):
+    """Between `apply` and `publish` it always does some work, and more after a command."""
+
+    usual_s, extra_s, _reacted = 0.004, 0.006, 0
+
+    def declare(self):
+        super().declare()
+        self.steering.parameters("knobs", effects=("dt",), gain=livesteer.Param(1.0))
+
+    def _show(self):
+        self.process.sleep(self.usual_s + self.extra_s * (self.steering.index > self._reacted))
+        self._reacted = self.steering.index
+        super()._show()
+
+
+def turn_knob(world, user, seconds):
+    """A hundred times a second. Returns the time that a step took meanwhile, and the last command's wait."""
+    world.run(1)
+    began, first = world.now, world.job.step
+    while world.now < began + seconds:
+        ticket = user.call(lambda run: run["knobs"].set(gain=world.now))
+        world.run(0.01)
+    step_s, ended = (world.now - began) / (world.job.step - first), world.now
+    assert user.call(lambda run: ticket.wait(30)).status == "applied"
+    return step_s, world.now - ended
+
+
+def test_what_a_solver_does_about_effects_is_held_to_the_budget_and_shared_by_many_commands(boot):
+    world = boot(toy=Reacting, step_s=0.026, unevenness=0, collective_s=0.0, checkpoint_every=10**6)
+    step_s, wait_s = turn_knob(world, world.user("ann").ready(), 8)
+    assert step_s < 1.05 * 0.03 and wait_s < 1
+
+
+def test_what_a_solver_always_does_before_publishing_is_not_charged_to_commands(boot):
+    class Busy(Reacting):
+        usual_s, extra_s = 0.02, 0.0
+
+    world = boot(toy=Busy, step_s=0.01, unevenness=0, collective_s=0.0, checkpoint_every=10**6)
+    assert turn_knob(world, world.user("ann").ready(), 3)[1] < 0.12
+
+
+def test_a_very_costly_effect_holds_the_next_command_up_only_briefly(boot):
+    class Remeshing(Reacting):
+        extra_s = 1.0
+
+    world = boot(toy=Remeshing, step_s=0.026, checkpoint_every=10**6)
+    user = world.user("ann").ready()
+    for gain in range(5):
+        ticket = user.call(lambda run, gain=gain: run["knobs"].set(gain=gain))
+        assert user.call(lambda run, ticket=ticket: ticket.wait(3)).status == "applied"

@@ -140,12 +140,12 @@ class Budget:
         queries.price.draw(odds, 2 if queries.lack else 4)
         bulk.price.draw(self._odds(bulk) if self._bulk_moves else 0.0, 2 if bulk.short > _RATIONED else 4)
 
-    def settle(self, period: Period, collectives_s: float) -> None:
-        """`collectives_s` is the time of those that commands and relays have added."""
+    def settle(self, period: Period, batches_s: float) -> None:
+        """`batches_s` is the time of the collectives that commands and relays have added, and of their effects."""
         elapsed_s, bulk, queries = max(period.elapsed_s, 1e-9), self.bulk.price, self.queries.price
         rested = bulk.rested
         costs = (
-            period.commands_s + collectives_s,
+            period.commands_s + batches_s,
             period.frames_s,
             period.bulk_s * bulk.value,
             period.queries_s * queries.value,

@@ -13,7 +13,7 @@ from livesteer.frames import control, mailbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.budget import Budget, Period
 
-_AGE, _WAIT, _QUERIES, _BUDGET, _NOTES = range(5)
+_AGE, _WAIT, _QUERIES, _AFTERMATH, _BUDGET, _NOTES = range(6)
 _BLANK = (0.0,) * (_NOTES - _BUDGET + len(Period._fields) - 1)
 _GUESS_LEAST = 0.1  # for a rank that has no agent yet
 _GAIN, _JUMP = 1 / 8, 4.0
@@ -34,6 +34,29 @@ class _Usual:
         return self.value
 
 
+class Aftermath:
+    """What a solver does about a batch's effects, such as working out dt again: its extra time up to `publish`.
+
+    The ranks charge the least on any of them, since the others' includes their wait for the batch to end there.
+    It is charged no more than commands can save, so that one costly effect can't hold the next command up for long.
+    """
+
+    def __init__(self) -> None:
+        self.own_s = self.agreed_s = 0.0
+        self.batches = 0  # with effects, in this period
+        self.expected = False  # the last batch had effects
+        self._with, self._without = _Usual(), _Usual()
+
+    def time(self, seconds: float, effects: bool, most_s: float) -> None:
+        """`seconds` have passed since `apply` returned."""
+        if effects:
+            self._with.take(min(seconds, self._without.value + most_s))
+            self.batches += 1
+        else:
+            self._without.take(seconds)
+        self.own_s = max(self._with.value - self._without.value, 0.0)
+
+
 class Costs:
     WIDTH = _BUDGET + len(_BLANK)
 
@@ -42,6 +65,7 @@ class Costs:
         self.commands_s = self.frames_s = 0.0  # CPU time since the last ballot
         self.collectives = 0  # that commands and relays have added in this period
         self.collective_s = 0.0  # the least wait of any rank in a ballot, which is what one takes
+        self.aftermath = Aftermath()
         self.regrids = self._steps = 0  # in this period
         self._stepped = False
         self._upkeep, self._frame = _Usual(), _Usual()
@@ -52,8 +76,13 @@ class Costs:
         self._calls_s = self._wait_s = self._own_commands_s = self._own_frames_s = 0.0
         self._seen = self._floats[mailbox.TOTALS].tolist()
         self._queries_seen_s = self._floats[mailbox.QUERIES_S]
-        self._queries_s = self._queries_sum_s = self._collectives_s = 0.0
+        self._queries_s = self._queries_sum_s = self._batches_s = 0.0
         self._notes: list[float] | None = None
+
+    @property
+    def batch_s(self) -> float:
+        """What the next batch of commands is likely to cost, whatever its size."""
+        return self.collective_s + self.aftermath.agreed_s * self.aftermath.expected
 
     def time_call(self, seconds: float) -> None:
         """Count a call that every step makes."""
@@ -71,7 +100,7 @@ class Costs:
                 self._floats[mailbox.RANKS_COMMANDS_S] += self.commands_s
                 self._floats[mailbox.RANKS_FRAMES_S] += self.frames_s
             self.commands_s = self.frames_s = 0.0
-        votes = (self._began_at - now, self._wait_s, -self._queries_s)
+        votes = (self._began_at - now, self._wait_s, -self._queries_s, self.aftermath.own_s)
         if self._notes is None:
             return votes + _BLANK
         # A solver shows the layout of a period's last step only after the ballot that ends it.
@@ -80,7 +109,7 @@ class Costs:
 
     def count(self, votes: list[float], now: float, wait_s: float, spans_s: float) -> None:
         """`spans_s` is how long the steps usually take that have passed since these votes were cast."""
-        self._wait_s, self.collective_s = wait_s, votes[_WAIT]
+        self._wait_s, self.collective_s, self.aftermath.agreed_s = wait_s, votes[_WAIT], votes[_AFTERMATH]
         # Every step waits for the node that was busiest in it, and that may be another node each time.
         self._queries_sum_s -= votes[_QUERIES]
         queries_s = self._floats[mailbox.QUERIES_S]
@@ -112,7 +141,8 @@ class Costs:
             -self._frame.value * frames,
             -bulk_s,
         ]
-        self._collectives_s, self.collectives = self.collectives * self.collective_s, 0
+        self._batches_s = self.collectives * self.collective_s + self.aftermath.batches * self.aftermath.agreed_s
+        self.collectives = self.aftermath.batches = 0
         self._seen, self._began_at, self._stepped = totals, now, False
         self._calls_s = self._own_commands_s = self._own_frames_s = 0.0
         budget.next_period()
@@ -124,7 +154,7 @@ class Costs:
         budget = self.budget
         if votes[_BUDGET] < float("inf"):
             budget.budget = votes[_BUDGET]
-        budget.settle(Period(*[-vote for vote in votes[_NOTES:]], self._queries_sum_s), self._collectives_s)  # type: ignore[call-arg]
+        budget.settle(Period(*[-vote for vote in votes[_NOTES:]], self._queries_sum_s), self._batches_s)  # type: ignore[call-arg]
         self._notes, self._queries_sum_s = None, 0.0
         if writer := self._writer:
             floats = writer.floats

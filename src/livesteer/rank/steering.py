@@ -84,6 +84,7 @@ class Steering:
         self._reactions: dict[str, Callable[[], Any]] = {}
         self._reactions_max: dict[str, int] = {}
         self._time = 0.0
+        self._returned: tuple[float, bool] | None = None  # from `apply`, on steps that are timed: when, with effects?
         self._layouts: dict[str, Any] = {}  # as they were at the last boundary
         self._shown = self._announced = self._ledger.applied
         self._begun = self._agreed = self._counted = self._closed = False
@@ -220,14 +221,22 @@ class Steering:
             self._costs.commands_s += thread_time() - started
         last = self._last_affordable()
         if last <= self._ledger.applied and not self._applier.due:
+            if self._costs.budget.begun:
+                self._returned = (monotonic(), False)
             return _NOTHING
-        return self._apply_batch(last, closing=False)
+        effects = self._apply_batch(last, closing=False)
+        self._costs.aftermath.expected = declared = bool(effects - {"applied"})
+        self._returned = (monotonic(), declared)
+        return effects
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
         self._time, costs, applied = time, self._costs, self._ledger.applied
+        if self._returned:
+            (returned_at, effects), self._returned = self._returned, None
+            costs.aftermath.time(monotonic() - returned_at, effects, costs.budget.commands.full_s)
         costs.frames_s += self._publisher.take_editing_s()  # kept frames cause it, so fewer frames are the cure
         if self._counted and costs.budget.frame_due(applied != self._shown):
             self._keep_frame()
@@ -298,7 +307,7 @@ class Steering:
         frontier, applied = self._voter.ballot.frontier, self._ledger.applied
         if frontier <= applied:
             return frontier
-        return min(frontier, applied + self._costs.budget.commands_affordable(self._costs.collective_s))
+        return min(frontier, applied + self._costs.budget.commands_affordable(self._costs.batch_s))
 
     def _apply_batch(self, last: int, closing: bool) -> frozenset[str]:
         applier, ledger, costs, comm = self._applier, self._ledger, self._costs, self._commands_comm
