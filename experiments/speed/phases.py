@@ -34,7 +34,7 @@ def run_traced() -> None:
     from livesteer.rank.editor import Editor
     from livesteer.rank.publisher import Publisher
     from livesteer.rank.steering import Steering
-    from saltmarsh import cli, gauges, regrid, simulation, steered, stencil
+    from saltmarsh import cli, gauges, patches, regrid, simulation, steered, stencil
     from saltmarsh.comm.sockets import SocketCommunicator
 
     spent, within, state = dict.fromkeys(PHASES, 0.0), ["rest"], {}
@@ -104,6 +104,7 @@ def run_traced() -> None:
         # The clients still name `inflow`, whose values they can check. It gets the other field's effects.
         from msgspec.structs import replace
 
+        patches.MEASURED = (*getattr(patches, "MEASURED", ()), "inflow")
         steered._WATER["inflow"] = replace(steered._WATER["inflow"], effects=steered._WATER[field].effects)
     cli.main()
 

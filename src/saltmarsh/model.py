@@ -101,9 +101,12 @@ class Model:
         self.comm.minimum(value)
         return float(value[0])
 
-    def refresh_dt(self) -> None:
-        """Call after changing the level, the velocity or the bed. Collective."""
-        self.patches.measure()
+    def refresh_dt(self, noted: bool = False) -> None:
+        """Call after changing the level, the velocity or the bed. Collective.
+
+        `noted` says that `patches.note_change` was told of every change, so no other patch need be read.
+        """
+        (self.patches.measure_changed if noted else self.patches.measure)()
         self.dt = self.least(self.stable_dt())
 
     def _cells_in(self, region: Area) -> Iterator[tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]]:

@@ -16,11 +16,13 @@ from saltmarsh.options import DRY_M, Options
 from saltmarsh.quadtree import Grid
 
 STATIC = ("bed", "inflow")
+MEASURED = ("level", "u", "v", "bed")
 FLAT_BED_M = -10.0  # under the one-field mode
 BLOCK_CELLS = 1 << 16
 
 # `floor` is the level that a refine command holds a patch at, up to the step `until`.
 PATCH = np.dtype([("key", "<i8"), ("level", "<i8"), ("floor", "<i8"), ("until", "<i8")])
+_CHANGED = -1.0  # no depth is negative
 _HUGE_PAGE_BYTES = 2 << 20
 
 
@@ -108,6 +110,14 @@ class Patches:
     def measure(self, rows: np.ndarray | None = None) -> None:
         rows = self.row if rows is None else rows
         stencil.measure(self.state, self.full, self.grid.patch_size, rows, self.measured)
+
+    def note_change(self, name: str, rows: np.ndarray | None) -> None:
+        """Mark rows for `measure_changed`. The mark lies among their measurements, so it moves with them."""
+        if name in MEASURED:
+            self.measured[self.row if rows is None else rows, stencil.SHALLOWEST] = _CHANGED
+
+    def measure_changed(self) -> None:
+        self.measure(self.row[self.measured[self.row, stencil.SHALLOWEST] == _CHANGED])
 
     def edit(self, name: str, rows: np.ndarray) -> np.ndarray:
         self.fields[name] = self.memory.writable(name, self.fields[name], rows)

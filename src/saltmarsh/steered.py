@@ -99,6 +99,7 @@ class Steered:
         self._water = self.memory.water = steering.mesh(
             "water", domain=DOMAIN, cells=model.grid.cells, levels=LEVELS, ghosts=0, fields=fields, regions=REGIONS
         )
+        self._water.on_edit = model.patches.note_change
         if model.patches.full:
             self._water.view("volume", "saltmarsh.views:Volume")
         self._gauges = steering.points("gauges", domain=DOMAIN, fields=_GAUGES)
@@ -199,7 +200,7 @@ class Steered:
         if effects:
             self._read_back()
         if "dt" in effects:
-            model.refresh_dt()
+            model.refresh_dt(noted=True)
         model.gauges.record(model.step)
         if looking and model.patches.full:
             self._water.set_bounds("speed", high=model.speed_bounds())

@@ -52,6 +52,14 @@ def steer_gauges(gauges):
         gauges.query("series", id=3)
 
 
+def measurements_are_current(boundary):
+    """After commands, only the patches that they wrote to have been measured again."""
+    model, patches = boundary.model, boundary.model.patches
+    measured, dt = patches.measured[patches.row], model.dt
+    model.refresh_dt()
+    assert (patches.measured[patches.row] == measured).all() and model.dt == dt
+
+
 @pytest.mark.parametrize("frames", ["lent", "copied"])
 def test_a_replay_on_other_ranks_reproduces_a_steered_run(start_cluster, frames):
     cluster = start_cluster(nodes=2, ranks=3, saltmarsh=[*COMMAND[3:], f"--frames={frames}"])
@@ -63,7 +71,7 @@ def test_a_replay_on_other_ranks_reproduces_a_steered_run(start_cluster, frames)
         assert client["gauges"].command("create", at=(-5.0, 5.0)).wait(timeout=60).status == "rejected"
     steered = cluster.end_simulation()
     replay = small(ranks=2, placement="scattered", steps=steered["steps"], steering=True, replay=cluster.export_log())
-    assert result(launch(replay)) == result(steered)
+    assert result(launch(replay, measurements_are_current)) == result(steered)
     assert launch(small(steps=steered["steps"]))["checksum"] != steered["checksum"]
 
 

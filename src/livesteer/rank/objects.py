@@ -87,6 +87,7 @@ class Fielded(Steerable):
         self.arrays: dict[str, Any] = {}
         self.unchanged: set[str] = set()  # static fields whose last copy still stands
         self.bounds: dict[str, tuple[np.ndarray | None, np.ndarray | None]] = {}
+        self.on_edit: Callable[[str, Any], object] | None = None  # is given the arguments of each `edit`
         self._dtypes = {name: np.dtype(field.dtype) for name, field in self.stored.items()}
         self._samples: dict[str, tuple[np.ndarray, Any, bytes]] = {}  # of those static fields: array, where, what
 
@@ -111,6 +112,8 @@ class Fielded(Steerable):
 
         `rows` promises that only those rows will be written, which can spare copying the others.
         """
+        if self.on_edit:
+            self.on_edit(field, rows)
         self._publisher.withdraw(self, field, rows)
         self.unchanged.discard(field)
         self.touched()
