@@ -77,6 +77,32 @@ async def test_a_query_outlives_its_gateway_and_carries_what_was_seen(three, fau
         assert three.gateways[in_use(three, run)].requests[-1].seen == api.Seen(1, 9, 1)
 
 
+@pytest.mark.parametrize("fault", ["killed", "frozen"])
+async def test_a_client_goes_back_to_its_first_gateway_once_that_is_fit(three, fault):
+    async def ask_until(condition):
+        async with asyncio.timeout(30):
+            while not condition():
+                await run["water"].echo()
+                await asyncio.sleep(0.01)
+
+    async with connect(three) as run:
+        home = run.session.gateways.peers[0]
+        await ask_until(lambda: run.session.gateways.link is home.link)
+        first = in_use(three, run)
+        cable, three.gateways[first].fit = three.cables[first], False
+        cable.cut(stay=True) if fault == "killed" else cable.freeze()
+        await run["water"].add("level", 1.0)
+        cable.broken = False
+        cable.thaw()
+        for _ in range(2):
+            await ask_until(lambda asked_at=home.asked_at: home.asked_at > asked_at and home.ready and not home.pinged)
+            assert in_use(three, run) != first
+        three.gateways[first].fit = True
+        await ask_until(lambda: in_use(three, run) == first)
+        await run["water"].add("level", 2.0)
+    assert await logged(three) == [1.0, 2.0]
+
+
 async def test_connecting_passes_over_frozen_and_dead_gateways(three):
     three.cables[0].freeze()
     three.cables[1].cut(stay=True)

@@ -1,9 +1,11 @@
 """Chooses the gateway that a client talks to.
 
-A client has at most one link to each gateway, and sends on one of them. It starts at a random gateway, which
-spreads clients evenly. It moves on when the link breaks, or when the gateway has sent nothing, not even the answer
-to a Ping, for SILENCE_S. Moving does not close the old link: answers that arrive on it late still count, and it is
-used again if it recovers. So a gateway that is merely slow costs some repeated requests, and no reconnections.
+A client has at most one link to each gateway, and sends on one of them. It moves on when the link breaks, or when
+the gateway has sent nothing, not even the answer to a Ping, for SILENCE_S. Moving does not close the old link: answers
+that arrive on it late still count. So a gateway that is merely slow costs some repeated requests, and no reconnections.
+
+Each client ranks the gateways at random, and goes back to a higher one as soon as that says that it is fit. This keeps
+clients evenly spread. If they stayed where failovers took them, a few faults would leave them all on one gateway.
 """
 
 from __future__ import annotations
@@ -12,6 +14,7 @@ import asyncio
 import ssl
 from collections.abc import Callable, Container
 from functools import partial
+from itertools import takewhile
 from random import Random
 from typing import Any
 
@@ -24,6 +27,7 @@ PING_S = 0.1
 SILENCE_S = 0.55
 STAGGER_S = 0.15  # how long one dial has to itself before the next gateway is tried as well
 SHUN_S = 1.0
+ASK_S_MIN, ASK_S_MAX = 0.25, 10.0  # between asking a higher gateway whether it is fit
 REDIAL_S_MIN, REDIAL_S_MAX = 0.02, 0.25
 ABANDON_S_MIN, ABANDON_S_MAX = 4.0, 32.0  # silence after which the path itself is taken for dead
 UNNUMBERED = 0  # the id of logins and pings
@@ -39,10 +43,11 @@ class Peer:
         self.link: Link | None = None
         self.dial: asyncio.Task[None] | None = None
         self.ready = False  # logged in
+        self.fit = False  # by its own word, since the client last moved
         self.quiet_s = 0.0
         self.pinged = False
         self.bytes_heard = 0
-        self.dialled_at = self.redial_at = self.shunned_until = float("-inf")
+        self.dialled_at = self.redial_at = self.shunned_until = self.asked_at = float("-inf")
         self.redial_s = REDIAL_S_MIN
         self.abandon_s = ABANDON_S_MIN
         self.error: SteeringError | None = None  # why the last link ended
@@ -70,21 +75,23 @@ class Gateways:
         self._token, self._random = token, random
         self._on_response, self._on_move, self._on_refusal = on_response, on_move, on_refusal
         self._loop = asyncio.get_running_loop()
-        self._closed = False
+        self._closed, self._moved_at = False, 0.0
 
     def choose(self) -> None:
-        """Keep the link if it is sound. If not, move to a better one, or start opening one."""
+        """Use the highest gateway that is fit or in use. If that is in doubt, move, or start opening a link."""
         now = self._loop.time()
 
         def doubts(peer: Peer) -> tuple[bool, bool, bool]:
-            return peer.quiet_s >= SILENCE_S, peer.shunned_until > now, peer.link is not self.link
+            return peer.quiet_s >= SILENCE_S, peer.shunned_until > now, not (peer.fit or peer.link is self.link)
 
         best = min((peer for peer in self.peers if peer.ready), key=doubts, default=None)
         if best is None or any(doubts(best)[:2]):
             self._dial_another(now)
         chosen = best.link if best else None
         if chosen is not self.link:
-            self.link = chosen
+            self.link, self._moved_at = chosen, now
+            for peer in self.peers:
+                peer.fit = False
             if chosen is not None:
                 self.moves += 1
                 self._on_move()
@@ -122,6 +129,20 @@ class Gateways:
                 peer.link.send(api.Ping(UNNUMBERED))
         self.choose()
 
+    def ask_higher(self) -> None:
+        """Called while the client is active. A login's answer says whether a gateway is fit."""
+        now = self._loop.time()
+        gap_s = min(max((now - self._moved_at) / 4, ASK_S_MIN), ASK_S_MAX)
+        for peer in takewhile(lambda peer: self.link not in (None, peer.link), self.peers):
+            if now < max(peer.asked_at + gap_s, peer.shunned_until) or peer.opening or peer.pinged or peer.hopeless:
+                continue
+            peer.asked_at = now
+            if peer.link is None:
+                self._open(peer, now)
+            else:
+                peer.pinged = True
+                peer.link.send(api.Login(UNNUMBERED, self._token))
+
     def trouble(self) -> str:
         """What is wrong with each gateway, for an error message."""
 
@@ -143,10 +164,12 @@ class Gateways:
             return
         idle = [peer for peer in self.peers if not peer.ready and not peer.opening and peer.redial_at <= now]
         if idle:
-            peer = min(idle, key=lambda peer: peer.dialled_at)
-            peer.dialled_at = now
-            peer.dial = self._loop.create_task(self._dial(peer))
-            self.dials += 1
+            self._open(min(idle, key=lambda peer: peer.dialled_at), now)
+
+    def _open(self, peer: Peer, now: float) -> None:
+        peer.dialled_at = now
+        peer.dial = self._loop.create_task(self._dial(peer))
+        self.dials += 1
 
     async def _dial(self, peer: Peer) -> None:
         address, tls = peer.place
@@ -182,6 +205,7 @@ class Gateways:
         self.welcome = welcome
         peer.abandon_s = min(max(ABANDON_S_MIN, 3 * peer.quiet_s), ABANDON_S_MAX)
         peer.ready, peer.quiet_s, peer.error, peer.hopeless = True, 0.0, None, False
+        peer.pinged, peer.fit = False, welcome.fit
         self.choose()
 
     def _lost(self, peer: Peer, source: Link) -> None:
@@ -207,7 +231,7 @@ class Gateways:
     def _release(self, peer: Peer) -> None:
         dial, old = peer.dial, peer.link
         peer.dial = peer.link = None
-        peer.ready = peer.pinged = False
+        peer.ready = peer.pinged = peer.fit = False
         peer.quiet_s, peer.bytes_heard = 0.0, 0
         if dial is not None and dial is not asyncio.current_task():
             dial.cancel()

@@ -221,6 +221,7 @@ class Session:
 
     def _tick(self) -> None:
         self._timer = None
+        self.gateways.ask_higher()
         if not self._calls and not self.pipeline.busy:
             return
         now = self.loop.time()

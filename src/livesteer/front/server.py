@@ -82,7 +82,8 @@ class Front:
         return self.doors.admit(self.door(transport), token)
 
     def welcome(self, id: int, caller: Caller) -> api.Session:
-        return api.Session(id, self.gateway.cluster.run_id, caller.user, caller.can_steer, self.gateway.log.position)
+        gateway = self.gateway
+        return api.Session(id, gateway.cluster.run_id, caller.user, caller.can_steer, gateway.log.position, gateway.fit)
 
     def _choose(self, door: Door, magic: bytes) -> asyncio.Protocol | link.Link:
         if magic == link.MAGIC:

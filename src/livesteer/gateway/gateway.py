@@ -80,6 +80,11 @@ class Gateway:
             logger.exception("could not handle a %s", type(request).__name__)
             respond(api.Failure.of(request.id, BadRequest(f"the request could not be handled: {error!r}"[:300])))
 
+    @property
+    def fit(self) -> bool:
+        """Whether a client that left would lose nothing by coming back."""
+        return self.picture.is_whole and not (self.log.problem or self.recorder.broken or self.queries.any_waiting)
+
     def budget(self) -> float:
         return self.log.budget or self.cluster.budget
 

@@ -46,11 +46,15 @@ class Picture:
         return self._members
 
     @property
+    def is_whole(self) -> bool:
+        return self.mark is not None and self.heard == self.everyone
+
+    @property
     def settled(self) -> bool:
         """Whether every node that is there has had the time to report to this gateway."""
         now, silence_s = self._clock(), self._cluster.silence_s
-        whole = self.mark is not None and self.heard == self.everyone
-        return whole or now > min(self._linked_at + 2 * silence_s, self._started_at + _SETTLING_SILENCES * silence_s)
+        due_at = min(self._linked_at + 2 * silence_s, self._started_at + _SETTLING_SILENCES * silence_s)
+        return self.is_whole or now > due_at
 
     @property
     def cut_off(self) -> bool:

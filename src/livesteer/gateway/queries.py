@@ -36,6 +36,10 @@ class Queries:
         self._pump_timer: asyncio.Handle | None = None
         self._sweep_timer: asyncio.Handle | None = None
 
+    @property
+    def any_waiting(self) -> bool:
+        return bool(self._queue or self._flights.ready or self._flights.backlog)
+
     def submit(self, caller: Caller, query: api.Query, respond: Respond, path: str | None = None) -> None:
         """`path` names a view that isn't declared, for the gateway's own use."""
         margin_s = min(0.1 * query.timeout_s, 0.25)
@@ -115,17 +119,14 @@ class Queries:
 
     def _pump(self) -> None:
         pace = self.pace
-        if not self._pump_timer and self._any_waiting():
+        if not self._pump_timer and self.any_waiting:
             self._keep_sweeping()
             if (wait_s := max(pace.resume_at, self._next_round_at) - self._loop.time()) > 0.001:
                 self._pump_timer = self._loop.call_later(wait_s, self._resume)
             else:
                 self._launch_round()
-        if pace.has_room and not self._any_waiting():
+        if pace.has_room and not self.any_waiting:
             pace.note_idle()
-
-    def _any_waiting(self) -> bool:
-        return bool(self._queue or self._flights.ready or self._flights.backlog)
 
     def _resume(self) -> None:
         self._pump_timer = None

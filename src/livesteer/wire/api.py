@@ -29,6 +29,7 @@ class Session(Message):
     user: str
     can_steer: bool
     position: int  # the log's position, which a new client puts in `Submit.born`
+    fit: bool = False  # the gateway reaches the log and every rank, and no query queues, so clients may come back
 
 
 class Ping(Message):

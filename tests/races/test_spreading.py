@@ -1,0 +1,45 @@
+"""Clients stay spread over the gateways, whatever faults have moved them."""
+
+from __future__ import annotations
+
+from collections import Counter
+
+
+def places(users):
+    peers = [(peer, user.run.session.gateways.link) for user in users for peer in user.run.session.gateways.peers]
+    return [peer.place.address for peer, link in peers if link and peer.link is link]
+
+
+def keep_asking(world, users, seconds):
+    for _ in range(round(seconds / 0.25)):
+        for user in users:
+            user.ask("probe")
+        world.run(0.25)
+
+
+def test_clients_are_where_they_began_after_each_gateway_has_failed(boot):
+    world = boot(gateways=3)
+    users = [world.user(f"user{number}").ready() for number in range(12)]
+    homes = places(users)
+    assert len(Counter(homes)) == 3
+    for number in range(3):
+        world.kill(f"gateway{number}")
+        keep_asking(world, users, 1)
+        assert len(Counter(places(users))) == 2
+        world.start(f"gateway{number}")
+        keep_asking(world, users, 2)
+        assert places(users) == homes
+
+
+def test_nobody_goes_back_to_a_gateway_that_cannot_reach_a_station(boot):
+    world = boot(gateways=3)
+    users = [world.user(f"user{number}").ready() for number in range(12)]
+    homes, address = places(users), world.cluster.gateways[0].public
+    world.kill("gateway0")
+    mend = world.cut("gateway0", "station0")
+    world.start("gateway0")
+    keep_asking(world, users, 3)
+    assert address in homes and address not in places(users)
+    mend()
+    keep_asking(world, users, 8)
+    assert places(users) == homes
