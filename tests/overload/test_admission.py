@@ -28,8 +28,8 @@ class Model:
 
     def __init__(self, shared: bool = False, saves_s: float = 1.0) -> None:
         self.now, self.shared, self.saves_s = 0.0, shared, saves_s * shared
-        vitals = Vitals(shared=True, income=SHARE, saves_s=saves_s) if shared else Vitals()
-        self.pace = Pace(lambda: self.now, lambda: vitals, nodes=4)
+        self.vitals = Vitals(shared=True, income=SHARE, saves_s=saves_s) if shared else Vitals()
+        self.pace = Pace(lambda: self.now, lambda: self.vitals, nodes=4)
         self.queue = Admission(lambda: self.now, self.pace)
         self.waits, self.refusals = defaultdict(list), defaultdict(list)  # by caller
         self._flying, self._booked, self._order = deque(), [], count()
@@ -68,6 +68,11 @@ class Model:
         if turn_at is not None:
             return heapq.heappush(self._booked, (turn_at, next(self._order), flight))
         self.queue.put(flight, estimate_s)
+
+    def owe(self, debt_s: float) -> None:
+        self.free_at = self.now + debt_s
+        self.pace.note_credit(-debt_s)
+        self.pace.pause(debt_s)
 
     def _serve(self) -> None:
         pace = self.pace
@@ -245,9 +250,7 @@ def test_a_debt_that_a_runaway_caused_by_surprise_only_delays_the_others():
     model, light, runaway = Model(shared=True), callers(39), callers(1)
     loads = (light, SHARE / 3 / 2e-4, 2e-4), (runaway, 2000, 6e-4)
     model.run(3, *loads)
-    model.free_at = model.now + 0.7
-    model.pace.note_credit(-0.7)
-    model.pace.pause(0.7)
+    model.owe(0.7)
     model.run(3, *loads)
     assert not of(model.refusals, light)
     assert max(of(model.waits, light)) > 0.6
@@ -286,3 +289,18 @@ def test_trips_that_a_busy_machine_slows_do_not_shrink_the_window_to_nothing():
     model.run(3, load)
     model.run(2, load)
     assert not model.refusals and len(model.queue) < 20
+
+
+@pytest.mark.parametrize("before_the_cut", [False, True])
+def test_a_newcomer_is_not_refused_for_the_debt_of_a_runaway_that_has_only_been_cut(before_the_cut):
+    model, (runaway, newcomer) = Model(shared=True), callers(2)
+    for _ in range(400):
+        model.ask(runaway, 2e-4)
+    model.owe(0.5)
+    if not before_the_cut:
+        model.run(SWEEP_S)
+        assert len(model.refusals[runaway]) > 300 and 0.0 not in model.refusals[runaway]
+    model.ask(newcomer, 2e-4)
+    assert not model.refusals[newcomer]
+    model.run(2)
+    assert len(model.waits[newcomer]) == 1

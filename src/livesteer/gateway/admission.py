@@ -21,6 +21,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 from itertools import chain, count
+from statistics import fmean
 from typing import NamedTuple
 
 from livesteer.gateway.caller import RECENT_S, Caller
@@ -233,7 +234,8 @@ class Admission:
             return self._remove({place.flight for place in held if place.turn_at < now - _LATE_S})
         if not self._flooded(now):
             return []
-        self._shedding_until, self._long_s, self._aside_s, self._refused_s = now + _CALM_S, None, 0.0, 0.0
+        self._shedding_until, self._long_s, self._aside_s = now + _CALM_S, None, 0.0
+        self._refused_s = fmean(place.flight.waiters[0].caller.used_s(now) for place in self._places())
         return self._cut(now)
 
     def _cut(self, now: float) -> list[Flight]:
