@@ -28,8 +28,8 @@ class Model:
 
     def __init__(self, shared: bool = False, saves_s: float = 1.0) -> None:
         self.now, self.shared, self.saves_s = 0.0, shared, saves_s * shared
-        self.vitals = Vitals(shared=True, income=SHARE, saves_s=saves_s) if shared else Vitals()
-        self.pace = Pace(lambda: self.now, lambda: self.vitals, nodes=4)
+        vitals = Vitals(shared=True, income=SHARE, saves_s=saves_s) if shared else Vitals()
+        self.pace = Pace(lambda: self.now, lambda: vitals, nodes=4)
         self.queue = Admission(lambda: self.now, self.pace)
         self.waits, self.refusals = defaultdict(list), defaultdict(list)  # by caller
         self._flying, self._booked, self._order = deque(), [], count()
@@ -57,7 +57,7 @@ class Model:
 
     def ask(self, caller: Caller, cost_s: float, path: str | None = None) -> None:
         waiter = Waiter(caller, self.now, None, self.now + 10, path)  # in place of the query, when it came
-        flight = Flight(None, None, "view", Plan({}, cost_s=cost_s), [waiter])
+        flight = Flight(None, None, "view", Plan({}, cost_s=cost_s), [waiter], "view")
         flight.plan, estimate_s = flight.first_plan, self.pace.estimate_s("view", cost_s)
         try:
             self.queue.check(waiter, estimate_s)

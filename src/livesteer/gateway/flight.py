@@ -37,6 +37,7 @@ class Flight:
     path: str
     first_plan: Plan
     waiters: list[Waiter]
+    kind: str = ""  # flights of one kind cost alike, for what their plans guess
     plan: Plan = field(init=False)  # of this round
     tally: Tally | None = None
     mark: tree.Mark = _NO_MARK
@@ -58,6 +59,13 @@ class Flight:
     def is_pressed(self, now: float) -> bool:
         """Whether any of its queries has used half of its timeout."""
         return any(it.deadline - now <= it.query.timeout_s / 2 for it in self.waiters)
+
+
+def kind_of(spec: ObjectSpec, path: str, plan: Plan) -> str:
+    """A view of a derived field runs the simulation's own function too, at a cost that no plan knows."""
+    name = plan.args.get("field")
+    derive = spec.fields[name].derive if isinstance(name, str) and name in spec.fields else None
+    return f"{path} {derive}" if derive else path
 
 
 def fail(waiters: list[Waiter], error: Exception, counters: Counter[str]) -> None:

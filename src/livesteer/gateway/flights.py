@@ -165,7 +165,7 @@ class Flights:
 
     def _is_quick(self, flight: Flight) -> bool:
         """So it is not what keeps a quiet node busy."""
-        return flight.cost_s < WINDOW_S and self._pace.knows(flight.path)
+        return flight.cost_s < WINDOW_S and self._pace.knows(flight.kind)
 
     def _is_whole(self, flight: Flight, tally: Tally) -> bool:
         picture = self._picture
@@ -196,7 +196,7 @@ class Flights:
             return
         elif tally.more == More.EXPECTED:
             late = now > flight.launched_at + _QUIET_S + 3 * flight.cost_s
-            if late and flight.slot_s and self._pace.knows(flight.path):
+            if late and flight.slot_s and self._pace.knows(flight.kind):
                 tally.suspect(now - _QUIET_S)
                 if tally.stranded:
                     self._stand_aside(flight, tally)

@@ -45,8 +45,8 @@ class Pace:
         self._clock, self._vitals, self._nodes = clock, vitals, nodes
         self._window_s = self._step_s = self._passing_s = 0.0
         self._credit, self._told_at = Credit(clock), -math.inf
-        self._scale: dict[str, float] = {}  # measured cost over estimated, by view
-        self._sizes: dict[str, float] = {}  # of an answer in bytes, by view
+        self._scale: dict[str, float] = {}  # measured cost over estimated, by kind
+        self._sizes: dict[str, float] = {}  # of an answer in bytes, by kind
         self._byte_rates: deque[float] = deque([0.0], maxlen=_SAMPLES)  # kept through a calm, unlike the others
         self._window_bytes = self._flying_bytes = self._landed_bytes = 0.0
         self._timed: Counter[str] = Counter()
@@ -58,24 +58,24 @@ class Pace:
         self._trip_s = math.inf  # how long a query flies when nothing is in its way
         self.adjust()
 
-    def estimate_s(self, path: str, guess_s: float) -> float:
-        return self._passing_s + guess_s * self._scale.get(path, 1.0)
+    def estimate_s(self, kind: str, guess_s: float) -> float:
+        return self._passing_s + guess_s * self._scale.get(kind, 1.0)
 
-    def knows(self, path: str) -> bool:
+    def knows(self, kind: str) -> bool:
         """A view that has not been timed could cost anything."""
-        return path in self._scale
+        return kind in self._scale
 
     def learn(self, flight: Flight, node_s: float, size_bytes: int) -> None:
         """Put the caller's account right, and the view's estimate. Its first timing is a cold one, and is not kept."""
-        path, now, cost_s = flight.path, self._clock(), node_s + _BYTE_S * size_bytes
+        kind, now, cost_s = flight.kind, self._clock(), node_s + _BYTE_S * size_bytes
         flight.waiters[0].caller.charge(self._passing_s + cost_s - flight.cost_s, now)
         flight.cost_s = self._passing_s + cost_s
-        if timed := self._timed[path]:
-            scale = self._scale.get(path, 0.0)
-            self._scale[path] = scale + (cost_s / max(flight.plan.cost_s, 1e-6) - scale) / min(timed, _TIMINGS)
-        self._timed[path] += 1
-        size = self._sizes.get(path, 0.0)
-        self._sizes[path] = size + (size_bytes - size) / min(timed + 1, _TIMINGS)
+        if timed := self._timed[kind]:
+            scale = self._scale.get(kind, 0.0)
+            self._scale[kind] = scale + (cost_s / max(flight.plan.cost_s, 1e-6) - scale) / min(timed, _TIMINGS)
+        self._timed[kind] += 1
+        size = self._sizes.get(kind, 0.0)
+        self._sizes[kind] = size + (size_bytes - size) / min(timed + 1, _TIMINGS)
         self._landed_bytes += size_bytes
         if flight.slot_s:  # or it has waited for a failover
             self._trips_s += now - flight.launched_at
@@ -153,12 +153,12 @@ class Pace:
         self._idle_at = math.inf
         if now > self._sampled_at + _SAMPLE_S:
             self._end_sample(now)
-        flight.cost_s = self.estimate_s(flight.path, flight.plan.cost_s)
-        if not self.knows(flight.path):
+        flight.cost_s = self.estimate_s(flight.kind, flight.plan.cost_s)
+        if not self.knows(flight.kind):
             flight.slot_s = self.window_s / 4
         else:
             flight.slot_s = flight.cost_s if self.shared else min(flight.cost_s, self.window_s / 2)
-        flight.slot_bytes = min(self._sizes.get(flight.path, 0.0), self._window_bytes / 2)
+        flight.slot_bytes = min(self._sizes.get(flight.kind, 0.0), self._window_bytes / 2)
         self.flying_s += flight.slot_s
         self._flying_bytes += flight.slot_bytes
 
@@ -173,7 +173,10 @@ class Pace:
         """Until capacity has been measured, it is taken to be more than the nodes could possibly do."""
         vitals = self._vitals()
         self.shared = vitals.shared and not vitals.ended
-        self.income, self.saves_s, self._step_s = vitals.income, vitals.saves_s, vitals.step_s
+        self._step_s = vitals.step_s
+        # A stuck step is charged nothing, so its credit stays full. It may go on at any moment, so the income stands.
+        if vitals.income < math.inf or vitals.ended:
+            self.income, self.saves_s = vitals.income, vitals.saves_s
         self._passing_s = _PASSING_SHARED_S if self.shared else _PASSING_S
         # It takes several samples to lower the median, so a frozen station does not.
         self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self._nodes

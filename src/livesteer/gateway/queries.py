@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.gateway.flight import CUT_OFF, Flight, Waiter, fail
+from livesteer.gateway.flight import CUT_OFF, Flight, Waiter, fail, kind_of
 from livesteer.gateway.flights import FLIGHTS_MAX, SWEEP_S, Flights
 from livesteer.gateway.pace import Pace
 from livesteer.gateway.picture import Picture
@@ -86,7 +86,8 @@ class Queries:
                 raise BadRequest(f"{spec.name} has no view {query.view[:100]!r}; it has {', '.join(spec.views)}")
             path = waiter.path or spec.views[query.view].path
             plan = load_view(path).plan(spec, query.args, self._nodes)
-            flight, cost_s = Flight(key, spec, path, plan, [waiter]), self.pace.estimate_s(path, plan.cost_s)
+            flight = Flight(key, spec, path, plan, [waiter], kind_of(spec, path, plan))
+            cost_s = self.pace.estimate_s(flight.kind, plan.cost_s)
             queue.check(waiter, cost_s)
             if self._booked(flight, cost_s):
                 return
@@ -158,7 +159,7 @@ class Queries:
         while True:
             if not backlog.is_owed and len(flights.open) < FLIGHTS_MAX and (queued := queue.take()):
                 if self._still_wanted(queued, now):
-                    backlog.note_passed(self.pace.estimate_s(queued.path, queued.first_plan.cost_s))
+                    backlog.note_passed(self.pace.estimate_s(queued.kind, queued.first_plan.cost_s))
                     yield queued
             elif not backlog or not (backlog.is_owed or queue.has_slack or len(flights.open) >= FLIGHTS_MAX):
                 return
@@ -173,7 +174,7 @@ class Queries:
         try:
             if waiter.deadline < now:
                 raise Overloaded(_TOO_LATE, self._queue.retry_s)
-            return not self._booked(flight, self.pace.estimate_s(flight.path, flight.first_plan.cost_s))
+            return not self._booked(flight, self.pace.estimate_s(flight.kind, flight.first_plan.cost_s))
         except Overloaded as error:
             fail([waiter], error, self._counters)
             return False
