@@ -28,7 +28,7 @@ from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 from livesteer.wire.link import Link, set_apart
 
-_WATCHED_S, _RATIONED_S = 60.0, 1.0
+_RATIONED_S = 1.0
 _SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
 _UNCHARGED_S = 1e-3  # the meter is read this often within a batch, so that the agent can move on to another core
 _WAITING_MAX = 4096
@@ -203,7 +203,7 @@ class Agent:
 
     def _take_asks(self, asks: list[tree.Ask], more: bool) -> None:
         """Batches that were read together are answered together, since each reply costs a send."""
-        self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + _WATCHED_S
+        self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S
         if any(ask.rationed for ask in asks):
             self._box.floats[mailbox.RATIONED_UNTIL] = monotonic() + _RATIONED_S
         room = _WAITING_MAX - len(self._waiting)

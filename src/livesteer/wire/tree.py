@@ -13,6 +13,8 @@ from msgspec import Raw, Struct
 
 from livesteer.model.entries import Entry, Outcome, Progress, Script
 
+WATCHED_S = 60.0  # after an Ask, in which the ranks keep as many steps as they can afford
+
 
 class Message(Struct, tag=True, array_like=True):
     pass
