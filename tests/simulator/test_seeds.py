@@ -69,6 +69,11 @@ def _forget_client(draft, submission):
     return submission.seq - 1
 
 
+def _finish_as_whole(flights, flight, waiters, in_part=Flights._finish_in_part):
+    """A flight that waits for a second try has no parts, and so no gap to hide."""
+    return flights._finish(flight, flight.tally) if flight.tally else in_part(flights, flight, waiters)
+
+
 def _wait_for_agent(voter, *args):
     if voter._writer and voter._writer.mailbox.ints[STAGED] < voter.ballot.highest:
         office.sleep(0.001)
@@ -76,7 +81,7 @@ def _wait_for_agent(voter, *args):
 
 PLANTED = {
     "overwritten frames are not noticed": ((Reads, "intact", lambda *_: True), {"wrong answer", "exception"}),
-    "a gap is not named": ((Flights, "_finish_in_part", lambda it, f, _: it._finish(f, f.tally)), {"wrong answer"}),
+    "a gap is not named": ((Flights, "_finish_in_part", _finish_as_whole), {"wrong answer"}),
     "ranks apply what they hold": (
         _then(Ballot, "count", lambda it, _: setattr(it, "frontier", it._ledger.have)),
         {"ranks differ", "collectives", "checkpoint", "exception"},
