@@ -32,6 +32,20 @@ def test_a_station_that_fails_under_load_delays_its_own_queries_by_under_a_secon
     assert sum(wait > 0.15 for wait in load.waits) < 0.7 * 5000 * 0.8  # the other station's went on being served
 
 
+def test_a_freeze_of_the_only_station_in_use_does_not_shrink_the_window_for_the_recovery(boot):  # noqa: F811
+    world = boot(nodes=2, move_every=1000, delay_s=0.008)
+    world.kill("station1")
+    world.run(1)
+    world.start("station1")
+    load = Load(world, 2500)
+    load.run(0.6)
+    world.freeze("station0")
+    load.run(2)
+    world.run(0.3)
+    assert not load.errors and len(load.waits) == 6500
+    assert 0.6 < max(load.waits) < 0.95
+
+
 @pytest.mark.parametrize("hurt", ["freeze", "kill"])
 def test_what_waited_for_a_lost_agent_holds_no_new_query_up_when_it_returns(boot, hurt):  # noqa: F811
     world = boot(nodes=2, move_every=1000, delay_s=0.008)  # a window takes 32 ms, so the tree serves 5,000 a second

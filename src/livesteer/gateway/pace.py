@@ -2,8 +2,10 @@
 
 There are two limits. The budget's is told to the gateway: an income, and the credit that is left. The other is the CPU
 of this gateway, a station or an agent, and those are not told apart: while the window is full, the cost that lands in
-a second is the capacity. The window holds just enough to keep that stage busy, so queries wait in the fair queue,
-where they can't go stale. A slow link would take too long over even one window, so the bytes in flight are limited too.
+a second is the capacity. The window holds well under a frame's life of work, so queries wait in the fair queue, where
+they can't go stale. It doesn't follow the capacity: gateways share a stage in proportion to their windows, so one that
+shrank its own would measure less, and shrink it again. A slow link would take too long over even one window, so the
+bytes in flight are limited too.
 """
 
 from __future__ import annotations
@@ -17,13 +19,11 @@ from livesteer.gateway.flight import Flight
 from livesteer.tree.credit import Credit
 from livesteer.wire.tree import Vitals
 
-WINDOW_S, WINDOW_S_MAX = 0.03, 0.05  # the most cost in flight; it must be well under the life of a frame
-# So little that a query hardly waits behind it. The window is never less: on a busy machine trips are slow however
-# little is in flight, so a smaller window would measure a smaller capacity, and so on down to one query.
-_LIGHT_S = 0.005
+WINDOW_S, WINDOW_S_MAX = 0.03, 0.05  # the cost in flight is half a step, within these bounds
+_LIGHT_S = 0.005  # so little that a query hardly waits behind it
 # What a query and its answer cost each process on the way. On shared cores it is the agent's part that is scarce.
 _PASSING_S, _PASSING_SHARED_S, _BYTE_S = 1e-4, 3e-5, 1.5e-9
-# How much work to keep in flight beyond two round trips. On shared cores waking is dear, so batches are larger.
+# Bytes in flight, and on shared cores the income in flight, cover this long beyond two round trips.
 _AHEAD_S, _AHEAD_SHARED_S = 0.01, 0.3
 _TRUSTED_S = 0.5  # on shared cores this much credit may be in flight too, for this long after it was heard of
 _SAMPLE_S, _SAMPLES, _FORGET_S = 0.04, 5, 2.0
@@ -32,7 +32,8 @@ _STUCK_S = 0.05
 _FRESH_S, _FRAME_DUE_S = 0.05, 0.5  # beyond a step: a frame's age while it is fresh, and while another is expected
 _TIMINGS = 32
 _TRIP_S_MAX = 0.3  # for the bytes in flight, so that they are bounded before any trip is timed
-_WINDOW_BYTES_MIN, _ARRIVING_S = 4 << 20, 0.05  # answers in flight: this much, or what has lately come in this long
+_ARRIVING_S = 0.05  # answers in flight are what has lately come in this long
+_BYTES_MIN, _BYTES_MIN_UNMEASURED = 1 << 20, 4 << 20  # or this much
 
 
 class Pace:
@@ -137,7 +138,7 @@ class Pace:
 
     @property
     def is_light(self) -> bool:
-        """Whether a new query would wait neither for a place nor at the nodes, which an unmeasured window swamps."""
+        """Whether a new query would wait neither for a place nor at the nodes, which a full window swamps."""
         return self.flying_s < min(0.75 * self.window_s, _LIGHT_S + self._trip_s)
 
     def note_idle(self) -> None:
@@ -179,11 +180,11 @@ class Pace:
             self.income, self.saves_s = vitals.income, vitals.saves_s
         self._passing_s = _PASSING_SHARED_S if self.shared else _PASSING_S
         # It takes several samples to lower the median, so a frozen station does not.
-        self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self._nodes
-        wanted_s = self.capacity * ((_AHEAD_SHARED_S if self.shared else _AHEAD_S) + 2 * self._trip_s)
+        measured = len(self._rates) > 1
+        self.capacity = median_high(self._rates) if measured else 2 * self._nodes
         arriving_s = max(_ARRIVING_S, _AHEAD_S + 2 * min(self._trip_s, _TRIP_S_MAX))
-        self._window_bytes = max(max(self._byte_rates) * arriving_s, _WINDOW_BYTES_MIN)
-        self._window_s = min(max(wanted_s, _LIGHT_S), max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
+        self._window_bytes = max(max(self._byte_rates) * arriving_s, _BYTES_MIN if measured else _BYTES_MIN_UNMEASURED)
+        self._window_s = min(max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
 
     def _end_sample(self, now: float) -> None:
         elapsed_s = now - self._sampled_at
