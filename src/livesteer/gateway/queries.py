@@ -12,6 +12,7 @@ from livesteer.gateway.flight import CUT_OFF, Flight, Waiter, fail, kind_of
 from livesteer.gateway.flights import FLIGHTS_MAX, SWEEP_S, Flights
 from livesteer.gateway.pace import Pace
 from livesteer.gateway.picture import Picture
+from livesteer.gateway.waking import Waking
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.view import load_view
 from livesteer.tree.fanout import Fanout
@@ -29,6 +30,7 @@ class Queries:
         self.pace = Pace(self._loop.time, lambda: picture.vitals, nodes)
         self._queue = Admission(self._loop.time, self.pace)
         self._flights = Flights(picture, fanout, self.pace, counters, self._pump, lambda: self._queue.shedding)
+        self._waking = Waking(picture, fanout, self._unpark)
         self._parked: list[Waiter] = []
         self._newest: tuple[int, tree.Mark | None] = (0, None)
         self._sweeps = 0
@@ -51,12 +53,11 @@ class Queries:
             self._newest = newest
             self.pace.note_frame()
             self._flights.forget_step()
-            parked, self._parked = self._parked, []
-            for waiter in parked:
-                self._admit(waiter)
-            self._pump()
+            self._waking.end()
+            self._unpark()
 
     def close(self) -> None:
+        self._waking.end()
         for timer in (self._pump_timer, self._sweep_timer):
             if timer:
                 timer.cancel()
@@ -75,7 +76,7 @@ class Queries:
         try:
             if self._picture.cut_off:
                 raise Unavailable(CUT_OFF)
-            if not self._fresh_enough(query):
+            if not self._fresh_enough(query) or self._waking.holds(waiter):
                 return self._park(waiter)
             key = (query.object, query.view, codec.encode(query.args))
             if self._flights.share(key, waiter):
@@ -101,6 +102,12 @@ class Queries:
             raise Overloaded("too many queries are waiting for a later step", 1.0)
         self._parked.append(waiter)
         self._keep_sweeping()
+
+    def _unpark(self) -> None:
+        parked, self._parked = self._parked, []
+        for waiter in parked:
+            self._admit(waiter)
+        self._pump()
 
     def _booked(self, flight: Flight, cost_s: float) -> bool:
         """Whether it is so costly that it has been given a turn of its own."""
@@ -141,6 +148,7 @@ class Queries:
                 return self.pace.note_idle()
             if self._still_fresh(flight) and not (flight.tries and flights.rejoin(flight)):
                 flights.launch(flight)
+                self._waking.note_asked(now)
                 # In a large tree a round of messages costs more than the queries in it, so let a few gather.
                 if self._nodes * _ROUND_S_PER_NODE > _ROUND_S_MIN:
                     self._next_round_at = now + min(self._nodes * _ROUND_S_PER_NODE, _ROUND_S_MAX)

@@ -1,0 +1,61 @@
+"""Gets a fresh step for the first query after a calm.
+
+While nobody asks, the ranks keep few steps, so the newest may be seconds old. Any question makes them keep more, from
+two ballots later. So a query that finds an old step after a calm sends a question ahead, and waits for the next frame.
+The step may be stuck instead, so the wait is short and happens once.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from msgspec import Raw
+
+from livesteer.gateway.flight import Waiter
+from livesteer.gateway.picture import Picture
+from livesteer.tree import details
+from livesteer.tree.fanout import Fanout
+from livesteer.wire import codec, tree
+
+_FRESH_S = 0.05  # or a step, if that is longer: by how much the next frame may be overdue
+_WAIT_STEPS, _WAIT_S_MIN = 4, 0.5
+
+
+class Waking:
+    """`on_timeout` is called when those that are held have waited long enough."""
+
+    def __init__(self, picture: Picture, fanout: Fanout, on_timeout: Callable[[], None]) -> None:
+        self._picture, self._fanout, self._on_timeout = picture, fanout, on_timeout
+        self._loop = asyncio.get_running_loop()
+        self._asked_at = self._until = -math.inf
+        self._timer: asyncio.Handle | None = None
+
+    def note_asked(self, now: float) -> None:
+        self._asked_at = now
+
+    def holds(self, waiter: Waiter) -> bool:
+        """Whether a query should wait for the next frame. One with too little time gets the step that there is."""
+        now, picture = self._loop.time(), self._picture
+        if not self._timer and now < self._asked_at + tree.WATCHED_S:
+            return False
+        step_s = picture.vitals.step_s
+        if now < picture.advanced_at + step_s + max(step_s, _FRESH_S) or picture.vitals.ended:
+            return False
+        if not self._timer and not any(member.stall for member in picture.members):
+            self._asked_at, self._until = now, now + max(_WAIT_STEPS * step_s, _WAIT_S_MIN)
+            self._timer = self._loop.call_at(self._until, self._time_out)
+            ask = tree.Ask(0, picture.attempt, 0, "", details.PATH, Raw(codec.encode({})), None, None, _WAIT_S_MIN)
+            self._fanout.close(self._fanout.ask(ask, lambda tally: None))
+        return bool(self._timer) and self._until < waiter.deadline - waiter.query.timeout_s / 4
+
+    def end(self) -> None:
+        """A frame has come, or none is waited for any longer."""
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+
+    def _time_out(self) -> None:
+        self.end()
+        self._on_timeout()
