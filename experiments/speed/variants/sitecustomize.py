@@ -169,6 +169,46 @@ def polite() -> None:
     Answerer.answer = lambda self, ask: (answer(self, ask), os.sched_yield())[0]
 
 
+def causes() -> None:
+    """An agent's figures also have how often each of its handlers ran, for how long, and what it sent."""
+    from collections import Counter
+    from time import thread_time
+
+    from livesteer.agent import Agent
+    from livesteer.agent.cores import Cores
+    from livesteer.agent.frames import NodeFrames
+    from livesteer.tree import details
+    from livesteer.tree.uplink import Uplink
+    from livesteer.wire.link import Link
+
+    totals, figures = Counter(), details.process_figures
+
+    def kind(message):
+        return type(message).__name__ + " about the node" * any(not it.serial for it in getattr(message, "asks", ()))
+
+    def count(owner, name, cause):
+        method = getattr(owner, name)
+
+        def counted(self, *args, **named):
+            started, what = thread_time(), cause(*args)
+            result = method(self, *args, **named)
+            totals[f"cpu_s {what}"] += thread_time() - started
+            totals[f"times {what}"] += 1
+            return result
+
+        setattr(owner, name, counted)
+
+    count(Agent, "_rung", lambda: "doorbell")
+    count(NodeFrames, "frame", lambda *_: "within: headers and tables")
+    count(NodeFrames, "summary", lambda *_: "within: summaries")
+    count(Cores, "used", lambda *_: "within: changing core")
+    count(Agent, "_tick", lambda: "tick")
+    count(Uplink, "_check", lambda *_: "silence timer")
+    count(Uplink, "_receive", lambda link, message: f"in: {kind(message)}")
+    count(Link, "send", lambda message, *_: f"out: {kind(message)}")
+    details.process_figures = lambda: figures() | totals
+
+
 if variants := os.environ.get("LIVESTEER_VARIANT"):
     from livesteer.launch.system import ONE_THREAD
 
