@@ -30,7 +30,6 @@ from livesteer.wire.link import Link, set_apart
 
 _RATIONED_S = 1.0
 _SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
-_UNCHARGED_S = 1e-3  # the meter is read this often within a batch, so that the agent can move on to another core
 _WAITING_MAX = 4096
 _STALL_S, _STALL_STEPS = 1.0, 3
 
@@ -224,19 +223,18 @@ class Agent:
         """Answer the oldest frame's questions first, since it expires first, and the cheap ones before the dear."""
         waiting, until = self._waiting, perf_counter() + _SLICE_S
         waiting.sort(key=lambda ask: (ask.serial, ask.cost_s), reverse=True)
-        meter, answerer, total, uncharged_s = self.meter, self.answerer, 0, 0.0
-        answerer.start_clock()
-        while waiting and not (total and perf_counter() + waiting[-1].cost_s > until):
+        if not waiting:
+            return
+        meter, total = self.meter, _total(waiting[0])
+        meter.charge(total)  # the wake, which is no one answer's cost
+        while True:
             ask = waiting.pop()
-            uncharged_s += answerer.answer(ask)
-            total = mailbox.QUERIES_S if ask.serial else mailbox.UPKEEP_S
-            if uncharged_s > _UNCHARGED_S or (not ask.serial and waiting and waiting[-1].serial):
-                meter.charge(total)
-                answerer.start_clock()
-                uncharged_s = 0.0
-        if total:
-            self._send_parts(answerer.take_parts())
-            meter.charge(total)
+            part = self.answerer.answer(ask)
+            part.cost_s = meter.charge(_total(ask))
+            if not waiting or perf_counter() + waiting[-1].cost_s > until:
+                break
+        self._send_parts(self.answerer.take_parts())
+        meter.charge(total)
         if waiting:
             self._loop.call_later(0, self._work)
 
@@ -273,6 +271,10 @@ class Agent:
             "bytes_out": link.sent_bytes,
         }
         return {self.node: figures}, self.frames.ranks
+
+
+def _total(ask: tree.Ask) -> int:
+    return mailbox.QUERIES_S if ask.serial else mailbox.UPKEEP_S
 
 
 def _state(reader: RankReader) -> str:

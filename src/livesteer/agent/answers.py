@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Callable
-from time import thread_time
 from typing import Any
 
 import numpy as np
@@ -33,7 +32,6 @@ class Answerer:
         self._node, self._frames = node, frames
         self._unconfirmed: list[tuple[NodeFrame, tree.Part]] = []
         self._parts: list[tree.Part] = []
-        self.start_clock()
 
     def pin(self, asks: list[tree.Ask]) -> None:
         """Keep the frames of questions that have been too slow for one before."""
@@ -43,12 +41,8 @@ class Answerer:
                 lease_s = lease_s or max(_PIN_S_MIN, _PIN_COSTS * sum([it.cost_s for it in asks]))
                 frame.pin(ask.key, min(lease_s, ask.timeout_s))
 
-    def start_clock(self) -> None:
-        """Reading it is a system call, so each answer is timed from the end of the one before."""
-        self._cpu_s = thread_time()
-
-    def answer(self, ask: tree.Ask) -> float:
-        """Returns its CPU time."""
+    def answer(self, ask: tree.Ask) -> tree.Part:
+        """The part may be sent only once `take_parts` has confirmed it."""
         part = tree.Part(ask.id, b"")
         self._parts.append(part)
         self.answered += 1
@@ -76,9 +70,7 @@ class Answerer:
         except Exception as error:
             logger.debug("a view raised", exc_info=True)
             part.error = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]
-        started, self._cpu_s = self._cpu_s, thread_time()
-        part.cost_s = self._cpu_s - started
-        return part.cost_s
+        return part
 
     def take_parts(self) -> list[tree.Part]:
         """The answers so far. Any that came from a frame which has since been overwritten is withdrawn."""

@@ -47,14 +47,16 @@ class Meter:
         self._floats[mailbox.CROWDING] = crowding if crowding > 1 else 0
         self._thread.cpu_s = thread_time()
 
-    def charge(self, total: int, least_s: float = 0.0) -> None:
-        """Add this thread's CPU time since its last charge to one of the mailbox's totals."""
+    def charge(self, total: int, least_s: float = 0.0) -> float:
+        """Add this thread's CPU time since its last charge to one of the mailbox's totals, and return that time."""
         before_s, self._thread.cpu_s = getattr(self._thread, "cpu_s", 0.0), thread_time()
         spent_s = self._thread.cpu_s - before_s
         if not self.stalled:
             with self._lock:
                 self._floats[total] += max(spent_s, least_s) * self._weight
-        self._cores.used(spent_s)
+        if self._cores.used(spent_s):
+            self.charge(total)  # the move is no part of whatever is timed next
+        return spent_s
 
     def pause_s(self, readers: list[RankReader], total: int) -> float:
         """How long until the work behind QUERIES_S or BULK_S may go on."""
