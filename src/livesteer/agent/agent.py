@@ -54,7 +54,7 @@ class Agent:
         self._vitals: tree.Vitals | None = None
         self._objects: list[bytes] = []
         self._reported = self._armed = 0
-        self._wanted: int | None = None
+        self._wanted: int | None = None  # the station will send what follows this index
         self._placed: tuple[int, bytes] = (0, b"")
         self._ballots, self._moved_at, self._stall = 0, 0.0, ""
         self.bulk_address = ""
@@ -196,8 +196,10 @@ class Agent:
         self._stager.stage(message.entries)
         if self._bulk:
             self._bulk.staged(message.entries)
-        if message.after == self._wanted:
+        if not message.more:
             self._wanted = None
+        elif message.after == self._wanted:
+            self._wanted = message.entries[-1].index
         self._want()
 
     def _take_asks(self, asks: list[tree.Ask], more: bool) -> None:

@@ -1,6 +1,12 @@
-"""Passes committed entries from the gateways to the agents, asking once for what many agents want."""
+"""Passes committed entries from the gateways to the agents, asking once for what many agents want.
+
+An agent's want stays open until it has been sent a whole batch's worth. So a trickle of commands needs no word from the
+agent, and one that has frozen is sent little.
+"""
 
 from __future__ import annotations
+
+from typing import NamedTuple
 
 from livesteer.model.entries import BACKLOG_MAX, Entry
 from livesteer.wire import tree
@@ -10,13 +16,19 @@ BATCH_BYTES, BATCH_MAX = 256 * 1024, 1024
 _CACHE_BYTES_MAX = 16 << 20
 
 
+class _Want(NamedTuple):
+    after: int
+    room: int = BATCH_MAX
+    room_bytes: int = BATCH_BYTES
+
+
 class Feed:
     """Every gateway is asked, since the one that commits an entry has it first, and any of them may be frozen."""
 
     def __init__(self) -> None:
         self._cache: dict[int, Entry] = {}  # oldest arrival first
         self._bytes = 0
-        self._wants: dict[Link, int] = {}  # of agents
+        self._wants: dict[Link, _Want] = {}  # of agents
         self._asked: dict[Link, set[int]] = {}  # of gateways
 
     def add_source(self, gateway: Link) -> None:
@@ -28,7 +40,7 @@ class Feed:
         self._wants.pop(link, None)
 
     def want(self, agent: Link, after: int) -> None:
-        self._wants[agent] = after
+        self._wants[agent] = _Want(after)
         self._serve([agent])
 
     def take(self, gateway: Link, message: tree.Entries) -> None:
@@ -42,24 +54,28 @@ class Feed:
             self._bytes -= len(self._cache.pop(next(iter(self._cache))).body)
 
     def _serve(self, agents: list[Link]) -> None:
-        batches: dict[int, list[Entry]] = {}
+        batches: dict[int, tuple[list[Entry], int]] = {}
         for agent in agents:
-            after = self._wants[agent]
+            after, room, room_bytes = self._wants.pop(agent)
             if after not in batches:
                 batches[after] = self._following(after)
-            if batches[after]:
-                del self._wants[agent]
-                agent.send(tree.Entries(after, batches[after]))
+            entries, size = batches[after]
+            more = len(entries) < room and size < room_bytes
+            if entries:
+                agent.send(tree.Entries(after, entries, more))
+            if not more:
                 continue
+            after += len(entries)
+            self._wants[agent] = _Want(after, room - len(entries), room_bytes - size)
             for gateway, asked in self._asked.items():
                 if after not in asked:
                     asked.add(after)
                     gateway.send(tree.Want(after))
 
-    def _following(self, after: int) -> list[Entry]:
+    def _following(self, after: int) -> tuple[list[Entry], int]:
         entries: list[Entry] = []
         size = 0
         while size < BATCH_BYTES and len(entries) < BATCH_MAX and (entry := self._cache.get(after + len(entries) + 1)):
             entries.append(entry)
             size += len(entry.body)
-        return entries
+        return entries, size

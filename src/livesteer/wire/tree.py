@@ -141,7 +141,7 @@ class Parts(Message):
 
 
 class Want(Message):
-    """Answered by Entries, as soon as there are any after this index."""
+    """Answered by Entries, as soon as there are any after this index. It replaces any earlier Want."""
 
     after: int
 
@@ -149,6 +149,7 @@ class Want(Message):
 class Entries(Message):
     after: int
     entries: list[Entry]
+    more: bool = False  # the Want stays open, for what follows these
 
 
 class Settings(Message):
