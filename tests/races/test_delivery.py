@@ -3,21 +3,27 @@
 from __future__ import annotations
 
 from collections import Counter
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
 
 from livesteer.agent.answers import Answerer
 from livesteer.agent.staging import Stager
+from livesteer.model import bits
 from livesteer.model.entries import Command, Entry, chain, genesis
 from livesteer.rank.ballot import Ballot
 from livesteer.rank.comm import Alone
 from livesteer.rank.ledger import Ledger
+from livesteer.station.feed import BATCH_MAX, Feed
 from livesteer.tree import outcomes
-from livesteer.wire import codec
+from livesteer.wire import codec, tree
+from livesteer.wire.link import Link
 from tests.races.support import outcome
 from tests.simulator.seams import watch
-from tests.simulator.toy import Toy
+from tests.simulator.toy import REJECTED_EVERY, Toy
+
+NO_RECEIPTS = "livesteer.agent.outcomes.RECEIPTS_MAX"
 
 
 def chained(count, forked_at=0):
@@ -68,9 +74,46 @@ def test_a_burst_reaches_an_agent_on_shared_cores_as_one_message(boot):
 def test_one_gateway_asks_for_outcomes_however_many_have_clients_waiting(boot):
     world, asked = boot(gateways=3, step_s=0.5, nodes=1, stations=1), []
     users = [world.user(f"user{number}", (number,)).ready() for number in range(3)]
-    with watch(Answerer, "answer", before=lambda _, ask: asked.append(ask.view)):
+    with watch(Answerer, "answer", before=lambda _, ask: asked.append(ask.view)), patch(NO_RECEIPTS, 0):
         steps = {outcome(world, sent).step for sent in [user.send() for user in users]}
     assert asked == [outcomes.PATH] * len(steps) and len(steps) < 3
+
+
+def test_a_trickle_of_commands_takes_no_word_from_an_agent_but_its_reports(boot):
+    world, said = boot(step_s=0.08, unevenness=0), Counter()
+    user = world.user("ann").ready()
+    outcome(world, user.send())
+    links = [world.roles[f"agent{number}"]._uplink.link for number in range(3)]
+    with watch(Link, "send", before=lambda link, message, *_: said.update([type(message)] * (link in links))):
+        found = [outcome(world, user.send(first=2, end=end)) for end in range(3, 9)]
+    assert [(it.status, it.pieces) for it in found] == [("applied", count) for count in range(1, 7)]
+    assert set(said) - {tree.Beat} == {tree.Report}
+
+
+def test_a_check_that_raised_is_asked_about_for_its_text(boot):
+    world = boot()
+    user = world.user("ann").ready()
+    found = [outcome(world, user.send("stir_checked")) for _ in range(REJECTED_EVERY)]
+    assert [it.error for it in found if it.status != "applied"] == ["ValueError: patch 0 refuses"]
+
+
+def test_receipts_that_overlap_are_not_added():
+    one, both = (tree.Receipt(7, bits.pack(ranks), 99, 4, 5, 1) for ranks in (0b01, 0b11))
+    other = tree.Receipt(7, bits.pack(0b10), 99, 4, 3, 2)
+    assert outcomes.add_receipts([{7: one}, {7: other}], 6, 7) == [tree.Receipt(7, both.ranks, 99, 4, 8, 3)]
+    assert outcomes.add_receipts([{7: one}, {7: both}], 6, 7) == []
+
+
+def test_a_frozen_agent_is_sent_only_a_batchs_worth_of_entries():
+    feed, sent = Feed(), []
+    agent, gateway = (Mock(send=send) for send in (sent.append, Mock()))
+    feed.add_source(gateway)
+    feed.want(agent, 0)
+    for entry in chained(BATCH_MAX + 50):
+        feed.take(gateway, tree.Entries(entry.index - 1, [entry]))
+    assert [it.more for it in sent] == [True] * (BATCH_MAX - 1) + [False]
+    feed.want(agent, BATCH_MAX)
+    assert [entry.index for it in sent for entry in it.entries] == list(range(1, BATCH_MAX + 51))
 
 
 @pytest.mark.parametrize(("per_step", "batches"), [(1, [1, 1, 1, 1, 1]), (3, [3, 2])])

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import zlib
 from collections.abc import Callable
+from functools import partial
 from time import monotonic, perf_counter
 from typing import Any, Protocol
 
@@ -14,6 +15,7 @@ from msgspec import Raw
 from livesteer.agent.answers import Answerer
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
+from livesteer.agent.outcomes import answer_outcomes, read_receipts
 from livesteer.agent.staging import Stager
 from livesteer.frames import control, mailbox
 from livesteer.frames.fence import full_fence
@@ -68,7 +70,8 @@ class Agent:
         self.meter = Meter(self._box, cluster.shared_cores)
         self._stager = Stager(self._box)
         self.answerer = Answerer(self.node, self.frames)
-        self.answerer.services.update({outcomes.PATH: self.answerer.outcomes, details.PATH: self._details})
+        self.answerer.services[outcomes.PATH] = partial(answer_outcomes, self.frames)
+        self.answerer.services[details.PATH] = self._details
         self._bulk = self._make_bulk(self) if self._make_bulk else None
         if self._bulk:
             self.bulk_address = await self._bulk.start()
@@ -171,7 +174,8 @@ class Agent:
         proof = before and (needs_proof or self._stall) and (vitals.proved > before.proved or vitals.held > before.held)
         if summaries or not before or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
             self._vitals = vitals
-            self._uplink.send(tree.Report(frames.attempt, summaries, vitals))
+            receipts = read_receipts(frames, before.applied, applied) if before else []
+            self._uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
 
     def _want(self) -> None:
         stager = self._stager
@@ -193,6 +197,7 @@ class Agent:
             self.frames.outlive(message.attempt)
 
     def _take_entries(self, message: tree.Entries) -> None:
+        self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S  # whoever steers will want to look
         self._stager.stage(message.entries)
         if self._bulk:
             self._bulk.staged(message.entries)

@@ -6,14 +6,10 @@ import logging
 from collections.abc import Callable
 from typing import Any
 
-import numpy as np
 from msgspec import Raw
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
-from livesteer.frames import control
-from livesteer.frames.fence import fence
-from livesteer.frames.reader import FrameLost, RankReader
-from livesteer.model import bits
+from livesteer.frames.reader import FrameLost
 from livesteer.model.view import load_view
 from livesteer.wire import codec, tree
 
@@ -84,38 +80,3 @@ class Answerer:
                 part.ranks, part.partials, part.area, part.error, part.found, part.lost = b"", [], 0, "", False, True
         parts, self._parts, self._unconfirmed = self._parts, [], []
         return parts
-
-    def outcomes(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
-        after, last = args["after"], args["last"]
-        oldest = last - control.OUTCOME_RING // 2
-        readers = [it for it in self._frames.readers if last <= it.ints[control.APPLIED] and after >= oldest]
-        fence()
-        places = np.arange(after + 1, last + 1) % control.OUTCOME_RING
-        rows = [reader.control.outcomes.take(places).tobytes() for reader in readers]
-        fence()
-        if not rows or any(reader.ints[control.APPLIED] - after >= control.OUTCOME_RING for reader in readers):
-            return None, b""
-        table = np.frombuffer(b"".join(rows), readers[0].control.outcomes.dtype).reshape(len(rows), -1)
-        fates = np.bitwise_or.reduce(1 << table["fate"])
-        troubled = any(seen >> fate & 1 for seen in fates.tolist() for fate in _TROUBLED)
-        partial = {
-            "hash": table["hash"][0],
-            "step": table["step"][0],
-            "pieces": table["pieces"].sum(axis=0, dtype=np.int64),
-            "fates": fates,
-            "troubles": _troubles(readers, table["fate"], after) if troubled else [],
-        }
-        return partial, bits.pack(bits.of(reader.rank for reader in readers))
-
-
-_TROUBLED = [control.FATES.index("failed"), control.FATES.index("rejected")]
-
-
-def _troubles(readers: list[RankReader], fates: np.ndarray, after: int) -> list[Any]:
-    troubles = []
-    for which, place in np.argwhere(np.isin(fates, _TROUBLED)).tolist():
-        reader, index = readers[which], after + 1 + place
-        text = reader.control.read_error(index)
-        if text or fates[which, place] == _TROUBLED[0]:
-            troubles.append([index, reader.rank, text])
-    return troubles

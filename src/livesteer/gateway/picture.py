@@ -90,6 +90,11 @@ class Picture:
             for name, spec in self.specs.items()
         }
 
+    def receipts(self, after: int, last: int) -> list[tree.Receipt]:
+        """For all of these entries and from all ranks, or else none."""
+        found, everyone = self._children.receipts(after, last), self.everyone
+        return found if len(found) == last - after and all(bits.unpack(it.ranks) == everyone for it in found) else []
+
     def take_rosters(self) -> None:
         children = self._children
         if len(children.by_name) == len(self._cluster.stations):

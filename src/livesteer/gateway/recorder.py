@@ -162,7 +162,7 @@ class Recorder:
         return True
 
     def _is_my_turn(self, vitals: tree.Vitals) -> bool:
-        """Asking wakes every agent, so the others give the gateway that acked a batch's last entry time to do it."""
+        """Once is enough, so the others give the gateway that acked a batch's last entry time to save its step."""
         if self._alone or vitals.ended or vitals.applied in self._own:
             return True
         now = self._loop.time()
@@ -182,8 +182,12 @@ class Recorder:
             self._break(f"the run holds command {vitals.held} of attempt {attempt}")
 
     async def _save(self, attempt: int, after: int, last: int) -> None:
-        args = {"after": after, "last": last}
-        merged, ranks = await ask_nodes(self._fanout, attempt, outcomes.PATH, args, self._patience_s)
+        merged: Any
+        if receipts := self.picture.receipts(after, last):
+            merged, ranks = outcomes.as_partial(receipts), self.picture.everyone
+        else:
+            args = {"after": after, "last": last}
+            merged, ranks = await ask_nodes(self._fanout, attempt, outcomes.PATH, args, self._patience_s)
         if merged is None or attempt != self.picture.attempt:
             return
         if merged["hash"][-1] != short_hash(await self._log.hash_at(last)):

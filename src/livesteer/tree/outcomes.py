@@ -1,4 +1,8 @@
-"""The question "what became of these entries?", which goes through the tree like any other view."""
+"""What became of entries.
+
+That is a question, which goes through the tree like any other view. But asking wakes every agent, so reports bring
+receipts for the usual case: a few entries, nothing raised, and every rank heard.
+"""
 
 from __future__ import annotations
 
@@ -7,10 +11,13 @@ from typing import Any
 import numpy as np
 
 from livesteer.frames.control import FATES
+from livesteer.model import bits
 from livesteer.model.entries import ONLY_HERE, Outcome
 from livesteer.model.view import View
+from livesteer.wire.tree import Receipt
 
 PATH = "livesteer.tree.outcomes:Outcomes"
+RECEIPTS_MAX = 16  # in a report
 _RANKS_NAMED_MAX = 64
 
 
@@ -29,6 +36,26 @@ class Outcomes(View):
             "fates": np.bitwise_or.reduce([partial["fates"] for partial in partials]),
             "troubles": [trouble for found in troubles.values() for trouble in found[:_RANKS_NAMED_MAX]],
         }
+
+
+def add_receipts(kept: list[dict[int, Receipt]], after: int, last: int) -> list[Receipt]:
+    """Sums over children, for the entries up to `last`. There are none if any rank would be counted twice."""
+    sums = []
+    for index in range(after + 1, last + 1):
+        ranks = pieces = fates = 0
+        found = [receipts[index] for receipts in kept if index in receipts]
+        for receipt in found:
+            if ranks & (theirs := bits.unpack(receipt.ranks)):
+                return []
+            ranks, pieces, fates = ranks | theirs, pieces + receipt.pieces, fates | receipt.fates
+        if found:
+            sums.append(Receipt(index, bits.pack(ranks), found[0].hash, found[0].step, pieces, fates))
+    return sums
+
+
+def as_partial(receipts: list[Receipt]) -> dict[str, Any]:
+    columns = ("hash", "step", "pieces", "fates")
+    return {name: np.array([getattr(it, name) for it in receipts]) for name in columns} | {"troubles": []}
 
 
 def read_outcomes(merged: dict[str, Any], after: int, whole: bool) -> list[Outcome]:

@@ -13,7 +13,7 @@ from msgspec import Raw, Struct
 
 from livesteer.model.entries import Entry, Outcome, Progress, Script
 
-WATCHED_S = 60.0  # after an Ask, in which the ranks keep as many steps as they can afford
+WATCHED_S = 60.0  # after an Ask or Entries, in which the ranks keep as many steps as they can afford
 
 
 class Message(Struct, tag=True, array_like=True):
@@ -86,10 +86,22 @@ class Vitals(Struct, frozen=True, array_like=True):
         return self.applied, self.held, self.ended, self.forked
 
 
+class Receipt(Struct, frozen=True, array_like=True, gc=False):
+    """What some ranks made of an entry, if no check or handler raised on them."""
+
+    index: int
+    ranks: bytes
+    hash: int
+    step: int
+    pieces: int
+    fates: int  # a bit for each that was seen
+
+
 class Report(Message):
     attempt: int
     summaries: list[Summary]
     vitals: Vitals
+    receipts: list[Receipt] = []  # for what has been applied since the last report; any may be left out
 
 
 class Ask(Struct, array_like=True):
