@@ -25,7 +25,6 @@ from livesteer.frames.reader import RankReader
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Entry
 from livesteer.tree import details, outcomes
-from livesteer.tree.pulse import Pulse
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 from livesteer.wire.link import Link, set_apart
@@ -33,6 +32,7 @@ from livesteer.wire.link import Link, set_apart
 _RATIONED_S = 1.0
 _SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
 _WAITING_MAX = 4096
+_SCAN_S = 10.0  # new ranks ring, so the folder is listed only to tidy it
 _STALL_S, _STALL_STEPS = 1.0, 3
 
 
@@ -55,7 +55,8 @@ class Agent:
         self._roster: tree.Roster | None = None
         self._vitals: tree.Vitals | None = None
         self._objects: list[bytes] = []
-        self._reported = self._armed = 0
+        self._reported = self._armed = self._events = 0
+        self._scanned_at = self._tick_at = 0.0
         self._wanted: int | None = None  # the station will send what follows this index
         self._placed: tuple[int, bytes] = (0, b"")
         self._ballots, self._moved_at, self._stall = 0, 0.0, ""
@@ -80,10 +81,10 @@ class Agent:
         others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
         self._uplink = Uplink(cluster, self.node, [cluster.stations[self._home], *others], self._opened, self._receive)
         self._loop.add_reader(self.folder.doorbell, self._rung)
-        self._pulse = Pulse(cluster.silence_s, self._tick)
+        self._timer = self._loop.call_soon(self._tick)
 
     async def close(self) -> None:
-        self._pulse.cancel()
+        self._timer.cancel()
         self._uplink.close()
         self._loop.remove_reader(self.folder.doorbell)
         if self._bulk:
@@ -98,16 +99,28 @@ class Agent:
         self._look()
 
     def _rung(self) -> None:
-        if self.folder.answer_doorbell():
-            self.frames.scan()
-        if self._stall:  # it is probably over, and work must be charged again
-            self._watch_for_stall()
+        now = self._loop.time()
+        if self.folder.answer_doorbell() or now > self._scanned_at + _SCAN_S:
+            return self._tick()
+        if not self._stall and self.frames.readers and self._arm() == self._events:
+            return  # the rank that rang was not the last
+        if self._tick_at - now < self.cluster.silence_s / 2:
+            self._put_tick_off()
+        self._watch_for_stall()
         self._look()
 
     def _tick(self) -> None:
+        """While ranks ring, the timer is put off before it fires."""
+        self._put_tick_off()
+        self._scanned_at = self._loop.time()
         self.frames.scan()
         self._watch_for_stall()
         self._look()
+
+    def _put_tick_off(self) -> None:
+        self._timer.cancel()
+        self._tick_at = self._loop.time() + self.cluster.silence_s
+        self._timer = self._loop.call_at(self._tick_at, self._tick)
 
     def _look(self) -> None:
         """Catch up with the ranks."""
@@ -119,17 +132,18 @@ class Agent:
                 self._objects = []
             self._placed, self._reported, self._vitals = (frames.attempt, frames.ranks), 0, None
             self.meter.place(frames.readers)
-        self._arm()
+        self._events = self._arm()
         reported = self._reported
         if self._uplink.link:
             self._report()
             self._want()
         self.meter.charge(mailbox.UPKEEP_S if self._reported == reported else mailbox.REPORTS_S)
 
-    def _arm(self) -> None:
+    def _arm(self) -> int:
         """Ask a rank that is furthest behind to ring. Look again afterwards, in case it has just moved on.
 
         The one that was last before is likely to be last again, and then a frame costs only one wake.
+        Returns how many times it has announced news.
         """
         readers = self.frames.readers
         while True:
@@ -140,7 +154,7 @@ class Agent:
             self._box.ints[mailbox.ARMED] = readers[self._armed].rank
             full_fence()
             if readers[self._armed].ints[control.EVENTS] == least:
-                return
+                return least
 
     def _report(self, needs_proof: bool = False) -> None:
         frames, summaries = self.frames, []

@@ -23,9 +23,9 @@ class Uplink:
     """Dials `addresses` in order until one answers, and goes back to the first when that is there again.
 
     Waking costs a node more than anything else that an idle agent does, so a child speaks in answer to its parent's
-    beats, and has one timer, set for when silence would run out. A parent that falls silent is left, as one that
-    resets is. If its successor falls silent too, the fault is probably load, or ours, so the wait doubles and a slow
-    network causes no storm of reconnections.
+    beats, and its one timer, for when silence would run out, is put back before it fires. A parent that falls silent is
+    left, as one that resets is. If its successor falls silent too, the fault is probably load, or ours, so the wait
+    doubles and a slow network causes no storm of reconnections.
     """
 
     def __init__(
@@ -50,6 +50,7 @@ class Uplink:
         self._patience = 1
         self._silenced_at = -_CALM_S
         self._watch: asyncio.Handle | None = None
+        self._due_at = 0.0
         self._task = self._loop.create_task(self._keep())
 
     def send(self, message: tree.Message) -> None:
@@ -137,7 +138,10 @@ class Uplink:
             self._take_beat(message, link.heard_at)
         else:
             self._on_message(link, message)
-        if link.heard_at - link.sent_at > self._cluster.heartbeat_s / 2 and type(message) is not tree.Asks:
+        if self._watch and not link.closed and self._due_at - link.heard_at < self._cluster.heartbeat_s * 1.5:
+            self._watch.cancel()
+            self._check(link, link.heard_at)
+        if link.heard_at - link.sent_at > self._cluster.heartbeat_s * 0.75 and type(message) is not tree.Asks:
             link.send(tree.Beat())
 
     def _take_beat(self, beat: tree.Beat, now: float) -> None:
@@ -158,7 +162,8 @@ class Uplink:
         if now - due_at > cluster.heartbeat_s / 2:  # it was this process that was held up: listen a little longer
             left_s = max(left_s, min(now - due_at, 2 * cluster.heartbeat_s))
         if left_s > 0.002:
-            self._watch = self._loop.call_later(left_s, self._check, link, now + left_s)
+            self._due_at = now + left_s
+            self._watch = self._loop.call_later(left_s, self._check, link, self._due_at)
             return
         logger.warning("%s leaves a parent that has fallen silent", self._name)
         if now - self._silenced_at < 2 * cluster.silence_s * self._patience:
