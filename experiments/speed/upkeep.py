@@ -3,9 +3,9 @@
 Two nodes have four ranks each, which share their cores with the agent. The clients send 4 commands a second. With
 `rate=0` they send no queries, but frames are kept as if they did. Options and their defaults:
 
-    rate=0 work=2 cores=3 gateways=1 commands=4 budget=0.5 causes=0 seconds=10 seed=1
+    rate=0 work=2 cores=3 gateways=1 commands=4 budget=0.5 variant= seconds=10 seed=1
 
-`cores` is for each node. `causes=1` times the agent's handlers, which adds to its CPU time. Sends are inside those.
+`cores` is for each node. `variant=causes` times the agent's handlers, which adds to its CPU time. Sends are inside those.
 """
 
 from __future__ import annotations
@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from ast import literal_eval
 from pathlib import Path
 
 import numpy as np
@@ -39,12 +40,11 @@ def read(run, pid):
     return node | {"cpu_s": Usage.of(pid).cpu_s, "wakes": wakes, "packets": sum(int(n) for it in packets for n in it)}
 
 
-def main(rate=0, work=2, cores=3, gateways=1, commands=4, budget=0.5, causes=0, seconds=10, seed=1):
+def main(rate=0, work=2, cores=3, gateways=1, commands=4, budget=0.5, variant="", seconds=10, seed=1):
     tree, clients, *rest = sorted(os.sched_getaffinity(0))
     pinned = [rest[node * cores + rank % cores] for node in range(2) for rank in range(4)]
     pins = Pins(ranks=pinned, agents="ranks", stations=[tree], gateways=[tree])
-    if causes:
-        os.environ.update(PYTHONPATH=f"{VARIANTS}:{os.environ.get('PYTHONPATH', '')}", LIVESTEER_VARIANT="causes")
+    os.environ.update(PYTHONPATH=f"{VARIANTS}:{os.environ.get('PYTHONPATH', '')}", LIVESTEER_VARIANT=variant)
     with tempfile.TemporaryDirectory() as scratch:
         solver = f"--patches 3900 --work {work} --seed 1 --step-log {scratch}/steps".split()
         size = {"nodes": 2, "ranks": 8, "gateways": gateways, "budget": budget, "keep_checkpoints": False}
@@ -81,4 +81,4 @@ def main(rate=0, work=2, cores=3, gateways=1, commands=4, budget=0.5, causes=0, 
 
 if __name__ == "__main__":
     pairs = (word.split("=") for word in sys.argv[1:])
-    main(**{name: int(value) if value.isdigit() else float(value) for name, value in pairs})
+    main(**{name: value if name == "variant" else literal_eval(value) for name, value in pairs})

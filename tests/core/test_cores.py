@@ -15,16 +15,16 @@ from livesteer.frames import control
 def visits(monkeypatch):
     """Gives the cores that an agent is on for twelve spells of work, beside four ranks on cores 0 to 3."""
 
-    def run(own):
+    def run(own, busy=(True,) * 12):
         allowed = {0: set(own)} | {pid: {pid - 1} for pid in range(1, 5)}
         monkeypatch.setattr(os, "sched_getaffinity", allowed.__getitem__)
         monkeypatch.setattr(os, "sched_setaffinity", allowed.__setitem__)
         monkeypatch.setattr(cores, "_current_core", lambda: min(allowed[0]))
         agent, visited = cores.Cores(), []
         agent.survey([SimpleNamespace(ints={control.PID: pid}) for pid in range(1, 5)])
-        for _ in range(12):
+        for spell in busy:
             visited.append(min(allowed[0]))
-            agent.used(0.002)
+            agent.used(0.002, spell)
         return agent.spare, visited
 
     return run
@@ -32,6 +32,10 @@ def visits(monkeypatch):
 
 def test_with_no_core_of_its_own_it_takes_turns_on_the_ranks(visits):
     assert visits(range(4)) == (False, [0, 1, 2, 3] * 3)
+
+
+def test_upkeep_alone_never_moves_it(visits):
+    assert visits(range(4), [False, False, True, False, False]) == (False, [0, 0, 0, 1, 1])
 
 
 def test_it_stays_put_with_a_spare_core_or_only_one(visits):

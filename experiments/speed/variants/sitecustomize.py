@@ -169,6 +169,14 @@ def polite() -> None:
     Answerer.answer = lambda self, ask: (answer(self, ask), os.sched_yield())[0]
 
 
+def uncovered() -> None:
+    """Agents never read a changed table. Answers are wrong, but with no queries it shows what late covers could save."""
+    from livesteer.frames.reader import RankReader
+
+    copy = RankReader._copy_contents
+    RankReader._copy_contents = lambda self, head: None if head.catalogue == self._catalogue else copy(self, head)
+
+
 def causes() -> None:
     """An agent's figures also have how often each of its handlers ran, for how long, and what it sent."""
     from collections import Counter

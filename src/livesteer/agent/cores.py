@@ -46,12 +46,15 @@ class Cores:
         self.spare = bool(self._own - theirs) or len(theirs) > len(readers)
         self.roved = 1 if self.spare else len(self._own)
 
-    def used(self, cpu_s: float) -> bool:
-        """Move the calling thread on, if it has taken enough from this core. True if so."""
+    def used(self, cpu_s: float, busy: bool = True) -> bool:
+        """Move the calling thread on, if it has taken enough from this core. True if so.
+
+        Unless it is `busy`, its next work may well fall in another step, and a move would spread nothing.
+        """
         if self.roved > 1:
             round_ = self._round
             round_.visit_s += cpu_s
-            if round_.visit_s >= _VISIT_S:
+            if busy and round_.visit_s >= _VISIT_S:
                 round_.visit_s, round_.left = 0.0, (round_.left or self._own) - {_current_core()}
                 self._move(round_.left or self._own)
                 return True

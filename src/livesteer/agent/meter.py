@@ -54,7 +54,7 @@ class Meter:
         if not self.stalled:
             with self._lock:
                 self._floats[total] += max(spent_s, least_s) * self._weight
-        if self._cores.used(spent_s):
+        if self._cores.used(spent_s, busy=total in _ALLOWANCES):
             self.charge(total)  # the move is no part of whatever is timed next
         return spent_s
 
