@@ -5,7 +5,7 @@ Two nodes have four ranks each, which share their cores with the agent. The clie
 
     rate=0 work=2 cores=3 gateways=1 commands=4 budget=0.5 variant= seconds=10 seed=1
 
-`cores` is for each node. `variant=causes` times the agent's handlers, which adds to its CPU time. Sends are inside those.
+`cores` is for each node. `variant=causes` times the agent's handlers, sends included, which adds to its CPU time.
 """
 
 from __future__ import annotations

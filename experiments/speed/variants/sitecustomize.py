@@ -170,7 +170,7 @@ def polite() -> None:
 
 
 def uncovered() -> None:
-    """Agents never read a changed table. Answers are wrong, but with no queries it shows what late covers could save."""
+    """Agents never read a changed table. Use it with no queries, to see the most that late covers could save."""
     from livesteer.frames.reader import RankReader
 
     copy = RankReader._copy_contents
