@@ -141,7 +141,7 @@ class Uplink:
         if self._watch and not link.closed and self._due_at - link.heard_at < self._cluster.heartbeat_s * 1.5:
             self._watch.cancel()
             self._check(link, link.heard_at)
-        if link.heard_at - link.sent_at > self._cluster.heartbeat_s * 0.75 and type(message) is not tree.Asks:
+        if link.heard_at - link.sent_at > self._cluster.heartbeat_s / 2 and type(message) is not tree.Asks:
             link.send(tree.Beat())
 
     def _take_beat(self, beat: tree.Beat, now: float) -> None:
