@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import numpy as np
 import pytest
 
 from livesteer.agent.answers import Answerer
@@ -126,3 +127,29 @@ def test_a_quick_query_that_keeps_losing_its_frame_on_a_busy_node_is_tried_until
         asked = user.ask()
         world.run(1.5)
     assert answered(world, asked).reply.complete
+
+
+def test_a_gap_holds_what_its_node_had_at_the_step_before_its_last(boot):
+    """A gateway that starts after the node was dropped has no proof of the last step, so it takes the one before."""
+    world = boot(nodes=4, stations=1, unevenness=0)
+    user = world.user("ann").ready()
+    answered(world, user.ask("sum"))
+    world.run(1)
+
+    def has_shrunk() -> bool:
+        step = world.roles["gateway0"].picture.mark.step
+        before, now = (np.flatnonzero(np.equal(world.job.owners(at), 1)) for at in (step - 1, step))
+        return len(before) and len(now) and before[-1] > now[-1]
+
+    world.until(has_shrunk, "node1 keeps its right end")
+    last = world.roles["gateway0"].picture.mark.step
+    thaws = [world.freeze(name) for name in ("rank1", "agent1")]
+    world.run(5)
+    world.kill("gateway0")
+    world.start("gateway0")
+    reply = answered(world, world.user("bob").ready().ask("sum")).reply
+    [gap] = reply.missing
+    held = np.flatnonzero(np.equal(world.job.owners(reply.step), 1))
+    assert reply.step == last - 1 and gap.region[0] <= held[0] and held[-1] + 1 <= gap.region[2]
+    for thaw in thaws:
+        thaw()

@@ -133,7 +133,9 @@ class Picture:
         for member in self.members:
             if ranks := bits.unpack(member.ranks) & missing:
                 missing &= ~ranks
-                region = cover.bounds(spec, bits.unpack(member.covers.get(spec.key, b""))) if spec.domain else None
+                # With no proof of a node's last frame, replies come from the one before.
+                covers = member.covers.get(self.mark.serial if self.mark else 0) or member.covers.get(member.serial, {})
+                region = cover.bounds(spec, bits.unpack(covers.get(spec.key, b""))) if spec.domain else None
                 gaps.append(api.Gap(member.node, bits.members(ranks), _REASONS[member.state], region))
         if missing:
             gaps.append(api.Gap(None, bits.members(missing), "no agent has reported these ranks"))

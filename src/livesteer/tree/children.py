@@ -62,8 +62,9 @@ class Child:
         if state == "ok":
             return self.roster.members
         covers = {}
-        if self.holdings and len(self.roster.members) == 1:
-            covers = {key: bits.pack(cover) for key, cover in self.holdings[self.newest].covers.items()}
+        for serial in (self.newest - 1, self.newest):
+            if serial in self.holdings and len(self.roster.members) == 1:
+                covers[serial] = {key: bits.pack(cover) for key, cover in self.holdings[serial].covers.items()}
         return [
             replace(it, state=state, covers=covers, serial=self.newest)
             if it.state == "ok"

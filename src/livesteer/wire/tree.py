@@ -38,7 +38,7 @@ class Member(Struct, frozen=True, array_like=True):
     bulk: str = ""  # where the agent serves bulk data
     state: str = "ok"  # the agent's: ok, silent or lost
     stall: str = ""  # its ranks', while no step finishes: stopped, dead, working or waiting
-    covers: dict[str, bytes] = {}  # what it last held, unless it is ok
+    covers: dict[int, dict[str, bytes]] = {}  # of its last two frames, by serial, unless it is ok
     serial: int = 0  # of the last frame that was heard from it, unless it is ok
 
 
