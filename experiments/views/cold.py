@@ -83,7 +83,7 @@ class Rank:
             water[name] = self.publisher.empty(values.shape, values.dtype)
             water[name][...] = values
             if old is not None:
-                self.publisher.release(old)
+                self.writer.pool.give_back(old)
         water.set_bounds("speed", high=self.bounds)
         self.publisher.publish(serial, serial, 0.0, 0, [water, self.gauges, self.breach])
 

@@ -65,13 +65,7 @@ class _Lent(_Watched):
 
     def __init__(self, steering: livesteer.Steering) -> None:
         super().__init__()
-        self._steering = steering
-
-    def take(self, shape: tuple[int, ...]) -> np.ndarray:
-        return self._steering.empty(shape, np.float64)
-
-    def give_back(self, array: np.ndarray) -> None:
-        self._steering.release(array)
+        self.take, self.give_back = steering.empty, steering.release  # type: ignore[method-assign]
 
 
 class Steered:

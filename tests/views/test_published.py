@@ -31,7 +31,7 @@ class Node:
 
     def publish(self):
         self.serial += 1
-        for part, publisher in zip(self.parts, self.publishers, strict=True):
+        for part, publisher, writer in zip(self.parts, self.publishers, self.writers, strict=True):
             water = objects.Mesh(self.spec, part.rank, publisher)
             water.set_layout(part.layout.level, part.layout.lo, part.layout.hi, part.layout.row)
             for name, storage in part.fields.items():
@@ -41,7 +41,7 @@ class Node:
             publisher.publish(self.serial, self.serial, 0.0, 0, [water])
             for array in water.arrays.values():
                 if isinstance(array, np.ndarray):
-                    publisher.release(array)
+                    writer.pool.give_back(array)
         return self.frames.frame(1, self.serial)
 
     def bindable(self, publisher, part, storage):
@@ -121,7 +121,7 @@ def test_an_answer_is_withdrawn_if_one_ranks_buffers_were_reused(start, view):
     [part] = answerer.take_parts()
     assert part.partials and not part.lost
     answerer.answer(question)
-    node.parts, node.publishers = node.parts[-1:], node.publishers[-1:]
+    node.parts, node.publishers, node.writers = node.parts[-1:], node.publishers[-1:], node.writers[-1:]
     for _ in range(4):
         node.publish()
     [part] = answerer.take_parts()

@@ -12,10 +12,12 @@ Or the agent asks for a lean spell, in which the older kept frame gives up a buf
 from __future__ import annotations
 
 import errno
+import math
 from collections import defaultdict
 from functools import lru_cache
 from operator import attrgetter
 from time import monotonic
+from typing import Any
 
 import numpy as np
 
@@ -58,6 +60,7 @@ class Pool:
         self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
         self._reserves: dict[int, list[Buffer]] = {}
         self._lent: dict[int, Buffer] = {}
+        self._unseen: list[tuple[Buffer, np.ndarray]] = []  # given back before any frame named them, and still held
         self.older: list[Buffer] = []  # the holds of the older kept frame, which a lean spell may take away
         self._slots = self._frames = 0
         self._end = CONTROL_BYTES
@@ -98,10 +101,22 @@ class Pool:
         return buffer, Ref(buffer.slot, buffer.generation, buffer.offset, "u1", (len(data),))
 
     def lend(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
-        size = dtype.itemsize
-        for extent in shape:
-            size *= extent
-        return self._lend(self.take(size), shape, dtype)
+        self._drop_unseen()
+        return self._lend(self.take(dtype.itemsize * math.prod(shape)), shape, dtype)
+
+    def lend_unseen(self, shape: tuple[int, ...], dtype: Any) -> np.ndarray | None:
+        """Between frames a solver borrows what it has just given back, and no reader has to be told of that."""
+        if self._unseen:
+            buffer, last = self._unseen[-1]
+            if last.shape == shape and last.dtype == dtype:
+                del self._unseen[-1]
+                return self._lend(buffer, last.shape, last.dtype)
+        return None
+
+    def _drop_unseen(self) -> None:
+        for buffer, _ in self._unseen:
+            self.drop(buffer)
+        self._unseen.clear()
 
     def lend_again(self, buffer: Buffer, like: np.ndarray) -> np.ndarray | None:
         """Lend a buffer with its old contents, in place of the caller's hold, if nobody else needs it."""
@@ -120,10 +135,12 @@ class Pool:
         return self._lent.get(id(array)) or self._lent.get(id(array.base))
 
     def give_back(self, array: np.ndarray) -> None:
-        if buffer := self.find(array):
-            del self._lent[id(buffer.lent)]
+        if buffer := self._lent.pop(id(array), None) or self._lent.pop(id(array.base), None):
+            if buffer.exposed or buffer.lent is not array:
+                self.drop(buffer)
+            else:
+                self._unseen.append((buffer, array))
             buffer.lent = None
-            self.drop(buffer)
 
     def refer(self, buffer: Buffer, array: np.ndarray) -> Ref:
         """Name a lent array, or a view of one, without copying it."""
@@ -144,6 +161,7 @@ class Pool:
         self._frames += 1
         if self._frames % _IDLE_FRAMES:
             return
+        self._drop_unseen()
         now = monotonic()
         reserves = () if now < self._control.floats[RESERVED_UNTIL] else self._reserves.values()
         for free in (*self._free.values(), *reserves):

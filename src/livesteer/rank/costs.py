@@ -1,7 +1,7 @@
 """One rank's part in the budget: it times steering's work on its node, votes that, and tells its agent what is left.
 
 A period ends at the ballot which shows that it is old enough. Each rank then notes what the period cost it, and the
-next ballot combines those notes. The ballots between carry little, and cost little.
+next ballot combines those notes.
 """
 
 from __future__ import annotations
@@ -13,7 +13,7 @@ from livesteer.frames import control, mailbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.budget import Budget, Period
 
-_AGE, _WAIT, _QUERIES, _AFTERMATH, _BUDGET, _NOTES = range(6)
+_AGE, _WAIT, _AFTERMATH, _BUDGET, _NOTES = range(5)
 _BLANK = (0.0,) * (_NOTES - _BUDGET + len(Period._fields) - 1)
 _GUESS_LEAST = 0.1  # for a rank that has no agent yet
 _GAIN, _JUMP = 1 / 8, 4.0
@@ -66,18 +66,23 @@ class Costs:
         self.collectives = 0  # that commands and relays have added in this period
         self.collective_s = 0.0  # the least wait of any rank in a ballot, which is what one takes
         self.aftermath = Aftermath()
-        self.regrids = self._steps = 0  # in this period
-        self._stepped = False
+        self.regrids = 0  # in this period
+        self.steps = self._noted_steps = self._steps_before = 0  # so far; by the last notes; before this period
         self._upkeep, self._frame = _Usual(), _Usual()
         self._unframed_s = 0.0  # what frames have cost since the last one was kept
         self._writer, self._first = writer, first
         self._floats = writer.mailbox.floats if writer else memoryview(bytearray(256)).cast("d")
-        self._began_at = monotonic()
+        self._began_at = self.ending_at = monotonic()  # from the second on, the next step is likely to end the period
         self._calls_s = self._wait_s = self._own_commands_s = self._own_frames_s = 0.0
         self._seen = self._floats[mailbox.TOTALS].tolist()
         self._queries_seen_s = self._floats[mailbox.QUERIES_S]
-        self._queries_s = self._queries_sum_s = self._batches_s = 0.0
+        self.queries_s = 0.0  # charged on this node between the last two reductions
+        self._queries_sum_s = self._batches_s = 0.0
         self._notes: list[float] | None = None
+
+    @property
+    def unsettled(self) -> bool:
+        return self._notes is not None
 
     @property
     def batch_s(self) -> float:
@@ -88,9 +93,6 @@ class Costs:
         """Count a call that every step makes."""
         self._calls_s += seconds if seconds < _CALL_S_MAX else _CALL_S_MAX
 
-    def count_step(self) -> None:
-        self._steps, self._stepped = self._steps + 1, True
-
     def cast(self, now: float) -> tuple[float, ...]:
         """Votes, to be combined by minimum."""
         if self.commands_s or self.frames_s:
@@ -100,24 +102,27 @@ class Costs:
                 self._floats[mailbox.RANKS_COMMANDS_S] += self.commands_s
                 self._floats[mailbox.RANKS_FRAMES_S] += self.frames_s
             self.commands_s = self.frames_s = 0.0
-        votes = (self._began_at - now, self._wait_s, -self._queries_s, self.aftermath.own_s)
+        votes = (self._began_at - now, self._wait_s, self.aftermath.own_s)
         if self._notes is None:
             return votes + _BLANK
         # A solver shows the layout of a period's last step only after the ballot that ends it.
-        self._notes[1:3], self._steps, self.regrids = (-self._steps, -self.regrids), 0, 0
+        self._notes[1:3] = self._noted_steps - self.steps, -self.regrids
+        self._noted_steps, self.regrids = self.steps, 0
         return (*votes, self._floats[mailbox.BUDGET] or float("inf"), *self._notes)
+
+    def count_queries(self, greatest_s: float) -> None:
+        """At every reduction: each step waits for the node that was busiest in it, which may be another each time."""
+        self._queries_sum_s += greatest_s
+        total_s = self._floats[mailbox.QUERIES_S]
+        self.queries_s, self._queries_seen_s = total_s - self._queries_seen_s, total_s
 
     def count(self, votes: list[float], now: float, wait_s: float, spans_s: float) -> None:
         """`spans_s` is how long the steps usually take that have passed since these votes were cast."""
         self._wait_s, self.collective_s, self.aftermath.agreed_s = wait_s, votes[_WAIT], votes[_AFTERMATH]
-        # Every step waits for the node that was busiest in it, and that may be another node each time.
-        self._queries_sum_s -= votes[_QUERIES]
-        queries_s = self._floats[mailbox.QUERIES_S]
-        self._queries_s, self._queries_seen_s = queries_s - self._queries_seen_s, queries_s
         if self._notes is not None:
             self._settle(votes)
         self.budget.age_s = age_s = spans_s - votes[_AGE]
-        if (age_s >= self.budget.length_s and self._stepped) or not self.budget.period_s:
+        if (age_s >= self.budget.length_s and self.steps > self._steps_before) or not self.budget.period_s:
             self._end_period(now)
 
     def _end_period(self, now: float) -> None:
@@ -143,9 +148,10 @@ class Costs:
         ]
         self._batches_s = self.collectives * self.collective_s + self.aftermath.batches * self.aftermath.agreed_s
         self.collectives = self.aftermath.batches = 0
-        self._seen, self._began_at, self._stepped = totals, now, False
+        self._seen, self._began_at, self._steps_before = totals, now, self.steps
         self._calls_s = self._own_commands_s = self._own_frames_s = 0.0
         budget.next_period()
+        self.ending_at = now + budget.length_s - budget.step_s
         if writer := self._writer:
             writer.floats[control.QUERIES_REST_UNTIL] = now + budget.period_s * budget.queries.price.resting
             writer.floats[control.BULK_REST_UNTIL] = now + 2 * budget.period_s * budget.bulk.price.resting

@@ -47,10 +47,6 @@ class Publisher:
                 self._warn(error)
         return np.empty(shape, dtype)
 
-    def release(self, array: np.ndarray) -> None:
-        if self._writer:
-            self._writer.pool.give_back(array)
-
     def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
         if self._editor:
             self._editor.withdraw(owner, field, rows)

@@ -72,7 +72,7 @@ class Steering:
         self.step, self.attempt = progress.step, opening.attempt
         self._comm, self._source, self._run_id = comm, source, run_id
         self._writer = self._open_writer(opening, node)
-        self._publisher = Publisher(self._writer)
+        self._publisher, self._pool = Publisher(self._writer), self._writer.pool if self._writer else None
         self._commands_comm = Counting(comm)
         self._applier = Applier(progress, self._commands_comm, Fates(comm), self._writer)
         self._applier.load(opening.script, source.read_blob)
@@ -87,7 +87,7 @@ class Steering:
         self._returned: tuple[float, bool] | None = None  # from `apply`, on steps that are timed: when, with effects?
         self._layouts: dict[str, Any] = {}  # as they were at the last boundary
         self._shown = self._announced = self._ledger.applied
-        self._begun = self._agreed = self._counted = self._closed = False
+        self._begun = self._agreed = self._counted = self._quiet = self._closed = False
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
 
@@ -108,8 +108,10 @@ class Steering:
 
         It is the same on all ranks.
         """
+        if not self._agreed or self._quiet:
+            return not self._agreed
         budget, applied = self._costs.budget, self._ledger.applied
-        if not self._agreed or budget.begun or self._applier.due or self._last_affordable() > applied:
+        if budget.begun or self._applier.due or self._last_affordable() > applied:
             return True
         return applied != self._shown and budget.frame_possible(news=True)
 
@@ -169,30 +171,35 @@ class Steering:
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64) -> np.ndarray:
         """Borrow an array that can be published with no copy. Once it is published, its interiors must not change."""
         started = perf_counter()
-        try:
-            extents = tuple(map(int, shape))  # type: ignore[arg-type]
-        except TypeError:
-            extents = (int(shape),)  # type: ignore[arg-type]
-        array = self._publisher.empty(extents, np.dtype(dtype))
+        array = self._pool.lend_unseen(shape, dtype) if self._pool and type(shape) is tuple else None
+        if array is None:
+            try:
+                extents = tuple(map(int, shape))  # type: ignore[arg-type]
+            except TypeError:
+                extents = (int(shape),)  # type: ignore[arg-type]
+            array = self._publisher.empty(extents, np.dtype(dtype))
         self._costs.time_call(perf_counter() - started)
         return array
 
     def release(self, array: np.ndarray) -> None:
         """Give back a borrowed array. It is reused only when no kept frame names it."""
         started = perf_counter()
-        self._publisher.release(array)
+        if self._pool:
+            self._pool.give_back(array)
         self._costs.time_call(perf_counter() - started)
 
     def agree(self, value: float) -> float:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
         voter = self._voter
-        voter.finish()
+        if not self._quiet:
+            voter.finish()
         started = perf_counter()
         votes = voter.cast(value, self.step)
         self._costs.time_call(_BOUNDARY_CASTS * (perf_counter() - started))
         self._comm.minimum(votes)
         started, self._agreed = perf_counter(), True
         value = voter.count()
+        self._quiet = voter.quiet and not self._costs.budget.begun
         self._costs.time_call(perf_counter() - started)
         return value
 
@@ -208,10 +215,12 @@ class Steering:
                 if self._closed
                 else f"apply({step}) follows step {self.step}; call it once a step, outside any rollback"
             )
-        self._costs.count_step()
-        self.step, self._begun = step, True
-        voter = self._voter
-        self._counted, self._agreed = self._agreed or voter.vote_alone(step), False
+        self._costs.steps += 1
+        self.step, self._begun, agreed, self._agreed = step, True, self._agreed, False
+        if agreed and self._quiet:
+            return _NOTHING
+        voter, self._quiet = self._voter, False
+        self._counted = agreed or voter.vote_alone(step)
         if voter.any_declared:
             voter.declared = voter.any_declared = False
             compare(self._comm, self._objects.values())
@@ -233,23 +242,16 @@ class Steering:
         """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
-        self._time, costs, applied = time, self._costs, self._ledger.applied
-        if self._returned:
-            (returned_at, effects), self._returned = self._returned, None
-            costs.aftermath.time(monotonic() - returned_at, effects, costs.budget.commands.full_s)
-        costs.frames_s += self._publisher.take_editing_s()  # kept frames cause it, so fewer frames are the cure
-        if self._counted and costs.budget.frame_due(applied != self._shown):
-            self._keep_frame()
-        elif self._writer and applied != self._announced:
-            self._writer.announce(applied)
-        self._announced, self._counted, regridded = applied, False, False
+        self._time, regridded = time, False
+        if not self._quiet:
+            self._show()
         for it in self._objects.values():
             it.touched()
             if not it.compared:
                 self._voter.declared = True
             if type(it) is Mesh and self._layouts.get(it.key) is not it.layout:
                 self._layouts[it.key], regridded = it.layout, True
-        costs.regrids += regridded
+        self._costs.regrids += regridded
 
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
@@ -299,6 +301,7 @@ class Steering:
         if sealed:
             self._source.finish(self.attempt, list(self._applier.recent))
         self._publisher.close()
+        self._pool = None
         if writer:
             writer.close()
 
@@ -359,6 +362,18 @@ class Steering:
         self._applier.load(script, self._source.read_blob)
         self._apply_batch(self._ledger.have, closing=True)
         return True
+
+    def _show(self) -> None:
+        costs, applied = self._costs, self._ledger.applied
+        if self._returned:
+            (returned_at, effects), self._returned = self._returned, None
+            costs.aftermath.time(monotonic() - returned_at, effects, costs.budget.commands.full_s)
+        costs.frames_s += self._publisher.take_editing_s()  # kept frames cause it, so fewer frames are the cure
+        if self._counted and costs.budget.frame_due(applied != self._shown):
+            self._keep_frame()
+        elif self._writer and applied != self._announced:
+            self._writer.announce(applied)
+        self._announced, self._counted = applied, False
 
     def _keep_frame(self) -> None:
         voter, started = self._voter, thread_time()

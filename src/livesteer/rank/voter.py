@@ -1,4 +1,9 @@
-"""One rank's part in each reduction: it takes in staged entries, and casts and counts the votes."""
+"""One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
+
+Most of a short step's reductions have nothing to decide, and carry only the solver's value and a few words. In one of
+those any rank may call for a ballot, which the next reduction then carries. A command loses no step by that at worst:
+it needs a second ballot anyway whenever it reaches some ranks just after they have voted.
+"""
 
 from __future__ import annotations
 
@@ -20,9 +25,9 @@ from livesteer.rank.comm import Communicator
 from livesteer.rank.costs import Costs
 from livesteer.rank.ledger import Ledger
 
-_VALUE, _FIRST, _LAST, _DECLARED, _BLOCKED, _COSTS = range(6)
+_VALUE, _FIRST, _LAST, _CALL, _QUERIES, _DECLARED, _BLOCKED, _COSTS = range(8)
 _OWN = _COSTS + Costs.WIDTH
-_VOTES = struct.Struct(f"{_OWN + Ballot.WIDTH}d")
+_ALWAYS, _REST = struct.Struct(f"{_DECLARED}d"), struct.Struct(f"{_OWN + Ballot.WIDTH - _DECLARED}d")
 _HABITS = 1 << 16
 _RELAY_SHARE, _RELAY_SHORT_SHARE = 0.4, 0.25  # of the budget, and of the commands' income while their credit is low
 # A ballot of the library's own is given more steps while any rank is blocked for over this share of the budget.
@@ -34,11 +39,13 @@ class Voter:
         self.ballot = Ballot(ledger, comm)
         self.published = 0
         self.applied_by_all = self._cast_applied = ledger.applied  # as the last counted ballot shows
+        self.quiet = False  # the last reduction carried no ballot, so no entry applies at this step
         self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
         self.declared = self.any_declared = False  # something that the ranks have not compared yet
         self._ledger, self._comm, self._writer, self._costs = ledger, comm, writer, costs
         self._votes = np.zeros(_OWN + Ballot.WIDTH)
         self._words: Any = self._votes.data
+        self._short_votes, self._called = self._votes[:_DECLARED], True
         self._cast_at = monotonic()
         self._cast_published = 0
         self._relayed_s = self._take_at = -math.inf
@@ -48,24 +55,28 @@ class Voter:
 
     def cast(self, value: float, step: int) -> np.ndarray:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
-        ledger = self._ledger
+        ledger, costs, staged = self._ledger, self._costs, False
         if writer := self._writer:
-            if writer.mailbox.ints[mailbox.STAGED] > ledger.have and not ledger.full:
+            if staged := writer.mailbox.ints[mailbox.STAGED] > ledger.have:
                 self._take_staged(writer.mailbox)
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
-        place, self._cast_at = step * _HABITS + self.habits, monotonic()
-        _VOTES.pack_into(
+        place, now = step * _HABITS + self.habits, monotonic()
+        _ALWAYS.pack_into(
             self._words,
             0,
             value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
             place,
             -place,
-            -self.declared,
-            -self.blocked_s,
-            *self._costs.cast(self._cast_at),
-            *self.ballot.cast(),
+            -(now >= costs.ending_at or staged or self.declared or ledger.have > self.applied_by_all),
+            -costs.queries_s,
         )
-        self._cast_published, self._cast_applied, self.blocked_s = self.published, ledger.applied, 0.0
+        self._cast_at, self._cast_published = now, self.published
+        if not self._called:
+            return self._short_votes
+        _REST.pack_into(
+            self._words, _ALWAYS.size, -self.declared, -self.blocked_s, *costs.cast(now), *self.ballot.cast()
+        )
+        self._cast_applied, self.blocked_s = ledger.applied, 0.0
         return self._votes
 
     def count(self, late: int | None = None) -> float:
@@ -73,30 +84,39 @@ class Voter:
 
         `late` is the steps that a reduction has been left to run for, if it didn't block.
         """
-        votes, now = self._words.tolist(), monotonic()
-        if votes[_FIRST] != -votes[_LAST]:
-            first, last = int(votes[_FIRST] // _HABITS), int(-votes[_LAST] // _HABITS)
+        value, first, last, call, queries_s = _ALWAYS.unpack_from(self._words)
+        if first != -last:
+            first, last = int(first // _HABITS), int(-last // _HABITS)
             raise UsageError(
                 "ranks have called react for different effects; call it alike on all of them"
                 if first == last
                 else f"ranks gave apply steps from {first} to {last} at one boundary"
             )
+        self._costs.count_queries(-queries_s)
+        self.quiet, self._called = not self._called, call < 0
+        if not self.quiet:
+            self._count_ballot(late)
+        if writer := self._writer:
+            writer.ints[control.PROVED], writer.ints[control.VOTING] = self._cast_published, 0
+        return value if value > -math.inf else math.nan
+
+    def _count_ballot(self, late: int | None) -> None:
+        votes, now = self._words.tolist(), monotonic()
         self.any_declared, self.applied_by_all = votes[_DECLARED] < 0, self._cast_applied
         if late is None:
             self._costs.count(votes[_COSTS:_OWN], now, now - self._cast_at, 0.0)
         else:
             self._costs.count(votes[_COSTS:_OWN], now, 0.0, late * self._costs.budget.step_s)
+        self._called |= self._costs.unsettled
         if self.ballot.count(votes[_OWN:]):
             self._relay()
         if writer := self._writer:
             ints = writer.ints
-            ints[control.PROVED], ints[control.HELD_ANYWHERE] = self._cast_published, self.ballot.highest
-            ints[control.VOTING], ints[control.FORKED] = 0, self.ballot.forked
+            ints[control.HELD_ANYWHERE], ints[control.FORKED] = self.ballot.highest, self.ballot.forked
             ints[control.BALLOTS] += 1
-        return votes[_VALUE] if votes[_VALUE] > -math.inf else math.nan
 
     def _take_staged(self, box: Mailbox) -> None:
-        if (now := monotonic()) < self._take_at:
+        if self._ledger.full or (now := monotonic()) < self._take_at:
             return
         started = thread_time()
         if self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
@@ -123,6 +143,7 @@ class Voter:
         """
         start = getattr(self._comm, "start_minimum", None)
         if not self._calls_left:
+            self._called = True
             step_s = self._costs.budget.step_s
             steps = max(int(self._drift_steps), int(self._costs.budget.length_s / step_s)) if step_s else 0
             self._calls = self._calls_left = 1 + min(steps, 2 * self._calls, 10_000)  # early steps may mislead

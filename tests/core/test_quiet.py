@@ -1,0 +1,124 @@
+"""Short steps whose reductions carry no ballot, on one rank and a clock that the test moves."""
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer.agent.frames import NodeFrames
+from livesteer.frames import control, mailbox
+from livesteer.frames.mailbox import Mailbox
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Command, Entry, Script, chain, genesis
+from livesteer.rank import costs, voter
+from livesteer.rank.comm import Alone
+from livesteer.rank.opening import Opening, Source
+from livesteer.wire import codec
+
+SHAPE = (1, 4, 4)
+
+
+class Run(Alone):
+    """It is its own communicator, so that it sees the width of each reduction."""
+
+    def __init__(self, folder):
+        self.now, self.step, self.widths, self.index, self.digest = 0.0, 0, [], 0, genesis("run")
+        self.cluster = Cluster("run", "", [], [], [], shm_dir=str(folder))
+
+    def start(self):
+        self.steering = livesteer.Steering(self, Opening(Script("run"), None, 1, self.cluster), Source(None, None), "n")
+        self.water = self.steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": "m"})
+        self.water.set_layout(0, (0, 0), (4, 4))
+        self.knobs = self.steering.parameters("knobs", gain=livesteer.Param(0.0))
+        self.box, self.frames = Mailbox(self.cluster.node_dir("n")), NodeFrames(self.cluster.node_dir("n"))
+        self.box.floats[mailbox.WATCHED_UNTIL] = float("inf")
+        self.frames.scan()
+        self.level = self.steering.empty(SHAPE)
+
+    def minimum(self, values):
+        self.widths.append(len(values))
+
+    def advance(self, step_s=0.004, trials=1):
+        steering, self.step = self.steering, self.step + 1
+        old, self.level = self.level, steering.empty(SHAPE)
+        self.level[...] = self.step
+        steering.release(old)
+        for _ in range(trials):
+            self.now += step_s / trials
+            assert steering.agree(0.5) == 0.5
+        if steering.looking:
+            self.water["level"] = self.level
+        steering.apply(self.step)
+        steering.publish(self.step, 0.0)
+
+    def stage(self, gain):
+        body = codec.encode(Command("knobs#0", "set", {"gain": gain}, stock=True))
+        self.index, self.digest = self.index + 1, chain(self.digest, body)
+        assert self.box.append([Entry(self.index, body, self.digest)])
+
+    def newest(self):
+        return self.frames.frame(1, self.frames.least(control.NEWEST))
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    made = Run(tmp_path)
+    for module in (costs, voter):
+        monkeypatch.setattr(module, "monotonic", lambda: made.now)
+    for clock in ("perf_counter", "thread_time"):
+        monkeypatch.setattr(f"livesteer.rank.steering.{clock}", lambda: made.now)
+    made.start()
+    for _ in range(100):
+        made.advance()
+    return made
+
+
+@pytest.mark.parametrize("trials", [1, 3])
+def test_most_reductions_are_short_and_frames_still_come_once_a_period(run, trials):
+    run.widths.clear()
+    for _ in range(200):
+        run.advance(trials=trials)
+        frame = run.newest()
+        assert run.step - frame.mark.step <= 12
+        assert (frame.pieces("water#0").parts[0].fields["level"] == frame.mark.step).all()
+    assert run.widths.count(min(run.widths)) >= 0.7 * len(run.widths)
+    assert min(run.widths) < max(run.widths)
+
+
+def test_a_command_applies_within_two_steps_wherever_in_a_period_it_arrives(run):
+    for gain in range(1, 30):
+        run.stage(float(gain))
+        run.advance()
+        run.advance()
+        assert run.knobs["gain"] == gain
+        for _ in range(gain):
+            run.advance()
+    assert run.newest().mark.index == 29
+
+
+def test_steps_that_suddenly_grow_long_are_all_kept(run):
+    for _ in range(2):
+        run.advance(1.0)
+    for _ in range(5):
+        run.advance(1.0)
+        assert run.newest().mark.step == run.step
+
+
+def test_ranks_at_different_steps_are_found_in_a_short_reduction(run):
+    while run.steering._voter._called:
+        run.advance()
+    run.minimum = lambda values: np.put(values, 1, values[1] - (1 << 16))
+    with pytest.raises(livesteer.UsageError, match=f"steps from {run.step - 1} to {run.step}"):
+        run.steering.agree(1.0)
+
+
+def test_an_array_that_no_frame_saw_is_lent_again_only_in_its_own_form(run):
+    steering, first = run.steering, run.steering.empty(SHAPE)
+    steering.release(first)
+    steering.release(first)
+    again, other = steering.empty(SHAPE), steering.empty(SHAPE)
+    assert np.shares_memory(first, again) and again is not first
+    assert not np.shares_memory(again, other)
+    steering.release(again)
+    assert steering.empty(SHAPE, np.float32).dtype == np.float32
+    steering.release(other)
+    assert steering.empty((2, 8)).shape == (2, 8)
