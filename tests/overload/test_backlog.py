@@ -8,7 +8,7 @@ from tests.races.conftest import boot  # noqa: F401
 
 def test_a_flood_does_not_keep_them_waiting_until_they_time_out(boot):  # noqa: F811
     world = boot(nodes=2, move_every=1000, delay_s=0.012)
-    hasty, patient, flood = Load(world, 2500, 1.4), Load(world, 500, 2.0), Load(world, 6000)
+    hasty, patient, flood = Load(world, 2500, 1.4), Load(world, 500, 2.0), Load(world, 12000)
     patient.run(0.6)
     thaw = world.freeze("agent1")
     hasty.run(1.0)
