@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -26,12 +27,13 @@ async def test_a_flood_is_refused_in_the_client_while_commands_pass_and_service_
     async with serving(tmp_path) as served, livesteer.aio.connect(served.urls, served.token, timeout=30) as run:
         refuse_queries(served.gateway, 60.0)
         loop = asyncio.get_running_loop()
-        began = loop.time()
-        for _ in range(500):
-            with pytest.raises(Overloaded, match="busy") as refusal:
-                await run["water"].echo()
-            assert 0 < refusal.value.retry_after <= 60
-        assert served.gateway.counters["Query"] <= 2 + (loop.time() - began) / HOLD_S_MAX
+        # The clock stands still, since a client that loses its core for a moment is rightly not taken for a flood.
+        with patch.object(loop, "time", return_value=loop.time()):
+            for _ in range(500):
+                with pytest.raises(Overloaded, match="busy") as refusal:
+                    await run["water"].echo()
+                assert 0 < refusal.value.retry_after <= 60 + 1e-9
+        assert served.gateway.counters["Query"] <= 2
         assert (await run["water"].add("level", 1.0)).index == 1
         served.gateway.intercept = lambda request, respond: False
         await asyncio.sleep(HOLD_S_MAX + 0.01)
