@@ -7,6 +7,7 @@ import livesteer
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
+from livesteer.model.budget import Budget
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank import costs, voter
@@ -80,7 +81,7 @@ def test_most_reductions_are_short_and_frames_still_come_once_a_period(run, tria
         frame = run.newest()
         assert run.step - frame.mark.step <= 12
         assert (frame.pieces("water#0").parts[0].fields["level"] == frame.mark.step).all()
-    assert run.widths.count(min(run.widths)) >= 0.7 * len(run.widths)
+    assert run.widths.count(min(run.widths)) >= 0.8 * len(run.widths)
     assert min(run.widths) < max(run.widths)
 
 
@@ -93,6 +94,19 @@ def test_a_command_applies_within_two_steps_wherever_in_a_period_it_arrives(run)
         for _ in range(gain):
             run.advance()
     assert run.newest().mark.index == 29
+
+
+@pytest.mark.parametrize("step_s", [0.007, 0.025, 0.1])
+def test_each_period_is_settled_with_its_own_steps_and_regrids(run, monkeypatch, step_s):
+    periods, settle = [], Budget.settle
+    monkeypatch.setattr(Budget, "settle", lambda self, it, *rest: (periods.append(it), settle(self, it, *rest)))
+    for _ in range(300):
+        if regrids := run.step % 5 == 0:
+            run.water.set_layout(0, (0, 0), (4, 4))
+        run.advance(step_s + 0.001 * regrids)
+    assert len(periods) > 30
+    for period in periods[3:]:
+        assert period.elapsed_s == pytest.approx(period.steps * step_s + period.regrids * 0.001)
 
 
 def test_steps_that_suddenly_grow_long_are_all_kept(run):

@@ -15,6 +15,7 @@ from livesteer.model.budget import Budget, Period
 
 _AGE, _WAIT, _AFTERMATH, _BUDGET, _NOTES = range(5)
 _BLANK = (0.0,) * (_NOTES - _BUDGET + len(Period._fields) - 1)
+_REGRIDS = Period._fields.index("regrids")
 _GUESS_LEAST = 0.1  # for a rank that has no agent yet
 _GAIN, _JUMP = 1 / 8, 4.0
 _UNUSUAL = 6  # the first readings include setting up, and are not remembered
@@ -66,8 +67,8 @@ class Costs:
         self.collectives = 0  # that commands and relays have added in this period
         self.collective_s = 0.0  # the least wait of any rank in a ballot, which is what one takes
         self.aftermath = Aftermath()
-        self.regrids = 0  # in this period
-        self.steps = self._noted_steps = self._steps_before = 0  # so far; by the last notes; before this period
+        self.steps = self._regrids = 0  # in this period
+        self.short_period = True  # it is likely to end at its first step
         self._upkeep, self._frame = _Usual(), _Usual()
         self._unframed_s = 0.0  # what frames have cost since the last one was kept
         self._writer, self._first = writer, first
@@ -81,10 +82,6 @@ class Costs:
         self._notes: list[float] | None = None
 
     @property
-    def unsettled(self) -> bool:
-        return self._notes is not None
-
-    @property
     def batch_s(self) -> float:
         """What the next batch of commands is likely to cost, whatever its size."""
         return self.collective_s + self.aftermath.agreed_s * self.aftermath.expected
@@ -92,6 +89,13 @@ class Costs:
     def time_call(self, seconds: float) -> None:
         """Count a call that every step makes."""
         self._calls_s += seconds if seconds < _CALL_S_MAX else _CALL_S_MAX
+
+    def count_regrid(self) -> None:
+        """A solver shows the layout of a period's last step only after the ballot that ends it."""
+        if self._notes and self.steps == 1:
+            self._notes[_REGRIDS] -= 1
+        else:
+            self._regrids += 1
 
     def cast(self, now: float) -> tuple[float, ...]:
         """Votes, to be combined by minimum."""
@@ -105,9 +109,6 @@ class Costs:
         votes = (self._began_at - now, self._wait_s, self.aftermath.own_s)
         if self._notes is None:
             return votes + _BLANK
-        # A solver shows the layout of a period's last step only after the ballot that ends it.
-        self._notes[1:3] = self._noted_steps - self.steps, -self.regrids
-        self._noted_steps, self.regrids = self.steps, 0
         return (*votes, self._floats[mailbox.BUDGET] or float("inf"), *self._notes)
 
     def count_queries(self, greatest_s: float) -> None:
@@ -116,16 +117,17 @@ class Costs:
         total_s = self._floats[mailbox.QUERIES_S]
         self.queries_s, self._queries_seen_s = total_s - self._queries_seen_s, total_s
 
-    def count(self, votes: list[float], now: float, wait_s: float, spans_s: float) -> None:
-        """`spans_s` is how long the steps usually take that have passed since these votes were cast."""
+    def count(self, votes: list[float], now: float, wait_s: float, spans_s: float) -> bool:
+        """True if a period ends. `spans_s` is how long the steps since these votes were cast usually take."""
         self._wait_s, self.collective_s, self.aftermath.agreed_s = wait_s, votes[_WAIT], votes[_AFTERMATH]
         if self._notes is not None:
             self._settle(votes)
         self.budget.age_s = age_s = spans_s - votes[_AGE]
-        if (age_s >= self.budget.length_s and self.steps > self._steps_before) or not self.budget.period_s:
-            self._end_period(now)
+        if ends := (age_s >= self.budget.length_s and self.steps > 0) or not self.budget.period_s:
+            self._end_period(now, age_s / max(self.steps, 1))
+        return ends
 
-    def _end_period(self, now: float) -> None:
+    def _end_period(self, now: float, step_s: float) -> None:
         floats, budget = self._floats, self.budget
         totals = floats[mailbox.TOTALS].tolist()
         _, bulk_s, reports_s, upkeep_s, commands_s, frames_s = map(operator.sub, totals, self._seen)
@@ -137,8 +139,8 @@ class Costs:
             self._unframed_s = 0.0
         self._notes = [
             (self._began_at - now) * self._first,  # one rank's periods add up to the clock; the longest would not
-            0.0,
-            0.0,
+            -self.steps,
+            -self._regrids,
             -(floats[mailbox.WATCHED_UNTIL] > now) - (floats[mailbox.RATIONED_UNTIL] > self._began_at),
             -(floats[mailbox.GUESS] or _GUESS_LEAST),
             -self._upkeep.take(self._calls_s * crowding + upkeep_s * price),
@@ -148,10 +150,11 @@ class Costs:
         ]
         self._batches_s = self.collectives * self.collective_s + self.aftermath.batches * self.aftermath.agreed_s
         self.collectives = self.aftermath.batches = 0
-        self._seen, self._began_at, self._steps_before = totals, now, self.steps
+        self._seen, self._began_at, self.steps, self._regrids = totals, now, 0, 0
         self._calls_s = self._own_commands_s = self._own_frames_s = 0.0
         budget.next_period()
-        self.ending_at = now + budget.length_s - budget.step_s
+        self.ending_at = now + budget.length_s - step_s
+        self.short_period = step_s >= budget.length_s or not budget.period_s
         if writer := self._writer:
             writer.floats[control.QUERIES_REST_UNTIL] = now + budget.period_s * budget.queries.price.resting
             writer.floats[control.BULK_REST_UNTIL] = now + 2 * budget.period_s * budget.bulk.price.resting

@@ -251,7 +251,8 @@ class Steering:
                 self._voter.declared = True
             if type(it) is Mesh and self._layouts.get(it.key) is not it.layout:
                 self._layouts[it.key], regridded = it.layout, True
-        self._costs.regrids += regridded
+        if regridded:
+            self._costs.count_regrid()
 
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""

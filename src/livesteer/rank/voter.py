@@ -28,6 +28,7 @@ from livesteer.rank.ledger import Ledger
 _VALUE, _FIRST, _LAST, _CALL, _QUERIES, _DECLARED, _BLOCKED, _COSTS = range(8)
 _OWN = _COSTS + Costs.WIDTH
 _ALWAYS, _REST = struct.Struct(f"{_DECLARED}d"), struct.Struct(f"{_OWN + Ballot.WIDTH - _DECLARED}d")
+_FOR_NEWS, _FOR_ACCOUNTS = -2, -1  # why a rank calls for a ballot
 _HABITS = 1 << 16
 _RELAY_SHARE, _RELAY_SHORT_SHARE = 0.4, 0.25  # of the budget, and of the commands' income while their credit is low
 # A ballot of the library's own is given more steps while any rank is blocked for over this share of the budget.
@@ -60,6 +61,7 @@ class Voter:
             if staged := writer.mailbox.ints[mailbox.STAGED] > ledger.have:
                 self._take_staged(writer.mailbox)
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
+        news = staged or self.declared or ledger.have > self.applied_by_all
         place, now = step * _HABITS + self.habits, monotonic()
         _ALWAYS.pack_into(
             self._words,
@@ -67,7 +69,7 @@ class Voter:
             value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
             place,
             -place,
-            -(now >= costs.ending_at or staged or self.declared or ledger.have > self.applied_by_all),
+            _FOR_NEWS if news else _FOR_ACCOUNTS * (now >= costs.ending_at),
             -costs.queries_s,
         )
         self._cast_at, self._cast_published = now, self.published
@@ -95,19 +97,17 @@ class Voter:
         self._costs.count_queries(-queries_s)
         self.quiet, self._called = not self._called, call < 0
         if not self.quiet:
-            self._count_ballot(late)
+            self._count_ballot(late, call)
         if writer := self._writer:
             writer.ints[control.PROVED], writer.ints[control.VOTING] = self._cast_published, 0
         return value if value > -math.inf else math.nan
 
-    def _count_ballot(self, late: int | None) -> None:
+    def _count_ballot(self, late: int | None, call: float) -> None:
         votes, now = self._words.tolist(), monotonic()
         self.any_declared, self.applied_by_all = votes[_DECLARED] < 0, self._cast_applied
-        if late is None:
-            self._costs.count(votes[_COSTS:_OWN], now, now - self._cast_at, 0.0)
-        else:
-            self._costs.count(votes[_COSTS:_OWN], now, 0.0, late * self._costs.budget.step_s)
-        self._called |= self._costs.unsettled
+        wait_s, spans_s = (now - self._cast_at, 0.0) if late is None else (0.0, late * self._costs.budget.step_s)
+        if self._costs.count(votes[_COSTS:_OWN], now, wait_s, spans_s):
+            self._called = call == _FOR_NEWS or self._costs.short_period
         if self.ballot.count(votes[_OWN:]):
             self._relay()
         if writer := self._writer:
