@@ -103,7 +103,8 @@ class Agent:
         if self.folder.answer_doorbell() or now > self._scanned_at + _SCAN_S:
             return self._tick()
         if not self._stall and self.frames.readers and self._arm() == self._events:
-            return  # the rank that rang was not the last
+            self.meter.charge(mailbox.UPKEEP_S)  # the rank that rang was not the last
+            return
         if self._tick_at - now < self.cluster.silence_s / 2:
             self._put_tick_off()
         self._watch_for_stall()
