@@ -10,6 +10,7 @@ the storm write to the water, which changes dt.
 
 from __future__ import annotations
 
+import math
 import os
 import resource
 import sys
@@ -26,6 +27,7 @@ PHASES = ("stencil", "regrid", "copy", "lend", "agree", "apply", "publish", "sol
 STEERING = ("copy", "lend", "agree", "apply", "publish", "solver", "queued")
 COUNTS = ("faults", "looks", "whole_copies")  # a step
 COLUMNS = ("time", "wall", *PHASES, "queued", *COUNTS, "commands")
+CYCLE, PERIOD_S = 4, 0.04
 FOLDER, FIELD = "PHASES_FOLDER", "PHASES_FIELD"
 
 
@@ -128,7 +130,27 @@ def excesses(folder: Path, row: dict[str, Any]) -> dict[str, str]:
         scale = 1 if name in COUNTS else 1 / step_s if name == "commands" else 100 / step_s
         figure = interval(((means(row["spans"], columns[name]) - (bare[1:] + bare[:-1]) / 2) * scale).tolist())
         found[name] = f"{figure['mean']}±{figure['within']}"
-    return found
+    steered = np.any([(ends > begin) & (ends <= end) for begin, end in row["spans"]], axis=0)
+    return found | _batches(steps[:, :, COLUMNS.index("apply")], columns, steered, step_s)
+
+
+def _batches(apply_s: np.ndarray, columns: dict[str, np.ndarray], steered: np.ndarray, step_s: float) -> dict[str, str]:
+    """Two costs that no timer in a rank would see.
+
+    `cold` is the stencil's excess in steps that follow a batch, against those a regrid cycle before and after.
+    `uneven` is how far the slowest rank's `apply` at each step exceeds the greatest of the ranks' sums over a period.
+    """
+
+    def bumps(column: np.ndarray) -> np.ndarray:
+        return (column[CYCLE:-CYCLE] - (column[: -2 * CYCLE] + column[2 * CYCLE :]) / 2)[steered[CYCLE:-CYCLE]]
+
+    follows = np.roll(columns["commands"] > 0, 1) * 1.0
+    (slope, _), spread = np.polyfit(bumps(follows), bumps(columns["stencil"]), 1, cov=True)
+    scale, period = follows[steered].mean() * 100 / step_s, math.ceil(PERIOD_S / step_s)
+    periods = apply_s[:, steered][:, : steered.sum() // period * period].reshape(len(apply_s), -1, period)
+    uneven_s = periods.max(axis=0).mean() - periods.mean(axis=2).max(axis=0).mean()
+    error = 2 * math.sqrt(2 * spread[0, 0])  # bumps share steps, which about doubles the variance
+    return {"cold": f"{slope * scale:.2f}±{error * scale:.2f}", "uneven": f"{uneven_s * 100 / step_s:.2f}"}
 
 
 @click.command()

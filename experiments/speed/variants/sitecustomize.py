@@ -146,6 +146,21 @@ def debt(milliseconds: str) -> None:
     Budget.commands_affordable = lambda self, batch_s: affordable(self, batch_s + float(milliseconds) / 1e3)
 
 
+def thrifty(seconds: str) -> None:
+    """Gathers keep no pace of their own. In its place, their account saves for only this long while none runs."""
+    from livesteer.bulk.pacing import EvenPace
+    from livesteer.model.budget import Budget
+
+    settle = Budget.settle
+
+    def capped(self, *figures):
+        settle(self, *figures)
+        if not self._bulk_moves:
+            self.bulk.credit_s = min(self.bulk.credit_s, self.bulk.income * float(seconds))
+
+    Budget.settle, EvenPace.debt_s = capped, 0.0
+
+
 def reno() -> None:
     """Links use Reno, in place of the kernel's own congestion control."""
     import socket
