@@ -58,12 +58,14 @@ def test_commands_that_wait_for_credit_are_charged_nothing_meanwhile(boot):
     assert world.now - began < 2
 
 
-def test_commands_that_wait_for_credit_do_not_make_the_solver_bind_its_arrays(boot):
-    looks = []
+def test_commands_that_wait_for_credit_cause_no_binding_of_arrays_and_no_ballots(boot):
+    looks, ballots = [], []
 
     class Costly(Toy):
         def between_steps(self):
             looks.append((self.steering.looking, self.steering.index))
+            if 0 < self.steering.index < 50:
+                ballots.append(not self.steering._voter.quiet)
 
         def _stir(self, target, number: int, first: int = 0, end: int = PATCHES):
             self.process.cpu_s += 2e-3
@@ -75,7 +77,7 @@ def test_commands_that_wait_for_credit_do_not_make_the_solver_bind_its_arrays(bo
         user.send()
     world.until(lambda: looks[-1][1] >= 50, "commands are not applied", 60)
     waiting = [looking for looking, index in looks if 0 < index < 50]
-    assert len(waiting) > 200 and sum(waiting) < len(waiting) / 2
+    assert len(waiting) > 200 and sum(waiting) < len(waiting) / 2 and sum(ballots) < len(ballots) / 2
 
 
 def test_a_flood_on_shared_cores_rests_in_some_steps_and_every_answer_is_whole(boot):

@@ -229,6 +229,7 @@ class Steering:
             self._applier.settle_fates(voter.applied_by_all)
             self._costs.commands_s += thread_time() - started
         last = self._last_affordable()
+        voter.rationed = last < voter.ballot.frontier and not self._applier.due
         if last <= self._ledger.applied and not self._applier.due:
             if self._costs.budget.begun:
                 self._returned = (monotonic(), False)

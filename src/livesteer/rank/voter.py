@@ -41,6 +41,7 @@ class Voter:
         self.published = 0
         self.applied_by_all = self._cast_applied = ledger.applied  # as the last counted ballot shows
         self.quiet = False  # the last reduction carried no ballot, so no entry applies at this step
+        self.rationed = False  # entries wait for credit, which comes only with the ballots that the accounts call
         self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
         self.declared = self.any_declared = False  # something that the ranks have not compared yet
         self._ledger, self._comm, self._writer, self._costs = ledger, comm, writer, costs
@@ -58,10 +59,11 @@ class Voter:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
         ledger, costs, staged = self._ledger, self._costs, False
         if writer := self._writer:
-            if staged := writer.mailbox.ints[mailbox.STAGED] > ledger.have:
+            staged = writer.mailbox.ints[mailbox.STAGED] > ledger.have
+            if staged and (self._called or not self.rationed):
                 self._take_staged(writer.mailbox)
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
-        news = staged or self.declared or ledger.have > self.applied_by_all
+        news = self.declared or (not self.rationed and (staged or ledger.have > self.applied_by_all))
         place, now = step * _HABITS + self.habits, monotonic()
         _ALWAYS.pack_into(
             self._words,
