@@ -38,6 +38,16 @@ Without the wait for reserves, the gather went at 3.3 GB/s, though the budget's 
 four steps, and at 2 s a step that bought nearly all of 20 GB. So agents now pace a gather themselves. The pace allows for
 catching up after a trial's rest, or rests would cost a quarter of the rate. A rest near the end is still lost.
 
+That pace is a second bucket on top of the account, so we tried capping an idle account's savings at half a second in its place
+(`LIVESTEER_VARIANT=thrifty:0.5`). One rank with steps of 1.8 to 2 s, where the income pays for about 0.6 GB/s; one run of four gathers each:
+
+| GB | The pace (kept), GB/s | The cap |
+|---|---|---|
+| 3 | 0.64 in all, and 0.58 at worst | 0.59, and 0.46 |
+| 1.5 (`--work 2`) | 0.74 | 3.6, which is charged 18% while it lasts |
+
+An account is settled a step or two late, and agents count what those steps have earned as savings. No cap in the ranks reaches that.
+
 ## The price of a byte
 
 `python -m experiments.bulk_price` draws a lot at each step for whether the reader takes chunks. It read 16 ± 13 ms a GB at 20 GB,
