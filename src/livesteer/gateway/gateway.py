@@ -47,7 +47,7 @@ class Gateway:
         self.children = Children(cluster, self, self._called)
         self.picture = Picture(self.children, cluster)
         self.fanout = Fanout(self.children)
-        self.queries = Queries(len(cluster.nodes), self.picture, self.fanout, self.counters)
+        self.queries = Queries(cluster, self.picture, self.fanout, self.counters)
         self.recorder = Recorder(log, self.picture, self.fanout, 2 * cluster.silence_s, len(cluster.gateways) == 1)
         self.commands = Commands(log, self.picture, self.recorder, self.counters)
         self._desk = Desk(log, self.recorder, cluster.run_id)

@@ -37,13 +37,14 @@ _BYTES_MIN, _BYTES_MIN_UNMEASURED = 1 << 20, 4 << 20  # or this much
 
 
 class Pace:
-    def __init__(self, clock: Callable[[], float], vitals: Callable[[], Vitals], nodes: int) -> None:
+    def __init__(self, clock: Callable[[], float], vitals: Callable[[], Vitals], nodes: int, gateways: int = 1) -> None:
         self.resume_at = self.flying_s = 0.0
         self.saturated = False  # in the latest sample
         self.shared = False
         self.capacity = self.income = math.inf  # cost a second: what CPUs can do, and what the budget pays for
         self.saves_s = 0.0  # the most seconds of income that can be saved
         self._clock, self._vitals, self._nodes = clock, vitals, nodes
+        self._sharers = min(gateways, 2)  # whole windows from several would outlast a frame at one node
         self._window_s = self._step_s = self._passing_s = 0.0
         self._credit, self._told_at = Credit(clock), -math.inf
         self._scale: dict[str, float] = {}  # measured cost over estimated, by kind
@@ -184,7 +185,7 @@ class Pace:
         self.capacity = median_high(self._rates) if measured else 2 * self._nodes
         arriving_s = max(_ARRIVING_S, _AHEAD_S + 2 * min(self._trip_s, _TRIP_S_MAX))
         self._window_bytes = max(max(self._byte_rates) * arriving_s, _BYTES_MIN if measured else _BYTES_MIN_UNMEASURED)
-        self._window_s = min(max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX)
+        self._window_s = min(max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX) / self._sharers
 
     def _end_sample(self, now: float) -> None:
         elapsed_s = now - self._sampled_at

@@ -13,6 +13,7 @@ from livesteer.gateway.flights import FLIGHTS_MAX, SWEEP_S, Flights
 from livesteer.gateway.pace import Pace
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.waking import Waking
+from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.view import load_view
 from livesteer.tree.fanout import Fanout
@@ -24,10 +25,10 @@ _TOO_LATE = "the query waited for its turn until its deadline"
 
 
 class Queries:
-    def __init__(self, nodes: int, picture: Picture, fanout: Fanout, counters: Counter[str]) -> None:
-        self._nodes, self._picture, self._counters = nodes, picture, counters
+    def __init__(self, cluster: Cluster, picture: Picture, fanout: Fanout, counters: Counter[str]) -> None:
+        self._nodes, self._picture, self._counters = len(cluster.nodes), picture, counters
         self._loop = asyncio.get_running_loop()
-        self.pace = Pace(self._loop.time, lambda: picture.vitals, nodes)
+        self.pace = Pace(self._loop.time, lambda: picture.vitals, self._nodes, len(cluster.gateways))
         self._queue = Admission(self._loop.time, self.pace)
         self._flights = Flights(picture, fanout, self.pace, counters, self._pump, lambda: self._queue.shedding)
         self._waking = Waking(picture, fanout, self._unpark)
