@@ -35,7 +35,7 @@ class Model:
         self._flying, self._booked, self._order = deque(), [], count()
         self.free_at, self._random, self.frame_s = -self.saves_s, Random(1), 0.04
         self.speed = SHARE if shared else 1.0
-        self.trip_s = 0.0
+        self.trip_s, self.recovering = 0.0, False
         self._frame_at, self.ages = 0.0, []  # of the frames that queries were launched at
 
     def run(self, seconds: float, *loads: tuple[list[Caller], float, float]) -> None:
@@ -51,7 +51,7 @@ class Model:
             if (tick := round(self.now / TICK_S)) % round(self.frame_s / TICK_S) == 0:
                 self._frame_at = self.now
                 self.pace.note_frame()
-            for shed in self.queue.shed() if tick % round(SWEEP_S / TICK_S) == 0 else []:
+            for shed in self.queue.shed(self.recovering) if tick % round(SWEEP_S / TICK_S) == 0 else []:
                 self.refusals[shed.waiters[0].caller].append(self.now - shed.waiters[0].query)
             self._serve()
 
@@ -266,6 +266,17 @@ def test_a_second_in_which_a_frozen_node_lets_only_a_trickle_land_refuses_nothin
     model.speed = 1.0
     model.run(3, load)
     assert not model.refusals and len(model.queue) < 20
+
+
+@pytest.mark.parametrize("drains", [False, True])
+def test_a_queue_that_grows_beside_second_tries_is_a_flood_only_if_it_does_not_drain_after_them(drains):
+    model, crowd = Model(), callers(40)
+    model.recovering = True
+    model.run(1, (crowd, 1.5 / COST_S, COST_S))
+    assert not model.refusals
+    model.recovering = False
+    model.run(1.5, (crowd, (0.5 if drains else 1.1) / COST_S, COST_S))
+    assert bool(model.refusals) != drains and len(model.queue) < 50
 
 
 def test_a_backlog_is_owed_a_quarter_of_the_work_by_cost_and_the_nearest_deadline_goes_first():

@@ -224,15 +224,18 @@ class Admission:
             self._held_s += cost_s
         return None
 
-    def shed(self) -> list[Flight]:
-        """To be called often. Notices a flood, and returns the queries that have lost their places."""
+    def shed(self, recovering: bool = False) -> list[Flight]:
+        """To be called often. Notices a flood, and returns the queries that have lost their places.
+
+        While `recovering`, second tries take part of the work, so the queue may grow. It must drain once they are done.
+        """
         now = self._clock()
         if now < self._shedding_until:
             if max(self._foresee_s(self._queued_s - self._last_s, 0.0)) > self._waits.patient_s:
                 return self._cut(now)  # a cost or the credit was misjudged
             held = chain.from_iterable(self._held.values())
             return self._remove({place.flight for place in held if place.turn_at < now - _LATE_S})
-        if not self._flooded(now):
+        if not self._flooded(now, recovering):
             return []
         self._shedding_until, self._long_s, self._aside_s = now + _CALM_S, None, 0.0
         self._refused_s = fmean(place.flight.waiters[0].caller.used_s(now) for place in self._places())
@@ -256,7 +259,7 @@ class Admission:
                 unwanted.add(flight)
         return self._remove(unwanted)
 
-    def _flooded(self, now: float) -> bool:
+    def _flooded(self, now: float, recovering: bool) -> bool:
         """Whether the backlog is still growing after a burst would have ended, or fails to drain."""
         elapsed_s, self._watched_at, short_s = now - self._watched_at, now, self._waits.short_s
         work_s, pay_s = self._foresee_s(self._queued_s + self._held_s, 0.0)
@@ -266,7 +269,9 @@ class Admission:
             return False
         backlog_s = work_s if work_s == wait_s else pay_s
         ceiling_s = backlog_s + _SCATTER * wait_s + short_s
-        if self._long_s is None:
+        if recovering:
+            self._long_s, self._ceiling_s = _BURST_S, backlog_s + short_s
+        elif self._long_s is None:
             self._long_s, self._ceiling_s = 0.0, ceiling_s
         elif work_s == wait_s and self._pace.stuck:
             self._ceiling_s = max(self._ceiling_s, ceiling_s)

@@ -214,7 +214,7 @@ class Queries:
         self._sweeps += 1
         if self._sweeps % 5 == 0 and (late := [flight.waiters[0] for flight in queue.remove_overdue()]):
             fail(late, Overloaded(_TOO_LATE, queue.retry_s), self._counters)
-        self._refuse(queue.shed())
+        self._refuse(queue.shed(recovering=bool(self._flights.backlog)))
         self._flights.sweep(now)
         self._pump()
         if self._parked or self._flights.open or queue:
