@@ -55,7 +55,7 @@ and refusals took up to 1.7 s. It was none, and 3 s, until a deep debt made the 
 | Clipping outliers in a view's timings, or taking the least | A minimum costs 15 ms once a frame and 0.1 ms after. Only the mean is right. The first, cold timing is dropped instead |
 | One level for all on shared cores | The runaway came in whenever the wait was short, and its debt stopped everybody. It now gets only slack |
 | Costly queries given a fixed fifth of the time | They took about half, since their cost is underestimated. While shedding they get one caller's share |
-| A window of 3, 10 or 20 ms beyond two round trips | 5,170, 7,065 and 6,493 a second. We kept 10 |
+| A window of 3, 10 or 20 ms beyond two round trips | 5,170, 7,065 and 6,493 a second. We kept 10, and [later a fixed window](clients-spread.md) |
 | Rounds 2 or 4 ms apart at 4,000 a second | The station fell from 33% to 24%, the gateway hardly, and the p99 doubled |
 | Sending asks in dozens, within a turn of the loop | 6,700 to 7,200 a second against 8,100 to 8,300 |
 

@@ -62,8 +62,22 @@ One cut station gave 25 stale replies, which were skipped frames as above. Nothi
 
 - **The 21 stale replies on 64 machines** were not traced, since their record is gone. A stall of one link for a step or two
   gives the same picture in the simulator, and such a query is now asked again.
-- **The first query after a minute with none** gets a frame that was kept for nobody. From the code, that can be 500 times a
-  frame's cost old, and 5 s at most. Holding the query for a new frame would take two or three steps, and was not built.
+
+## The first query after a calm
+
+While nobody asks, a frame is kept only every 500 times its cost, and every 5 s at most. Counting a connected client as watching
+would not help a command line, which asks as it connects, and an idle notebook would cost frames for days. So the query itself
+sends a question ahead and waits for the next frame, for half a second or four steps at most. That happens only if this gateway has
+asked nothing for a minute, the newest frame is overdue, and no node reports a stall. Idle runs cost what they did.
+
+| `python -m experiments.first_query lent 5.6`, five runs each, 25 to 38 ms steps | Age of the step when asked, ms | Wait, ms |
+|---|---|---|
+| Lent frames, before | 40 to 418; four were stale | 3 to 6 |
+| After | 0 to 78 | 6 to 71 |
+| Copied frames, before | 2,411 to 3,187 | 3 to 9 |
+| After | 0 | 84 to 124 |
+
+A query whose timeout is too short for the wait still gets the old step.
 
 ## The gateway's memory
 

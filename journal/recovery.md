@@ -47,7 +47,7 @@ kept asking. In `tests/races/test_second_tries.py` the longest wait was 0.67 s. 
 One campaign refused 3% of a light load. Four `storm` trials of 100 faults at once on 9 cores refused up to a fifth, with
 seconds of credit unspent. The window is the measured capacity times 10 ms and two of the quickest trips. Where scheduling
 slows every trip, the rate measured is only the window over the trip, so each sample shrank the next, down to 0.2 ms: one
-query. The window is now 5 ms at least.
+query. The window got a floor of 5 ms, and is [now fixed](clients-spread.md).
 
 | Refused of about 65,000 | Seeds from 652378 | From 700100 | From 700200 |
 |---|---|---|---|
