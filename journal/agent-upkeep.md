@@ -44,10 +44,13 @@ Seeds 71 to 73, in turn, on a busy 32-core EPYC virtual machine. Packets include
 | The same with `rate=400 budget=0.05`: served of 3,600 | 375, 648, 601 | 364, 786, 881 |
 | `work=1.5 rate=400 budget=0.05`: served of 3,600 | 831, 880, 998 | 608, 668, 970 |
 | The same with `variant=price:0.5`, seeds 81 to 84 | 1,039, 1,123, 1,197, 1,015 | 944, 1,109, 976, 1,121 |
+| The same, seeds 101 to 104, with early rings charged to upkeep | 1,320, 1,283, 1,009, 1,290 | 1,073, 934, 883, 1,094 |
+| The same with `commands=0 seconds=6`: served of 2,800 | 1,104, 951, 1,016 | 1,089, 970, 1,020 |
 
-**At short steps no more is served, and perhaps less.** Upkeep there is still charged 1.6 to 1.9%, nearly all for the ranks' own calls, so
-the accounts get their floor of 1.5% either way, and the saving goes to the step. In those runs an early ring was charged to whatever
-came next, often queries. It is now upkeep again; the rows were not measured again.
+**On shared cores at short steps, about 13% fewer queries are served while commands come** (fewer in 13 of 15 pairs). Upkeep there is still
+charged 1.6 to 2.2%, nearly all for the ranks' own calls. So the accounts get their floor of 1.5% either way, and the saving goes to the
+step. Receipts are charged with reports, inside that floor, and the queries' share is about 3% smaller. The rest is not traced. We blamed early
+rings that were charged to queries, the later change of core, and rests that questions about outcomes no longer cut short. Undoing each did not help.
 
 On one node with a spare core (`bench desk --nodes 1 --patches 1950 --work 5 --rate 200`, 29 to 36 ms steps), the queries' p99 was 7.7, 6.7
 and 5.8 ms before, and 7.2, 6.6 and 5.0 after. The slowest confirmation took 69, 64 and 44 ms before, and 58, 51 and 45 after.

@@ -70,7 +70,7 @@ def main(rate=0, work=2, cores=3, gateways=1, commands=4, budget=0.5, variant=""
         "a second: {wakes:.1f} wakes, {messages_in:.1f} in, {messages_out:.1f} out, {packets:.0f} packets;".format(
             **each
         ),
-        f"charged {last['upkeep_share']:.2%} upkeep, {last['frames_share']:.2%} frames;",
+        "charged {upkeep_share:.2%} upkeep, {frames_share:.2%} frames, {queries_share:.2%} queries;".format(**last),
         f"{sum(it.status == 'ok' for it in record.asked)} of {len(record.asked)} served;",
         "confirmed in {:.0f}/{:.0f} ms".format(*np.percentile(confirmed, [50, 99])),
     )
