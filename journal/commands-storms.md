@@ -21,11 +21,15 @@ third was charged, as upkeep, which nothing rations. It arose only once other st
 These explain about 0.4 of the 1.6 points at 10 ms steps, and less at longer ones. The rest is not traced. The storm's generators
 and the log's syncs remain suspects (`bench-neighbour.md`), and so does chance: the gap was 1.6 ± 1.2.
 
+**At 8 ms steps on shared cores a storm may still pass 5%.** After all three changes, two longer runs read 13 ± 8 and 6.1 ± 4.8 in
+step time, of which 6.6 ± 6.0 and 1.3 ± 3.6 were in the stencil. Both were charged 4.1. Beside the second, the standard load read
+2.8 ± 6.4 and was charged 3.7. Its timed phases came to 4.7 ± 0.4, against the storm's 5.3 ± 0.7, and its upkeep to 1.3 against 2.2.
+
 ## Ruled out
 
 | Suspect | Reading |
 |---|---|
-| Cold buffers after a batch | The next stencil gained -0.3 to 0.2, in 14 runs |
+| Cold buffers after a batch | The next stencil gained -0.3 to 0.2, in 13 runs |
 | Another rank being slowest at each step | 0.01 at most, with three ranks |
 | Page faults, or whole copies on write | No excess of faults, and no such copy |
 | A message of entries waking the agent at each commit | Holding a backlog's messages 20 ms in the station left 4.7 and 5.3, against 4.7 and 4.9. Dropped |
@@ -45,4 +49,5 @@ the solver's time from `apply` to `publish`, less its usual time there, is charg
 
 `python -m experiments.speed.confirm --nodes 2 --ranks-per-node 1 --spare --mix storm --command-rate 2000 --duration 8`, seeds 41
 to 43 in turn on a busy machine: 591, 648 and 787 at 8367375, and 964, 1,221 and 1,176 after. That includes cheaper upkeep, and a
-larger share for the accounts, from other changes. The target of 2,000 is still missed.
+larger share for the accounts, from other changes. Once a period had one ballot, a single run gave 1,700 at 35 ms steps.
+The target of 2,000 is still missed.
