@@ -16,6 +16,10 @@ Fit means that the gateway reaches the log and every rank, and has no queue. So 
 is half cut off. While a node is lost no gateway is fit, and clients stay where they are. A gateway that fails again and again
 now costs its clients a failover each time.
 
+A gateway can call itself fit and still fail a client: it takes 4 s to find that it has lost the log. In the simulator one that
+swallowed commands got its client back, and held it up for a second, 28 times in a minute. So a client that has left a live gateway
+asks again only after 4 s, and doubles that each time, up to 32.
+
 ## Measured
 
 Each row is one run of the scenario, without the replay, on 10 cores of a 32-core EPYC whose load average was 10 to 20. Waits are

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from collections import Counter
 
+from tests.races.support import acked
+
 
 def places(users):
     peers = [(peer, user.run.session.gateways.link) for user in users for peer in user.run.session.gateways.peers]
@@ -43,3 +45,20 @@ def test_nobody_goes_back_to_a_gateway_that_cannot_reach_a_station(boot):
     mend()
     keep_asking(world, users, 8)
     assert places(users) == homes
+
+
+def test_a_gateway_that_says_it_is_fit_and_then_fails_its_client_is_tried_ever_less_often(boot):
+    world = boot(gateways=3)
+    user = world.user("ann").ready()
+    [home] = places([user])
+    number = [it.public for it in world.cluster.gateways].index(home)
+    world.roles[f"gateway{number}"].commands.submit = lambda caller, request, respond: None
+    began, waits = world.now, []
+    while world.now < began + 60:
+        sent = acked(world, user.send())
+        waits.append(sent.acked_at - sent.began)
+        world.run(0.2)
+    assert 1 < sum(wait > 0.5 for wait in waits) < 8
+    del world.roles[f"gateway{number}"].commands.submit
+    keep_asking(world, [user], 45)
+    assert places([user]) == [home]

@@ -6,6 +6,7 @@ that arrive on it late still count. So a gateway that is merely slow costs some 
 
 Each client ranks the gateways at random, and goes back to a higher one as soon as that says that it is fit. This keeps
 clients evenly spread. If they stayed where failovers took them, a few faults would leave them all on one gateway.
+A gateway can't know of every trouble, so one that has failed this client while it was up is asked later each time.
 """
 
 from __future__ import annotations
@@ -28,6 +29,7 @@ SILENCE_S = 0.55
 STAGGER_S = 0.15  # how long one dial has to itself before the next gateway is tried as well
 SHUN_S = 1.0
 ASK_S_MIN, ASK_S_MAX = 0.25, 10.0  # between asking a higher gateway whether it is fit
+WARY_S_MIN, WARY_S_MAX = 4.0, 32.0  # after shunning one, before asking. It takes 4 s to find that it has lost the log
 REDIAL_S_MIN, REDIAL_S_MAX = 0.02, 0.25
 ABANDON_S_MIN, ABANDON_S_MAX = 4.0, 32.0  # silence after which the path itself is taken for dead
 UNNUMBERED = 0  # the id of logins and pings
@@ -48,6 +50,7 @@ class Peer:
         self.pinged = False
         self.bytes_heard = 0
         self.dialled_at = self.redial_at = self.shunned_until = self.asked_at = float("-inf")
+        self.wary_s = 0.0
         self.redial_s = REDIAL_S_MIN
         self.abandon_s = ABANDON_S_MIN
         self.error: SteeringError | None = None  # why the last link ended
@@ -98,9 +101,14 @@ class Gateways:
 
     def shun(self, failing: Link | None) -> None:
         """Prefer any other gateway for a while: this one is there, but isn't getting requests answered."""
+        now = self._loop.time()
         for peer in self.peers:
             if peer.link is failing:
-                peer.shunned_until = self._loop.time() + SHUN_S
+                if now > peer.shunned_until + 2 * WARY_S_MAX:
+                    peer.wary_s = WARY_S_MIN
+                elif now > peer.shunned_until + peer.wary_s:
+                    peer.wary_s = min(2 * peer.wary_s, WARY_S_MAX)
+                peer.shunned_until = now + SHUN_S
         self.choose()
 
     def is_heard(self, link: Link | None) -> bool:
@@ -134,7 +142,8 @@ class Gateways:
         now = self._loop.time()
         gap_s = min(max((now - self._moved_at) / 4, ASK_S_MIN), ASK_S_MAX)
         for peer in takewhile(lambda peer: self.link not in (None, peer.link), self.peers):
-            if now < max(peer.asked_at + gap_s, peer.shunned_until) or peer.opening or peer.pinged or peer.hopeless:
+            ask_at = max(peer.asked_at + gap_s, peer.shunned_until + peer.wary_s)
+            if now < ask_at or peer.opening or peer.pinged or peer.hopeless:
                 continue
             peer.asked_at = now
             if peer.link is None:
