@@ -79,6 +79,9 @@ asked nothing for a minute, the newest frame is overdue, and no node reports a s
 
 A query whose timeout is too short for the wait still gets the old step.
 
+Waiting for any later step was not enough. With an agent lost, the next frame proved only the one before it, which was as old as
+ever. So the wait is for a frame that no node had kept when the question went.
+
 ## The gateway's memory
 
 A soak's gateway keeps growing for two reasons. The log's table of clients takes 16,384 of them to fill, and a soak makes a

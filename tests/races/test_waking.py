@@ -4,15 +4,15 @@ from __future__ import annotations
 
 import pytest
 
-from livesteer.wire import tree
+from livesteer.wire import api, tree
 from tests.races.support import answered
 
 
-def after_a_calm(boot, monkeypatch, step_s):
+def after_a_calm(boot, monkeypatch, step_s, **shape):
     """A user whose gateway's newest frame is at least a second old."""
     monkeypatch.setattr(tree, "WATCHED_S", 1.0)
     monkeypatch.setattr("livesteer.model.budget._UNWATCHED_SHARE", 1e-9)
-    world = boot(step_s=step_s)
+    world = boot(step_s=step_s, **shape)
     user, picture = world.user("ann").ready(), world.roles["gateway0"].picture
     answered(world, user.ask())
     world.run(1.5)
@@ -47,3 +47,38 @@ def test_a_stuck_step_holds_it_briefly_and_not_at_all_once_that_is_known(boot, m
         asked = answered(world, user.ask())
         assert asked.reply.complete and asked.finished - asked.began < limit_s
     thaw()
+
+
+def test_with_an_agent_lost_it_does_not_take_the_proof_of_an_old_frame_for_a_fresh_one(boot, monkeypatch):
+    """The gateway then knows of each frame only with the next."""
+    world, user = after_a_calm(boot, monkeypatch, 0.05)
+    picture = world.roles["gateway0"].picture
+    world.kill("agent2")
+    for age_s in (1.0, 0.0):
+        world.run(11)
+        mark = picture.mark
+        world.until(lambda mark=mark: picture.mark != mark, "no frame is kept")
+        world.run(age_s)
+        step, asked = world.job.step, user.ask("probe")
+        assert answered(world, asked).reply.step >= step - 1 and asked.finished - asked.began < 0.3
+    world.start("agent2")
+
+
+def test_a_stall_that_a_lost_agent_last_reported_does_not_count(boot, monkeypatch):
+    world, user = after_a_calm(boot, monkeypatch, 0.05, stations=1)
+    picture, thaw = world.roles["gateway0"].picture, world.freeze("rank0")
+    world.run(3)
+    world.kill("agent2")
+    thaw()
+    world.run(11)
+    world.until(lambda: 1 < world.now - picture.advanced_at < 2, "no frame is kept")
+    step = world.job.step
+    assert answered(world, user.ask("probe")).reply.step > step
+    world.start("agent2")
+
+
+def test_one_that_asks_for_a_later_step_wakes_the_ranks_too(boot, monkeypatch):
+    world, user = after_a_calm(boot, monkeypatch, 0.05)
+    began, step = world.now, world.job.step
+    query = api.Query(0, "row", "census", {}, step_min=step + 1)
+    assert user.call(lambda run: run.session.request(query, 10)).step > step and world.now - began < 0.3

@@ -27,6 +27,7 @@ class Picture:
         self.attempt = 0
         self.everyone = self.heard = 0  # sets of ranks
         self.mark: tree.Mark | None = None
+        self.newest = 0  # the serial of the newest frame on any node
         self.vitals = tree.Vitals()
         self.specs: dict[str, ObjectSpec] = {}  # by name
         self.disputed: set[str] = set()
@@ -48,6 +49,11 @@ class Picture:
     @property
     def is_whole(self) -> bool:
         return self.mark is not None and self.heard == self.everyone
+
+    @property
+    def stalled(self) -> bool:
+        """Whether a node says that the step is stuck. What a lost one last said may be long out of date."""
+        return any(member.stall for member in self.members if member.state == "ok")
 
     @property
     def settled(self) -> bool:
@@ -118,7 +124,7 @@ class Picture:
         """A step is safe once the summaries account for every rank, or once any ballot has proved it."""
         children = self._children.current
         self.vitals = self._children.vitals()
-        newest = max([child.newest for child in children], default=0)
+        newest = self.newest = max([child.newest for child in children], default=0)
         for serial in range(newest, max(self.mark.serial if self.mark else 0, newest - 4), -1):
             ranks, mark = 0, None
             for child in children:

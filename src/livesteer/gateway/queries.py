@@ -54,11 +54,10 @@ class Queries:
             self._newest = newest
             self.pace.note_frame()
             self._flights.forget_step()
-            self._waking.end()
             self._unpark()
 
     def close(self) -> None:
-        self._waking.end()
+        self._waking.close()
         for timer in (self._pump_timer, self._sweep_timer):
             if timer:
                 timer.cancel()
@@ -77,7 +76,7 @@ class Queries:
         try:
             if self._picture.cut_off:
                 raise Unavailable(CUT_OFF)
-            if not self._fresh_enough(query) or self._waking.holds(waiter):
+            if self._waking.holds(waiter) or not self._fresh_enough(query):
                 return self._park(waiter)
             key = (query.object, query.view, codec.encode(query.args))
             if self._flights.share(key, waiter):

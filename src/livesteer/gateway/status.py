@@ -61,7 +61,7 @@ def _state(gateway: Gateway) -> str:
     if picture.vitals.ended:
         return "ended"
     quiet_s = asyncio.get_running_loop().time() - picture.advanced_at
-    stuck = any(member.stall for member in picture.members if member.state == "ok") or not picture.heard
+    stuck = picture.stalled or not picture.heard
     return "stalled" if stuck and quiet_s > max(_STALL_S, _STALL_STEPS * picture.vitals.step_s) else "running"
 
 

@@ -3,6 +3,9 @@
 While nobody asks, the ranks keep few steps, so the newest may be seconds old. Any question makes them keep more, from
 two ballots later. So a query that finds an old step after a calm sends a question ahead, and waits for the next frame.
 The step may be stuck instead, so the wait is short and happens once.
+
+While a node is out of reach, a frame can be used only once the next has proved it. So the newest that is usable may
+have just arrived and still be old, and the wait is for one that no node had kept before.
 """
 
 from __future__ import annotations
@@ -30,6 +33,7 @@ class Waking:
         self._picture, self._fanout, self._on_timeout = picture, fanout, on_timeout
         self._loop = asyncio.get_running_loop()
         self._asked_at = self._until = -math.inf
+        self._old = (0, 0)  # the attempt, and the newest frame that any node had when the question went
         self._timer: asyncio.Handle | None = None
 
     def note_asked(self, now: float) -> None:
@@ -38,24 +42,31 @@ class Waking:
     def holds(self, waiter: Waiter) -> bool:
         """Whether a query should wait for the next frame. One with too little time gets the step that there is."""
         now, picture = self._loop.time(), self._picture
-        if not self._timer and now < self._asked_at + tree.WATCHED_S:
+        if not picture.mark or picture.vitals.ended:
             return False
-        step_s = picture.vitals.step_s
-        if now < picture.advanced_at + step_s + max(step_s, _FRESH_S) or picture.vitals.ended:
-            return False
-        if not self._timer and not any(member.stall for member in picture.members):
-            self._asked_at, self._until = now, now + max(_WAIT_STEPS * step_s, _WAIT_S_MIN)
-            self._timer = self._loop.call_at(self._until, self._time_out)
-            ask = tree.Ask(0, picture.attempt, 0, "", details.PATH, Raw(codec.encode({})), None, None, _WAIT_S_MIN)
-            self._fanout.close(self._fanout.ask(ask, lambda tally: None))
-        return bool(self._timer) and self._until < waiter.deadline - waiter.query.timeout_s / 4
+        if not self._timer and now >= self._asked_at + tree.WATCHED_S and self._is_old(picture.mark, now):
+            self._wake(now)
+        waits = self._timer is not None and (picture.attempt, picture.mark.serial) <= self._old
+        return waits and self._until < waiter.deadline - waiter.query.timeout_s / 4
 
-    def end(self) -> None:
-        """A frame has come, or none is waited for any longer."""
+    def close(self) -> None:
         if self._timer:
             self._timer.cancel()
-            self._timer = None
+
+    def _is_old(self, mark: tree.Mark, now: float) -> bool:
+        """Whether the ranks have probably gone on since."""
+        picture, step_s = self._picture, self._picture.vitals.step_s
+        overdue = now >= picture.advanced_at + step_s + max(step_s, _FRESH_S)
+        return (overdue or mark.serial < picture.newest) and not picture.stalled
+
+    def _wake(self, now: float) -> None:
+        picture = self._picture
+        self._old = picture.attempt, picture.newest
+        self._asked_at, self._until = now, now + max(_WAIT_STEPS * picture.vitals.step_s, _WAIT_S_MIN)
+        self._timer = self._loop.call_at(self._until, self._time_out)
+        ask = tree.Ask(0, picture.attempt, 0, "", details.PATH, Raw(codec.encode({})), None, None, _WAIT_S_MIN)
+        self._fanout.close(self._fanout.ask(ask, lambda tally: None))
 
     def _time_out(self) -> None:
-        self.end()
+        self._timer = None
         self._on_timeout()
