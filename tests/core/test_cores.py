@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import os
+from collections import Counter
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
 
-from livesteer.agent import cores
-from livesteer.frames import control
+from livesteer.agent import cores, meter
+from livesteer.frames import control, mailbox
 
 
 @pytest.fixture
@@ -36,6 +38,16 @@ def test_with_no_core_of_its_own_it_takes_turns_on_the_ranks(visits):
 
 def test_upkeep_alone_never_moves_it(visits):
     assert visits(range(4), [False, False, True, False, False]) == (False, [0, 0, 0, 1, 1])
+
+
+def test_a_move_that_takes_as_long_as_a_visit_brings_no_further_move(monkeypatch):
+    moves, totals = [], Counter()
+    monkeypatch.setattr(meter, "thread_time", count(0.002, 0.002).__next__)
+    monkeypatch.setattr(cores.Cores, "_move", staticmethod(moves.append))
+    charged = meter.Meter(SimpleNamespace(floats=totals), shared=True)
+    charged.shared, charged._cores.roved = True, 4
+    assert charged.charge(mailbox.QUERIES_S) == 0.002
+    assert len(moves) == 1 and totals[mailbox.QUERIES_S] == 0.004
 
 
 def test_it_stays_put_with_a_spare_core_or_only_one(visits):

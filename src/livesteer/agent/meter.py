@@ -49,13 +49,17 @@ class Meter:
 
     def charge(self, total: int, least_s: float = 0.0) -> float:
         """Add this thread's CPU time since its last charge to one of the mailbox's totals, and return that time."""
+        spent_s = self._add(total, least_s)
+        if self._cores.used(spent_s, busy=total in _ALLOWANCES):
+            self._add(total, 0.0)  # the move is no part of whatever is timed next
+        return spent_s
+
+    def _add(self, total: int, least_s: float) -> float:
         before_s, self._thread.cpu_s = getattr(self._thread, "cpu_s", 0.0), thread_time()
         spent_s = self._thread.cpu_s - before_s
         if not self.stalled:
             with self._lock:
                 self._floats[total] += max(spent_s, least_s) * self._weight
-        if self._cores.used(spent_s, busy=total in _ALLOWANCES):
-            self.charge(total)  # the move is no part of whatever is timed next
         return spent_s
 
     def pause_s(self, readers: list[RankReader], total: int) -> float:
