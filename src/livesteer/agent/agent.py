@@ -58,6 +58,7 @@ class Agent:
         self._reported = self._armed = self._events = 0
         self._scanned_at = self._tick_at = 0.0
         self._wanted: int | None = None  # the station will send what follows this index
+        self._asked = 0  # in the latest Want, whose answers start there or later
         self._placed: tuple[int, bytes] = (0, b"")
         self._ballots, self._moved_at, self._stall = 0, 0.0, ""
         self.bulk_address = ""
@@ -165,6 +166,8 @@ class Agent:
             if frame := frames.frame(frames.attempt, serial):
                 summaries.append(frames.summary(frame))
                 self._objects = frame.objects
+        if self._placed != (frames.attempt, frames.ranks):  # reading a frame found ranks that the figures leave out
+            return self._look()
         self._reported = newest
         member = tree.Member(self.node, frames.ranks, self.bulk_address, stall=self._stall)
         first = frames.readers[0]
@@ -198,7 +201,7 @@ class Agent:
             return
         stager.follow(self.frames.least(control.HAVE))
         if stager.has_room and self._wanted != stager.last:
-            self._wanted = stager.last
+            self._wanted = self._asked = stager.last
             self._uplink.send(tree.Want(stager.last))
 
     def _receive(self, link: Link, message: Any) -> None:
@@ -216,10 +219,10 @@ class Agent:
         self._stager.stage(message.entries)
         if self._bulk:
             self._bulk.staged(message.entries)
-        if not message.more:
-            self._wanted = None
-        elif message.after == self._wanted:
+        if message.more and message.after == self._wanted:
             self._wanted = message.entries[-1].index
+        elif not message.more and message.after >= self._asked:
+            self._wanted = None
         self._want()
 
     def _take_asks(self, asks: list[tree.Ask], more: bool) -> None:

@@ -108,9 +108,8 @@ class Station:
         proof = vitals.proved > before.proved and vitals.proved >= max(heard, default=0)
         if summaries or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
             self._vitals = vitals
-            self._tell(
-                tree.Report(children.attempt, summaries, vitals, children.receipts(before.applied, vitals.applied))
-            )
+            receipts = children.receipts(before.applied, vitals.applied)
+            self._tell(tree.Report(children.attempt, summaries, vitals, receipts))
 
     def _send_roster(self) -> None:
         """In a long step every agent reports a stall. That is only for status, so such changes go up together."""
