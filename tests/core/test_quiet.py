@@ -38,21 +38,26 @@ class Run(Alone):
     def minimum(self, values):
         self.widths.append(len(values))
 
-    def advance(self, step_s=0.004, trials=1):
+    def advance(self, step_s=0.004, trials=1, agrees_after=0, publishes=True):
         steering, self.step = self.steering, self.step + 1
         old, self.level = self.level, steering.empty(SHAPE)
         self.level[...] = self.step
         steering.release(old)
+        self.now += step_s * (not trials)
         for _ in range(trials):
             self.now += step_s / trials
             assert steering.agree(0.5) == 0.5
         if steering.looking:
             self.water["level"] = self.level
         steering.apply(self.step)
-        steering.publish(self.step, 0.0)
+        for _ in range(agrees_after):
+            self.now += step_s
+            steering.agree(0.5)
+        if publishes:
+            steering.publish(self.step, 0.0)
 
     def stage(self, gain):
-        body = codec.encode(Command("knobs#0", "set", {"gain": gain}, stock=True))
+        body = codec.encode(Command("knobs#0", "set", {"gain": gain}, stock=True, effects=("dt",)))
         self.index, self.digest = self.index + 1, chain(self.digest, body)
         assert self.box.append([Entry(self.index, body, self.digest)])
 
@@ -65,12 +70,19 @@ def run(tmp_path, monkeypatch):
     made = Run(tmp_path)
     for module in (costs, voter):
         monkeypatch.setattr(module, "monotonic", lambda: made.now)
-    for clock in ("perf_counter", "thread_time"):
+    for clock in ("monotonic", "perf_counter", "thread_time"):
         monkeypatch.setattr(f"livesteer.rank.steering.{clock}", lambda: made.now)
     made.start()
     for _ in range(100):
         made.advance()
     return made
+
+
+@pytest.fixture
+def periods(run, monkeypatch):
+    settled, settle = [], Budget.settle
+    monkeypatch.setattr(Budget, "settle", lambda self, it, *rest: (settled.append(it), settle(self, it, *rest)))
+    return settled
 
 
 @pytest.mark.parametrize("trials", [1, 3])
@@ -96,17 +108,59 @@ def test_a_command_applies_within_two_steps_wherever_in_a_period_it_arrives(run)
     assert run.newest().mark.index == 29
 
 
+@pytest.mark.parametrize("trials", [1, 0])
 @pytest.mark.parametrize("step_s", [0.007, 0.025, 0.1])
-def test_each_period_is_settled_with_its_own_steps_and_regrids(run, monkeypatch, step_s):
-    periods, settle = [], Budget.settle
-    monkeypatch.setattr(Budget, "settle", lambda self, it, *rest: (periods.append(it), settle(self, it, *rest)))
+def test_each_period_is_settled_with_its_own_steps_and_regrids(run, periods, step_s, trials):
     for _ in range(300):
         if regrids := run.step % 5 == 0:
             run.water.set_layout(0, (0, 0), (4, 4))
-        run.advance(step_s + 0.001 * regrids)
+        run.advance(step_s + 0.001 * regrids, trials)
     assert len(periods) > 30
     for period in periods[3:]:
         assert period.elapsed_s == pytest.approx(period.steps * step_s + period.regrids * 0.001)
+
+
+@pytest.mark.parametrize("step_s", [0.007, 0.025, 0.1])
+def test_each_period_is_settled_with_its_own_queries(run, periods, step_s):
+    """An audit compares the length of a period in which queries rested with the work that was done in it."""
+    for _ in range(300):
+        work_s = 1e-4 * (run.step % 7 == 0)
+        run.box.floats[mailbox.QUERIES_S] += work_s
+        run.advance(step_s + work_s)
+    assert len(periods) > 30
+    for period in periods[3:]:
+        assert period.elapsed_s == pytest.approx(period.steps * step_s + period.queries_s)
+
+
+@pytest.mark.parametrize("agrees", [1, 2, 3])
+def test_an_agree_between_apply_and_publish_delays_no_news_and_shows_nothing_unbound(run, agrees):
+    for gain in range(300):
+        if gain % 17 == 0:
+            run.stage(float(gain))
+        run.advance(0.001 * (1 + gain % 3), agrees_after=agrees)
+        frame = run.newest()
+        assert run.frames.least(control.APPLIED) == run.steering.index
+        assert run.step - frame.mark.step <= 25
+        assert (frame.pieces("water#0").parts[0].fields["level"] == frame.mark.step).all()
+    assert run.steering.index == run.index
+
+
+def test_the_steps_until_a_later_publish_are_not_charged_to_commands(run):
+    for gain in range(1, 30):
+        for _ in range(gain):
+            run.advance()
+        run.stage(float(gain))
+        while run.knobs["gain"] != gain:
+            run.advance(publishes=False)
+        run.advance()
+        assert run.steering._costs.aftermath.own_s == 0
+
+
+def test_every_step_shows_the_agent_that_the_run_has_not_stalled(run):
+    for _ in range(20):
+        before = run.frames.least(control.BALLOTS)
+        run.advance()
+        assert run.frames.least(control.BALLOTS) > before
 
 
 def test_steps_that_suddenly_grow_long_are_all_kept(run):

@@ -26,3 +26,8 @@ def test_a_lone_checkpoint_returns_and_never_vouches_for_a_handler_that_raised(t
 
 def test_one_that_is_abandoned_writes_to_nobody_elses_memory():
     run("abandoned")
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_ranks_make_the_same_collectives_however_irregular_the_calls(tmp_path, seed):
+    run("irregular", tmp_path, str(seed))

@@ -79,6 +79,7 @@ class Costs:
         self._queries_seen_s = self._floats[mailbox.QUERIES_S]
         self.queries_s = 0.0  # charged on this node between the last two reductions
         self._queries_sum_s = self._batches_s = 0.0
+        self._noted_queries_s: float | None = None  # of the period that has ended, from the reduction after its last
         self._notes: list[float] | None = None
 
     @property
@@ -90,9 +91,9 @@ class Costs:
         """Count a call that every step makes."""
         self._calls_s += seconds if seconds < _CALL_S_MAX else _CALL_S_MAX
 
-    def count_regrid(self) -> None:
-        """A solver shows the layout of a period's last step only after the ballot that ends it."""
-        if self._notes and self.steps == 1:
+    def count_regrid(self, ended: bool) -> None:
+        """A solver shows the layout of a period's last step only after the ballot that has `ended` it."""
+        if self._notes and ended:
             self._notes[_REGRIDS] -= 1
         else:
             self._regrids += 1
@@ -114,6 +115,8 @@ class Costs:
     def count_queries(self, greatest_s: float) -> None:
         """At every reduction: each step waits for the node that was busiest in it, which may be another each time."""
         self._queries_sum_s += greatest_s
+        if self._noted_queries_s is None:
+            self._noted_queries_s, self._queries_sum_s = self._queries_sum_s, 0.0
         total_s = self._floats[mailbox.QUERIES_S]
         self.queries_s, self._queries_seen_s = total_s - self._queries_seen_s, total_s
 
@@ -152,6 +155,7 @@ class Costs:
         self.collectives = self.aftermath.batches = 0
         self._seen, self._began_at, self.steps, self._regrids = totals, now, 0, 0
         self._calls_s = self._own_commands_s = self._own_frames_s = 0.0
+        self._noted_queries_s = None
         budget.next_period()
         self.ending_at = now + budget.length_s - step_s
         self.short_period = step_s >= budget.length_s or not budget.period_s
@@ -163,8 +167,8 @@ class Costs:
         budget = self.budget
         if votes[_BUDGET] < float("inf"):
             budget.budget = votes[_BUDGET]
-        budget.settle(Period(*[-vote for vote in votes[_NOTES:]], self._queries_sum_s), self._batches_s)  # type: ignore[call-arg]
-        self._notes, self._queries_sum_s = None, 0.0
+        budget.settle(Period(*[-vote for vote in votes[_NOTES:]], self._noted_queries_s), self._batches_s)  # type: ignore[call-arg]
+        self._notes = None
         if writer := self._writer:
             floats = writer.floats
             for account, at, seen_s in zip((budget.queries, budget.bulk), control.ALLOWANCES, self._seen, strict=False):

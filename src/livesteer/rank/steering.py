@@ -87,7 +87,7 @@ class Steering:
         self._returned: tuple[float, bool] | None = None  # from `apply`, on steps that are timed: when, with effects?
         self._layouts: dict[str, Any] = {}  # as they were at the last boundary
         self._shown = self._announced = self._ledger.applied
-        self._begun = self._agreed = self._counted = self._quiet = self._closed = False
+        self._begun = self._agreed = self._may_keep = self._quiet = self._closed = False
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
 
@@ -108,12 +108,7 @@ class Steering:
 
         It is the same on all ranks.
         """
-        if not self._agreed or self._quiet:
-            return not self._agreed
-        budget, applied = self._costs.budget, self._ledger.applied
-        if budget.begun or self._applier.due or self._last_affordable() > applied:
-            return True
-        return applied != self._shown and budget.frame_possible(news=True)
+        return not self._agreed or (not self._quiet and self._has_work())
 
     def mesh(
         self,
@@ -217,10 +212,12 @@ class Steering:
             )
         self._costs.steps += 1
         self.step, self._begun, agreed, self._agreed = step, True, self._agreed, False
+        self._may_keep, self._returned = False, None
         if agreed and self._quiet:
             return _NOTHING
         voter, self._quiet = self._voter, False
-        self._counted = agreed or voter.vote_alone(step)
+        # Settled here, since an `agree` before `publish` may end a period when the solver has bound nothing.
+        self._may_keep = self._has_work() if agreed else voter.vote_alone(step)
         if voter.any_declared:
             voter.declared = voter.any_declared = False
             compare(self._comm, self._objects.values())
@@ -243,8 +240,8 @@ class Steering:
         """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
-        self._time, regridded = time, False
-        if not self._quiet:
+        self._time, regridded, ended = time, False, self._costs.budget.begun
+        if not self._quiet or self._ledger.applied != self._announced:
             self._show()
         for it in self._objects.values():
             it.touched()
@@ -253,7 +250,7 @@ class Steering:
             if type(it) is Mesh and self._layouts.get(it.key) is not it.layout:
                 self._layouts[it.key], regridded = it.layout, True
         if regridded:
-            self._costs.count_regrid()
+            self._costs.count_regrid(ended)
 
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
@@ -306,6 +303,13 @@ class Steering:
         self._pool = None
         if writer:
             writer.close()
+
+    def _has_work(self) -> bool:
+        """Whether the last ballot leaves commands to apply, or a step that could be kept."""
+        budget, applied = self._costs.budget, self._ledger.applied
+        if budget.begun or self._applier.due or self._last_affordable() > applied:
+            return True
+        return applied != self._shown and budget.frame_possible(news=True)
 
     def _last_affordable(self) -> int:
         """The index at which this step's batch would end."""
@@ -371,11 +375,11 @@ class Steering:
             (returned_at, effects), self._returned = self._returned, None
             costs.aftermath.time(monotonic() - returned_at, effects, costs.budget.commands.full_s)
         costs.frames_s += self._publisher.take_editing_s()  # kept frames cause it, so fewer frames are the cure
-        if self._counted and costs.budget.frame_due(applied != self._shown):
+        if self._may_keep and not self._quiet and costs.budget.frame_due(applied != self._shown):
             self._keep_frame()
         elif self._writer and applied != self._announced:
             self._writer.announce(applied)
-        self._announced, self._counted = applied, False
+        self._announced, self._may_keep = applied, False
 
     def _keep_frame(self) -> None:
         voter, started = self._voter, thread_time()

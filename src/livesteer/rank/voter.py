@@ -101,7 +101,9 @@ class Voter:
         if not self.quiet:
             self._count_ballot(late, call)
         if writer := self._writer:
-            writer.ints[control.PROVED], writer.ints[control.VOTING] = self._cast_published, 0
+            ints = writer.ints
+            ints[control.PROVED], ints[control.VOTING] = self._cast_published, 0
+            ints[control.BALLOTS] += 1  # the agent's sign of life
         return value if value > -math.inf else math.nan
 
     def _count_ballot(self, late: int | None, call: float) -> None:
@@ -113,9 +115,7 @@ class Voter:
         if self.ballot.count(votes[_OWN:]):
             self._relay()
         if writer := self._writer:
-            ints = writer.ints
-            ints[control.HELD_ANYWHERE], ints[control.FORKED] = self.ballot.highest, self.ballot.forked
-            ints[control.BALLOTS] += 1
+            writer.ints[control.HELD_ANYWHERE], writer.ints[control.FORKED] = self.ballot.highest, self.ballot.forked
 
     def _take_staged(self, box: Mailbox) -> None:
         if self._ledger.full or (now := monotonic()) < self._take_at:
