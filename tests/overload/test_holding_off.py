@@ -27,9 +27,10 @@ async def test_a_flood_is_refused_in_the_client_while_commands_pass_and_service_
     async with serving(tmp_path) as served, livesteer.aio.connect(served.urls, served.token, timeout=30) as run:
         refuse_queries(served.gateway, 60.0)
         loop = asyncio.get_running_loop()
-        # The clock stands still, since a client that loses its core for a moment is rightly not taken for a flood.
-        with patch.object(loop, "time", return_value=loop.time()):
+        # The test moves the clock, since a client that loses its core for a moment is rightly not taken for a flood.
+        with patch.object(loop, "time", return_value=loop.time()) as clock:
             for _ in range(500):
+                clock.return_value += 0.0004
                 with pytest.raises(Overloaded, match="busy") as refusal:
                     await run["water"].echo()
                 assert 0 < refusal.value.retry_after <= 60 + 1e-9
