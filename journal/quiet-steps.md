@@ -26,6 +26,9 @@ One rank of Saltmarsh at 6 ms steps, on a busy machine. Microseconds added to a 
 The third row made 20 ms steps a little dearer, at 1.04 to 1.14% against 0.93 to 1.02: a period of two steps had two ballots, and no quiet
 step. The fourth takes them to 0.81 to 0.90. Its price is that a period is settled a period late, as it always was at long steps.
 
+Settling late at first paired each period with the next one's queries, since their sum ran until the settlement. Audits then compared a
+rest with the wrong work. The sum now closes at the first reduction after the period's end.
+
 A command that reaches the ranks before a quiet reduction waits a step for its ballot. The slowest already took two, since an entry often
 reaches some ranks just after they have voted. At 6 ms steps the median confirmation went from 13 to 17 ms.
 

@@ -1,8 +1,8 @@
 """One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
 
 Most of a short step's reductions have nothing to decide, and carry only the solver's value and a few words. In one of
-those any rank may call for a ballot, which the next reduction then carries. A command loses no step by that at worst:
-it needs a second ballot anyway whenever it reaches some ranks just after they have voted.
+those any rank may call for a ballot, which the next reduction then carries. That makes no command slower than
+the slowest was: one that reaches some ranks just after they have voted needs a second ballot anyway.
 """
 
 from __future__ import annotations
