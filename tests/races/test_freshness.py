@@ -153,3 +153,29 @@ def test_a_gap_holds_what_its_node_had_at_the_step_before_its_last(boot):
     assert reply.step == last - 1 and gap.region[0] <= held[0] and held[-1] + 1 <= gap.region[2]
     for thaw in thaws:
         thaw()
+
+
+def test_a_gap_holds_what_its_node_had_at_the_replys_step_though_a_later_one_is_known(boot):
+    world = boot(nodes=4, stations=1, unevenness=0)
+    user, picture = world.user("ann").ready(), world.roles["gateway0"].picture
+    answered(world, user.ask("sum"))
+    world.run(1)
+
+    def held(step: int) -> np.ndarray:
+        return np.flatnonzero(np.equal(world.job.owners(step), 1))
+
+    def will_shrink() -> bool:
+        now, after = held(picture.mark.step), held(picture.mark.step + 1)
+        return len(now) and len(after) and now[-1] > after[-1]
+
+    world.until(lambda: not will_shrink(), "node1 always shrinks")
+    world.until(will_shrink, "node1 keeps its right end")
+    step, heal = picture.mark.step, world.cut("station0", "node1", one_way=True)
+    asked = user.ask("sum")
+    world.until(lambda: picture.mark.step > step, "no later step came")
+    thaws = [world.freeze(name) for name in ("rank1", "agent1")]
+    reply = answered(world, asked).reply
+    [gap] = reply.missing
+    assert reply.step == step and gap.region[0] <= held(step)[0] and held(step)[-1] + 1 <= gap.region[2]
+    for undo in (heal, *thaws):
+        undo()

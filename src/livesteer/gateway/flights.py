@@ -253,7 +253,7 @@ class Flights:
                     flight.absent |= self._picture.everyone & ~answered
                     return self._ask_again(flight, result)
                 result = {"value": None}
-            self._reply(flight, result, self._picture.gaps(answered, flight.spec), waiters)
+            self._reply(flight, result, self._picture.gaps(answered, flight.spec, flight.mark.serial), waiters)
         except Exception as error:
             fail(waiters, error, self._counters)
         flight.waiters = [waiter for waiter in flight.waiters if waiter not in waiters]

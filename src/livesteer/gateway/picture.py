@@ -134,13 +134,13 @@ class Picture:
                 self.mark, self.advanced_at = mark, self._clock()
                 return
 
-    def gaps(self, answered: int, spec: ObjectSpec) -> list[api.Gap]:
+    def gaps(self, answered: int, spec: ObjectSpec, serial: int) -> list[api.Gap]:
         missing, gaps = self.everyone & ~answered, []
         for member in self.members:
             if ranks := bits.unpack(member.ranks) & missing:
                 missing &= ~ranks
                 # With no proof of a node's last frame, replies come from the one before.
-                covers = member.covers.get(self.mark.serial if self.mark else 0) or member.covers.get(member.serial, {})
+                covers = member.covers.get(serial) or member.covers.get(member.serial, {})
                 region = cover.bounds(spec, bits.unpack(covers.get(spec.key, b""))) if spec.domain else None
                 gaps.append(api.Gap(member.node, bits.members(ranks), _REASONS[member.state], region))
         if missing:
