@@ -100,3 +100,11 @@ def test_a_stall_as_the_flood_begins_does_not_open_it_either(boot):  # noqa: F81
     flood.world.run(5)
     assert flood.unsent_bytes < 8e6
     assert len(flood.waits) > 200 and max(flood.waits) < 1.0
+
+
+def test_a_backlog_that_a_stall_hid_is_cut_once_the_link_is_found_slow(boot):  # noqa: F811
+    flood = flood_over(boot, 1, 20e6)
+    flood.world.scheduler.later(0.2, flood.world.cut("gateway0", "station0", one_way=True))
+    flood.run(1.0)
+    flood.world.run(5)
+    assert len(flood.waits) > 150 and max(flood.waits) < 2.0

@@ -279,8 +279,9 @@ class Admission:
             self._long_s, self._ceiling_s = self._long_s + elapsed_s, max(self._ceiling_s, ceiling_s)
         else:
             self._ceiling_s -= _DRAIN * elapsed_s
-        # A frozen node makes the capacity look tiny, so at least a core's worth is assumed here.
-        return backlog_s > self._ceiling_s or max(work_s * min(self._pace.capacity, 1.0), pay_s) > _LONGEST_S
+        # A frozen node makes the capacity look tiny, so at least a core's worth is assumed, unless the link is full.
+        sure_s = work_s if self._pace.link_is_full else work_s * min(self._pace.capacity, 1.0)
+        return backlog_s > self._ceiling_s or max(sure_s, pay_s) > _LONGEST_S
 
     def refusal(self) -> Overloaded:
         """For the queries that were shed."""

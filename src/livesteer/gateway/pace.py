@@ -124,6 +124,11 @@ class Pace:
         return now < self.resume_at or now > self._moved_at + _STUCK_S
 
     @property
+    def link_is_full(self) -> bool:
+        """Whether answers are landing, and it is their bytes that hold queries back."""
+        return not self.stuck and not self.shared and self._flying_bytes >= self._window_bytes
+
+    @property
     def window_s(self) -> float:
         """The cost that may be in flight."""
         if not self.shared:
