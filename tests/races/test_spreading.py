@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 
-from tests.races.support import acked
+from tests.races.support import acked, answered, outcome
 
 
 def places(users):
@@ -62,3 +62,23 @@ def test_a_gateway_that_says_it_is_fit_and_then_fails_its_client_is_tried_ever_l
     del world.roles[f"gateway{number}"].commands.submit
     keep_asking(world, [user], 45)
     assert places([user]) == [home]
+
+
+def test_commands_and_queries_on_their_way_when_a_client_goes_back_keep_their_order(boot):
+    world = boot(gateways=3, log_s=0.02)
+    user = world.user("ann").ready()
+    [home] = places([user])
+    name = f"gateway{[it.public for it in world.cluster.gateways].index(home)}"
+    for _ in range(3):
+        world.kill(name)
+        keep_asking(world, [user], 0.5)
+        world.start(name)
+        deadline = world.now + 10
+        while places([user]) != [home] and world.now < deadline:
+            user.send(), user.ask("probe")
+            world.run(0.005)
+        assert places([user]) == [home] and sum(not sent.index for sent in user.sent) > 1
+        user.send()
+        assert [outcome(world, sent).index for sent in user.sent] == list(range(1, len(user.sent) + 1))
+        assert answered(world, user.ask()).reply.index == len(user.sent)
+    assert all(asked.reply.complete for asked in user.asked)
