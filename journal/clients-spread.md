@@ -56,8 +56,20 @@ on bytes in flight went from 4 MB to 1 MB for a link that has been measured.
 | Second tries first, while they are fewer than the queue | New queries waited 0.4 s for them |
 | First place for flights that the queue had waited behind | With a fixed window, 902 ms against 888 in the simulator |
 
-## What is left
+## What limits the recovery from an agent's faults
 
-An agent that is away for 1.5 s leaves about 3,000 queries. On busy cores the cluster then served only 3,500 to 5,500 a second, with its
-gateways at 60 to 75% of a core; what limited it was not traced. If the next fault comes 1.1 s later, it meets that backlog,
-queries wait up to 3.3 s, and some are refused. Agents also stay on the station that a failover took them to.
+An agent that is away for 1.5 s leaves about 3,000 queries. If the next fault comes 1.1 s later, it can meet that backlog. Queries
+have then waited up to 3.6 s, and some have been refused.
+
+We sampled every process while such backlogs drained. Agents used 15 to 30% of a core, stations 20 to 40%, and gateways 45 to 75%.
+The harness's own process, where one thread carries every link, used 75 to 90%. Agents don't pile up on a station, since they go
+home within 10 s.
+
+| `python -m experiments.back_to_back SEED`, seeds 21 to 23 in turn, nine pairs of faults | Most served a second | Drained, ms | Longest wait, ms |
+|---|---|---|---|
+| Through the harness's proxies | 7,020 to 9,736 | 701 to 2,884 | 1,639 to 3,575 |
+| The same, with windows twice as large | 6,260 to 10,336 | 628 to 2,190 | 1,666 to 3,331 |
+| With no proxies (`direct`) | 9,440 to 12,900 | 488 to 718 | 1,618 to 1,867 |
+
+Waits include the 1.5 s of the fault. The load average was 20 to 25, and nothing was refused. So the proxies are the limit, by their one
+thread or by the core that it takes, and nothing was changed.
