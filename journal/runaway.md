@@ -10,6 +10,7 @@ estimate, its cost and the credit.
 | A stuck step is charged nothing, and the gateway then forgot the income. A bare turn looks like that, and so does a long checkpoint | The runaway had 30 ms in flight and 300 queued as steps went on. The debt stopped everybody for 2 s | A stuck step has full credit, at the last income |
 | Costs were learned by view. The runaway's windows of a derived field cost 1.9 ms, and the others' 0.47 | The others' queries were estimated at up to five times their cost, and refused for it | Each derived field is learned apart |
 | Nobody counted as modest until a query had been refused on arrival | The first cut, and the next arrivals, were judged by the runaway's debt | The queue's callers set that mark when shedding begins |
+| A modest caller could wait only 0.4 s while others were being refused, where it may wait 2 s in a calm | On two crowded cores, a burst of 39 probes beside a runaway had refusals in 2 runs of 48. They cost more than the credit, or a lost core made the capacity look tiny | It may wait 2 s either way. This came after the figures below |
 
 ## Before and after
 

@@ -315,3 +315,14 @@ def test_a_newcomer_is_not_refused_for_the_debt_of_a_runaway_that_has_only_been_
     assert not model.refusals[newcomer]
     model.run(2)
     assert len(model.waits[newcomer]) == 1
+
+
+def test_a_burst_of_modest_callers_beside_a_runaway_is_delayed_as_it_would_be_alone():
+    model, runaway, modest = Model(shared=True), callers(1), callers(39)
+    flood = (runaway, 1000, 1e-3)
+    model.run(3, flood)
+    for caller in modest:
+        model.ask(caller, 1e-3)
+    assert not of(model.refusals, modest)
+    model.run(2, flood)
+    assert len(of(model.waits, modest)) == 39 and not of(model.refusals, modest) and model.refusals[runaway[0]]
