@@ -30,7 +30,7 @@ def _roles(stage: Stage) -> tuple[str, ...]:
 
 
 def _busiest(stage: Stage, role: str) -> str:
-    """Clients and agents stay where a failover took them, and losing an idle process would prove nothing."""
+    """A failover leaves clients and agents uneven for a while, and losing an idle process would prove nothing."""
     before = stage.network.sent_bytes.copy()
     time.sleep(CALM_S / 2)
     load: Counter[str] = Counter(dict.fromkeys(stage.cluster.names(role), 0))

@@ -11,6 +11,7 @@ estimate, its cost and the credit.
 | Costs were learned by view. The runaway's windows of a derived field cost 1.9 ms, and the others' 0.47 | The others' queries were estimated at up to five times their cost, and refused for it | Each derived field is learned apart |
 | Nobody counted as modest until a query had been refused on arrival | The first cut, and the next arrivals, were judged by the runaway's debt | The queue's callers set that mark when shedding begins |
 | A modest caller could wait only 0.4 s while others were being refused, where it may wait 2 s in a calm | On two crowded cores, a burst of 39 probes beside a runaway had refusals in 2 runs of 48. They cost more than the credit, or a lost core made the capacity look tiny | It may wait 2 s either way. This came after the figures below |
+| A runaway's debt was forgiven to others, but not the cost that it had in flight | With its first, untimed queries out, the same probes had refusals in 4 runs of 128 | Both are forgiven. This too came later |
 
 ## Before and after
 

@@ -317,6 +317,14 @@ def test_a_newcomer_is_not_refused_for_the_debt_of_a_runaway_that_has_only_been_
     assert len(model.waits[newcomer]) == 1
 
 
+def test_a_newcomer_is_not_refused_for_what_a_runaway_has_in_flight():
+    model, (runaway, newcomer) = Model(shared=True), callers(2)
+    model.run(3, ([runaway], 1000, 1e-3))
+    model.pace.flying_s += 4 * SHARE
+    model.ask(newcomer, 2e-4)
+    assert not model.refusals[newcomer]
+
+
 def test_a_burst_of_modest_callers_beside_a_runaway_is_delayed_as_it_would_be_alone():
     model, runaway, modest = Model(shared=True), callers(1), callers(39)
     flood = (runaway, 1000, 1e-3)

@@ -135,7 +135,8 @@ class Admission:
         limit_s = min(max(patience, 1.0) * self._waits.target_s, self._waits.patient_s)
         work_s, pay_s = self._foresee_s(ahead_s, self._reserve_s(caller, cost_s, now))
         if _MODEST * (used_s + max(cost_s, self._mean_s)) < self._refused_s:  # the flood and its debt are not its doing
-            return max(work_s, pay_s + min(self._pace.saved_s, 0.0)) <= _LONGEST_S
+            debt_s = max(self._foresee_s(0.0, 0.0)[1], 0.0)  # with what is in flight
+            return max(work_s, pay_s - debt_s) <= _LONGEST_S
         return max(work_s, pay_s) <= limit_s
 
     def _reserve_s(self, caller: Caller, cost_s: float, now: float) -> float:
