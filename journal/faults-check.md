@@ -327,3 +327,63 @@ slow link; a handler that raises on a silent node; fates under MPI; and writes i
 The author then ran `targets` with the budget lifted, on 16 cores each, and found no violation. At 400 a second, seed 379763 refused nothing.
 At peak, seed 161687, alone, refused 12,024 of 403,609. We suspected the new limit on bytes in flight. But side by side with seed 472686, the
 commit before it refused 3,433, and e031a34 none. So whether a peak trial refuses depends on the run; `docs/guarantees.md` has both.
+
+## The twelfth check
+
+At 50fb2e1, a model that had written none of the code ran each of these once. No answer was wrong, and no command was lost,
+repeated or reordered. None measures the 5%. **A target was missed at peak, and a crowd beside a runaway now waits 2 s.**
+
+| Run | Result |
+|---|---|
+| The campaign, seed 381255, on 24 cores beside the next | 1,246 faults; 283,683 replayed replies, and 1,975 that no log can vouch for; 41,353 commands applied. 13% of queries were refused |
+| 2,000 fresh simulator seeds from 923789750 | 11,543 faults |
+| `targets --budget 1`, seed 373476, on 16 cores of its own | 30 faults. Of 41,451 queries none was refused, and 2 were stale |
+| `targets` with the default budget, seed 502321, meanwhile on the other 16 | 30 faults. Of 41,173 queries none was refused or stale, and one was partial |
+| `targets --budget 1 --peak --rate 4000`, seed 384723, alone on 16 cores | 30 faults. Of 408,138 queries, 1,658 were refused and 89 stale |
+
+The worst of three with the budget lifted, in milliseconds, at 400 a second / at 4,000. A dagger means that queries were refused; the
+figure is then for those that were answered. Steps took 15 to 16 ms.
+
+| Fault | Query | Ack | Applied |
+|---|---|---|---|
+| Gateway killed | 24 / 108 | 28 / 70 | 59 / 113 |
+| Gateway frozen | 658 / 1,095† | 661 / 777 | 687 / 813 |
+| Station killed | 68 / 76 | 71 / 33 | 98 / 74 |
+| Station frozen | 779 / 896 | 23 / 139 | 719 / 840 |
+| The log's leader killed | 26 / 38 | 528 / 652 | 590 / 707 |
+| The log's leader frozen | 25 / 219 | 776 / 633 | 814 / 750 |
+| Another log member killed or frozen | 40 / 772† | 174 / 226 | 204 / 268 |
+| Agent killed or frozen, counted from its return | 172 / 1,771† | 87 / 250 | 173 / 394 |
+
+At peak, 756 refusals came around one agent's kill, 31 in the gateway's freeze that followed it, and 871 during one kill of a
+log member. The stale replies came after one gateway's return. The causes were not traced. With the default budget, a station's kill
+held queries for up to 546 ms, against a target of 250.
+
+**What the checks see of the changes since 8367375.** Bugs were planted in copies of the source, and each met 100 simulator seeds, but for the last.
+
+| Planted | Caught by |
+|---|---|
+| A rank adds a ballot to a short reduction on its own | The simulator |
+| A receipt has the wrong step; receipts are taken from only some ranks | The simulator, both |
+| An open Want skips an entry | The simulator |
+| Clients never go back to their first gateway | Only `test_spreading.py`. The checker asks for order across moves, and not for the move |
+| The first query after a calm doesn't wait | Only `test_waking.py`. No trial has a calm of a minute, and staleness is no violation |
+| Saltmarsh notes no changed patch | `test_steered.py`. Three of the campaign's logs still replayed to their checksums |
+
+So the campaign says nothing of the last: its writes don't show in the time step, and its replay measures as the run does. Those three
+logs also gave their checksums when every patch was measured. No fault trial checks who is refused.
+
+**Modest callers' queue is bounded, but one runaway turns a crowd's flood into long waits.** Beside a runaway, each of many clients counts as
+modest, and since 526f064 may wait 2 s. If together they ask too much, the queue stays that long, and about as many are refused as before.
+These are from `python -m experiments.modest_crowds`, the worst of three seeds, with 400 clients.
+
+| Median wait, s | With no runaway | Beside one, at f2ce9dc | At 50fb2e1 |
+|---|---|---|---|
+| Own cores, 1.3 or 3 times the capacity | 0.03 | 0.20 | 1.99 |
+| Shared cores, 1.3 times | 0.07 | 0.19 | 0.72 |
+| Shared cores, 3 times | 0.12 | 0.24 | 1.59 |
+
+With 40 clients the median is unchanged, but the first waits reach 2.4 s, against 0.7. Within the capacity the change does what it
+was meant to: refusals of the crowd fell from 0.5% to none. A debt adds its own length to the wait, and nothing to the queue. With queries of
+0.1 ms the queue fills to `QUEUED_MAX`, and waits were still 0.8 s five seconds after the runaway stopped; before, they fell to 0.03 s within
+one. Both new tests fail at f2ce9dc, and neither has a crowd that floods. This breaks no promise, and is not fixed here.
