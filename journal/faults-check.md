@@ -386,4 +386,18 @@ These are from `python -m experiments.modest_crowds`, the worst of three seeds, 
 With 40 clients the median is unchanged, but the first waits reach 2.4 s, against 0.7. Within the capacity the change does what it
 was meant to: refusals of the crowd fell from 0.5% to none. A debt adds its own length to the wait, and nothing to the queue. With queries of
 0.1 ms the queue fills to `QUEUED_MAX`, and waits were still 0.8 s five seconds after the runaway stopped; before, they fell to 0.03 s within
-one. Both new tests fail at f2ce9dc, and neither has a crowd that floods. This breaks no promise, and is not fixed here.
+one. Both new tests fail at f2ce9dc, and neither has a crowd that floods. This breaks no promise. eee1c49 fixed most of it:
+once a modest caller is refused, the modest may wait only 0.2 s (0.4 s on shared cores), until none has been refused for 2 s.
+
+**Repeated at eee1c49, once each, with no violation.** The campaign, seed 304706, on 20 cores, made 1,248 faults in 26 trials. It replayed
+307,616 replies, no log can vouch for 2,912, and 39,427 commands were applied. 2% of queries were refused as overloaded. Beside it, 2,000 fresh
+simulator seeds from 634839402 made 11,462 faults. Its one timed freeze of a station missed the target: nothing was refused, but a reply was
+stale, and queries still waiting from an agent's cut a second earlier took 2.2 s in all. The cause was not traced.
+
+The three medians beside a runaway are now 0.20, 0.72 and 0.24 s. **Shared cores at 1.3 times are no better**, and take 1.07 s with 4,000
+clients: the wait stays under 2 s, so the short limit never starts. The first waits on own cores still reach 1.7 s. With queries of 0.1 ms,
+waits are back at 0.03 s a second after the runaway stops.
+
+**The short limit can outlast the flood**, since its own refusals renew it. In the same model, beside a runaway, 200 modest callers each ask
+at the same moment once a second, which is 40% of the capacity, and none is refused. After one burst of 1,200 queries, 114 of the 200 were
+still being refused 13 s later. At 50fb2e1 none was. That burst also lost 891 queries that had been let in. This is not fixed.
