@@ -5,7 +5,7 @@ its slowest rank, so the cost that counts is the greatest anywhere. Accounts are
 many as fill PERIOD_S. A period costs a frame and a settlement, so periods lengthen while credit is low.
 
 Upkeep can't be put off: the calls of every step, and what agents do for anything but queries, frames and bulk data.
-Most of what it leaves is shared by weight among the accounts that aren't full. So no kind of
+What it leaves of the budget is shared by weight among the accounts that aren't full. So no kind of
 work can starve another, and each gets what the others don't use. An account may go into debt for work that can't be
 split; nothing more is then spent from it until steps have paid that back.
 
@@ -24,8 +24,8 @@ PERIOD_S = 0.04
 _STRETCH_S = 0.025  # for queries, and twice that for frames. Past 100 ms in all, replies would be stale
 EARNING_PERIODS = 3  # a checkpoint or a pause earns no more than these, however long it is
 KINDS = ("upkeep", "commands", "frames", "bulk", "queries")
-_AIM = 0.6  # of what upkeep leaves; the rest is slack for what nothing measures, such as a client's network traffic
-_LEFT_LEAST = 0.5  # of the budget counts as left, however much upkeep takes
+_AIM = 0.6  # of the budget; the rest is slack for what nothing measures, such as a client's network traffic
+_LEFT_LEAST = 0.6  # of that, for the accounts, however much of it upkeep takes
 _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 _SMOOTHING_S = 3.0
 _AMPLE_CREDIT = 0.6  # of an account's limit
@@ -205,7 +205,7 @@ class Budget:
         self._recent_s = min(self._recent_s, max(_SMOOTHING_S, 2 * burst)) + elapsed_s
         gain = elapsed_s / self._recent_s
         self._upkeep += gain * (upkeep_s / elapsed_s - self._upkeep)
-        left, spending, weights = max(aim - _AIM * self._upkeep, _LEFT_LEAST * aim), 0.0, 0.0
+        left, spending, weights = max(aim - self._upkeep, _LEFT_LEAST * aim), 0.0, 0.0
         for account, cost_s in zip(self._accounts, costs, strict=True):
             account.full_s = account.bursts * aim * burst
             account.credit_s = min(account.credit_s - cost_s, account.full_s)
