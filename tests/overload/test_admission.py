@@ -334,6 +334,17 @@ def test_a_crowd_that_floods_beside_a_runaway_is_not_left_waiting_long():
     assert len(waits) > 0.9 * 3 / COST_S and max(waits) < 0.3
 
 
+def test_cutting_a_full_queue_keeps_its_modest_callers(monkeypatch):
+    monkeypatch.setattr("livesteer.gateway.admission.QUEUED_MAX", 400)
+    model, (runaway, modest) = Model(shared=True), callers(2)
+    model.ask(modest, 2e-4)
+    for _ in range(399):
+        model.ask(runaway, 2e-4)
+    model.owe(0.5)
+    model.run(2)
+    assert len(model.refusals[runaway]) > 300 and len(model.waits[modest]) == 1
+
+
 def test_a_burst_of_modest_callers_beside_a_runaway_is_delayed_as_it_would_be_alone():
     model, runaway, modest = Model(shared=True), callers(1), callers(39)
     flood = (runaway, 1000, 1e-3)

@@ -116,6 +116,7 @@ class Admission:
             turn_s = RECENT_S * self._mean_s / max(used_s, self._mean_s)  # for one query's cost to fade
             raise Overloaded(_TOO_MUCH, min(max(3 * turn_s, max(work_s, pay_s) - target_s, target_s / 3), RECENT_S))
         if self._length >= QUEUED_MAX:
+            self._crowded_until = now + _CALM_S
             raise Overloaded(f"{QUEUED_MAX} queries are already waiting for the run's nodes", self.retry_s)
 
     def _fits(self, caller: Caller, cost_s: float, now: float) -> bool:
@@ -137,7 +138,7 @@ class Admission:
         if _MODEST * (used_s + max(cost_s, self._mean_s)) < self._refused_s:  # the flood and its debt are not its doing
             debt_s = max(self._foresee_s(0.0, 0.0)[1], 0.0)  # with what is in flight
             limit_s = self._waits.patient_s if now < self._crowded_until else _LONGEST_S
-            if max(work_s, pay_s - debt_s) <= limit_s and self._length < QUEUED_MAX:
+            if max(work_s, pay_s - debt_s) <= limit_s:
                 return True
             self._crowded_until = now + _CALM_S  # the modest are a flood themselves
             return False
