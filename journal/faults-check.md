@@ -401,3 +401,8 @@ waits are back at 0.03 s a second after the runaway stops.
 **The short limit can outlast the flood**, since its own refusals renew it. In the same model, beside a runaway, 200 modest callers each ask
 at the same moment once a second, which is 40% of the capacity, and none is refused. After one burst of 1,200 queries, 114 of the 200 were
 still being refused 13 s later. At 50fb2e1 none was. That burst also lost 891 queries that had been let in. This is not fixed.
+
+**Repeated at f3b856a, once each, with no violation.** The campaign, seed 616902, on 20 cores, made 1,242 faults in 26 trials. It replayed
+277,863 replies, no log can vouch for 1,304, and 34,749 commands were applied. 11% of queries were refused as overloaded; the cause was not traced.
+Beside it, 2,000 fresh simulator seeds from 706544578 made 11,655 faults. **A runaway that overflows the queue now starts the short limit itself:**
+in the model, on own cores, one query past `QUEUED_MAX` cost 52 of 200 modest callers their places, against none at a0ce562. This is not fixed.
