@@ -32,11 +32,39 @@ rest with the wrong work. The sum now closes at the first reduction after the pe
 A command that reaches the ranks before a quiet reduction waits a step for its ballot. The slowest already took two, since an entry often
 reaches some ranks just after they have voted. At 6 ms steps the median confirmation went from 13 to 17 ms.
 
-## Slack on what is uncertain
+## Spending the saving
 
-The accounts used to get 60% of the budget less upkeep. They now get 60% of what upkeep leaves, since the slack is for prices and for
-clients, and ranks' calls are timed by a clock. With upkeep at 1.7% that is 2.0% of a step in place of the floor's 1.5, and the whole
-charge is 3.7% where it was 4.2. At 25 ms steps the whole rises from 3.0 to about 3.3, and at long steps it is unchanged.
+The accounts get 60% of the budget less upkeep, and had a floor of half that aim. The saving alone left short steps on the floor, so for a while
+they got 60% of what upkeep leaves (c3f5ad2). We reasoned that slack is for prices and clients, and that ranks' calls are timed by a clock.
+
+| | 8367375 | 60% of what is left |
+|---|---|---|
+| One node, 6 to 7 ms steps: stale | 10, 16% | 3, 0% |
+| Desk, 10 ms steps on a slow host: stale or refused | 47, 55, 45% | 31, 31, 7% |
+| Shared cores, 400 a second: served, on a quick host | 166, 134 | 309, 286 |
+| The same on a slow host, at a fixed price of 0.5 | 96, 93, 89 | 128, 89, 92 |
+| The same, with trials setting the price | 101, 95, 103 | 83, 393, 59 |
+| Charged in those runs, % | 3.1 to 3.2 | 3.5 to 3.7; 2.9 where all were served |
+
+We took the third row for a doubling, and **it did not hold**. It came from the code that paired periods with the wrong queries, but that
+code too served 105 and 126 on the slow host. There frames took 1.4 points against 1.05, and a query cost more, as if periods and batches
+were shorter; we did not trace why. In the run that served 393, twelve seconds of trials had put the price at 0.13, and steps grew by 5.4 ± 1.7%.
+
+A flood on the Desk was charged 3.6% and added 4.9 ± 1.7. That is the charge at which a quarter of overloads had passed 5% (`budget-aim.md`).
+So the whole aim is 60% again, and only the floor rose, to three fifths of it (a0ce562). Upkeep fell by more than that wherever we saw the floor bind.
+
+Other figures from the slow host, with the larger share. It took 38 to 45 ms for steps that take about 25 on a quick day.
+
+| | 8367375 | After |
+|---|---|---|
+| Desk p99, ms | 18, 25, 22, 14, 28, 26 | 16, 8, 9, 13, 15, 13 |
+| Desk, added at the standard load, 30 ms steps | | 2.7 ± 2.3% |
+| Storms on shared cores with `--awake`, 10 and 31 ms steps | | 3.4 ± 2.1 and 4.0 ± 1.1% |
+| A cold boundary with no frame, and with one, µs | 162, 487 | 64, 565 |
+
+On a machine whose processors waited for their host for 5 to 40% of the time that they ran, nothing was met, by either commit. The Desk's p99
+was 210, 48 and 34 ms before, and 59, 68 and 54 after. A flood of 4,000 a second added 13 ± 10, 21 ± 23 and 15 ± 2% before, and 17 ± 4, 6 ± 4 and
+5 ± 3 after, though it was charged 2 to 3. We think that the flood's generators took the host's time from the ranks there, which no account sees.
 
 ## Not built
 
