@@ -60,7 +60,7 @@ and 5.8 ms before, and 7.2, 6.6 and 5.0 after. The slowest confirmation took 69,
 | Option | Result |
 |---|---|
 | Read changed tables only when somebody asks (`variant=uncovered` bounds it) | 1.0% of a core against 1.7, in one run, which would meet the aim. But under the standard load every table is needed, so the cost only moves to queries. Counts and gaps' regions would go stale, and the first query after a lull would ask every node |
-| The last rank to finish rings, by clearing a byte in the mailbox | 26 wakes a second against 35, and 13 against 19 on one core. CPU time was the same within the noise, and each rank pays another fence |
+| The last rank to finish rings, by clearing a byte in the mailbox (`experiments/speed/last_rank_rings.patch`) | 26 wakes a second against 35, and 13 against 19 on one core. CPU time was the same within the noise, and each rank pays another fence |
 | Answer a parent's beat only after 150 ms of silence, not 100 | About one message a second less at 150 ms steps, out of the margin before a node is called silent |
 
 What is left is mostly one wake and one report a frame, at 0.5 to 0.7 ms. Only fewer frames would cut that much.
