@@ -53,6 +53,9 @@ were shorter; we did not trace why. In the run that served 393, twelve seconds o
 A flood on the Desk was charged 3.6% and added 4.9 ± 1.7. That is the charge at which a quarter of overloads had passed 5% (`budget-aim.md`).
 So the whole aim is 60% again, and only the floor rose, to three fifths of it (a0ce562). Upkeep fell by more than that wherever we saw the floor bind.
 
+With that, on a somewhat quicker host, the Desk's flood was charged 3.1% and added 2.8 ± 1.3, with 2,600 served a second. At 8 to 9 ms steps 29 and 14% of
+replies were stale, and shared cores served 102 at the fixed price. **So neither of those targets came much nearer.** What remains is in frames.
+
 Other figures from the slow host, with the larger share. It took 38 to 45 ms for steps that take about 25 on a quick day.
 
 | | 8367375 | After |
