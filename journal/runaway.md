@@ -37,3 +37,10 @@ After its first 0.2 s the runaway got nothing in the traces. The 39 cost about 2
 no runaway, 40 such clients got 93% in one run. A runaway that starts can still take half of the saved credit.
 
 Queries that are cut when a flood is recognised are still refused up to 0.2 s late, since until then it looks like a burst.
+
+## A shorter limit for crowds, which lost
+
+A crowd that floods beside a runaway stands at a wait of 2 s. eee1c49 and f3b856a cut that to 0.2 s, by going back to the short limit once
+a modest caller had been refused. But its own refusals renewed it, and it could begin with no crowd at all, probably when a runaway
+came back as a new caller. The 39 probes were then refused again, in 2 runs of 112. Starving modest clients is worse than delaying a
+crowd, so both commits were undone, with the test of the crowd's wait. A cure must tell a crowd by its sustained rate.

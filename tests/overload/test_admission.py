@@ -325,15 +325,6 @@ def test_a_newcomer_is_not_refused_for_what_a_runaway_has_in_flight():
     assert not model.refusals[newcomer]
 
 
-def test_a_crowd_that_floods_beside_a_runaway_is_not_left_waiting_long():
-    model, crowd = Model(), callers(400)
-    loads = (callers(1), 4 / COST_S, COST_S), (crowd, 3 / COST_S, COST_S)
-    model.run(6, *loads)
-    model.run(3, *loads)
-    waits = of(model.waits, crowd)
-    assert len(waits) > 0.9 * 3 / COST_S and max(waits) < 0.3
-
-
 def test_cutting_a_full_queue_keeps_its_modest_callers(monkeypatch):
     monkeypatch.setattr("livesteer.gateway.admission.QUEUED_MAX", 400)
     model, (runaway, modest) = Model(shared=True), callers(2)

@@ -72,7 +72,7 @@ class Admission:
         self._queued_s = self._held_s = self._mean_s = 0.0  # costs: in the heap, held, and of one query
         self._long_s: float | None = None  # for how long there has been a backlog
         self._watched_at = self._ceiling_s = 0.0
-        self._shedding_until = self._booked_until = self._crowded_until = -math.inf
+        self._shedding_until = self._booked_until = -math.inf
         self._aside_s = 0.0  # below 0 until other queries have made up for the last dear one
         self._last_s = 0.0  # the cost of the newest query
         self._level_s = self._refused_s = 0.0  # the recent use of callers: those let in, and the heavier ones refused
@@ -116,7 +116,6 @@ class Admission:
             turn_s = RECENT_S * self._mean_s / max(used_s, self._mean_s)  # for one query's cost to fade
             raise Overloaded(_TOO_MUCH, min(max(3 * turn_s, max(work_s, pay_s) - target_s, target_s / 3), RECENT_S))
         if self._length >= QUEUED_MAX:
-            self._crowded_until = now + _CALM_S
             raise Overloaded(f"{QUEUED_MAX} queries are already waiting for the run's nodes", self.retry_s)
 
     def _fits(self, caller: Caller, cost_s: float, now: float) -> bool:
@@ -137,11 +136,7 @@ class Admission:
         work_s, pay_s = self._foresee_s(ahead_s, self._reserve_s(caller, cost_s, now))
         if _MODEST * (used_s + max(cost_s, self._mean_s)) < self._refused_s:  # the flood and its debt are not its doing
             debt_s = max(self._foresee_s(0.0, 0.0)[1], 0.0)  # with what is in flight
-            limit_s = self._waits.patient_s if now < self._crowded_until else _LONGEST_S
-            if max(work_s, pay_s - debt_s) <= limit_s:
-                return True
-            self._crowded_until = now + _CALM_S  # the modest are a flood themselves
-            return False
+            return max(work_s, pay_s - debt_s) <= _LONGEST_S
         return max(work_s, pay_s) <= limit_s
 
     def _reserve_s(self, caller: Caller, cost_s: float, now: float) -> float:
