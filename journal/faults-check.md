@@ -408,4 +408,4 @@ Beside it, 2,000 fresh simulator seeds from 706544578 made 11,655 faults. **A ru
 in the model, on own cores, one query past `QUEUED_MAX` cost 52 of 200 modest callers their places, against none at a0ce562. This is not fixed.
 
 **Repeated at 2417245, which undid eee1c49 and f3b856a, once each, with no violation.** The campaign, seed 781998544, on 20 cores, made 1,244 faults in 26 trials. It replayed 293,906 replies, no log can vouch for 1,626, and 39,185 commands were applied.
-10% of queries were refused as overloaded and 1% were unavailable; four timed station faults (deaf, kill, reset, restart) showed `inf` for queries. The causes were not traced. Beside it, 2,000 fresh simulator seeds from 442826052 made 11,563 faults.
+10% of queries were refused as overloaded and 1% were unavailable; in 21 timed faults a query went unserved (`inf`). The causes were not traced. Beside it, 2,000 fresh simulator seeds from 442826052 made 11,563 faults.
