@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import shutil
+
 import pytest
 
 from livesteer.wire import api, tree
@@ -82,3 +84,23 @@ def test_one_that_asks_for_a_later_step_wakes_the_ranks_too(boot, monkeypatch):
     began, step = world.now, world.job.step
     query = api.Query(0, "row", "census", {}, step_min=step + 1)
     assert user.call(lambda run: run.session.request(query, 10)).step > step and world.now - began < 0.3
+
+
+def test_a_run_resumed_on_new_machines_is_woken_though_the_last_one_was_just_asked(boot, monkeypatch):
+    """That ranks are being watched is kept in their node's memory, and the new nodes have none of it."""
+    monkeypatch.setattr("livesteer.model.budget._UNWATCHED_SHARE", 1e-9)
+    world = boot()
+    user, picture = world.user("ann").ready(), world.roles["gateway0"].picture
+    world.run(1)
+    answered(world, user.ask())
+    agents, checkpoint = [name for name in world.names if name.startswith("agent")], world.job.checkpoints[-1]
+    world.job.kill()
+    for name, node in zip(agents, world.cluster.nodes, strict=True):
+        world.kill(name)
+        shutil.rmtree(world.cluster.node_dir(node))
+        world.start(name)
+    world.launch(checkpoint)
+    world.until(lambda: picture.attempt == 2 and picture.mark, "the run has not resumed")
+    world.until(lambda: 1 < world.now - picture.advanced_at < 2, "the ranks keep every step")
+    step, asked = world.job.step, user.ask()
+    assert answered(world, asked).reply.step > step and asked.finished - asked.began < 0.15

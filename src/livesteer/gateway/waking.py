@@ -2,7 +2,8 @@
 
 While nobody asks, the ranks keep few steps, so the newest may be seconds old. Any question makes them keep more, from
 two ballots later. So a query that finds an old step after a calm sends a question ahead, and waits for the next frame.
-The step may be stuck instead, so the wait is short and happens once.
+The step may be stuck instead, so the wait is short and happens once. A new attempt may be on machines that nobody has
+asked, so it begins in a calm.
 
 While a node is out of reach, a frame can be used only once the next has proved it. So the newest that is usable may
 have just arrived and still be old, and the wait is for one that no node had kept before.
@@ -32,19 +33,20 @@ class Waking:
     def __init__(self, picture: Picture, fanout: Fanout, on_timeout: Callable[[], None]) -> None:
         self._picture, self._fanout, self._on_timeout = picture, fanout, on_timeout
         self._loop = asyncio.get_running_loop()
-        self._asked_at = self._until = -math.inf
+        self._until = -math.inf
+        self._calm_from = (0, -math.inf)  # an attempt, and a time in it
         self._old = (0, 0)  # the attempt, and the newest frame that any node had when the question went
         self._timer: asyncio.Handle | None = None
 
     def note_asked(self, now: float) -> None:
-        self._asked_at = now
+        self._calm_from = self._picture.attempt, now + tree.WATCHED_S
 
     def holds(self, waiter: Waiter) -> bool:
         """Whether a query should wait for the next frame. One with too little time gets the step that there is."""
         now, picture = self._loop.time(), self._picture
         if not picture.mark or picture.vitals.ended:
             return False
-        if not self._timer and now >= self._asked_at + tree.WATCHED_S and self._is_old(picture.mark, now):
+        if not self._timer and (picture.attempt, now) >= self._calm_from and self._is_old(picture.mark, now):
             self._wake(now)
         waits = self._timer is not None and (picture.attempt, picture.mark.serial) <= self._old
         return waits and self._until < waiter.deadline - waiter.query.timeout_s / 4
@@ -62,7 +64,8 @@ class Waking:
     def _wake(self, now: float) -> None:
         picture = self._picture
         self._old = picture.attempt, picture.newest
-        self._asked_at, self._until = now, now + max(_WAIT_STEPS * picture.vitals.step_s, _WAIT_S_MIN)
+        self.note_asked(now)
+        self._until = now + max(_WAIT_STEPS * picture.vitals.step_s, _WAIT_S_MIN)
         self._timer = self._loop.call_at(self._until, self._time_out)
         ask = tree.Ask(0, picture.attempt, 0, "", details.PATH, Raw(codec.encode({})), None, None, _WAIT_S_MIN)
         self._fanout.close(self._fanout.ask(ask, lambda tally: None))
