@@ -9,6 +9,7 @@ from typing import Any
 from msgspec import Raw
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
+from livesteer.frames.demand import LeftOut
 from livesteer.frames.reader import FrameLost
 from livesteer.model.view import load_view
 from livesteer.wire import codec, tree
@@ -63,6 +64,8 @@ class Answerer:
                 part.partials = [data]
         except FrameLost:
             part.lost = True
+        except LeftOut as field:
+            part.error, part.left_out = str(field), True
         except Exception as error:
             logger.debug("a view raised", exc_info=True)
             part.error = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import os
+from collections.abc import Callable
 from functools import lru_cache
 from pathlib import Path
 from time import monotonic
@@ -46,10 +47,12 @@ class NodeFrame:
 
     __slots__ = ("_latest", "_pieces", "frames", "inventory", "mark", "objects", "ranks", "reads", "specs")
 
-    def __init__(self, serial: int, frames: list[RankFrame], inventory: Inventory, latest: dict[str, Any]) -> None:
+    def __init__(
+        self, serial: int, frames: list[RankFrame], inventory: Inventory, latest: dict[str, Any], reads: Reads
+    ) -> None:
         head = frames[0].head
         self.mark = tree.Mark(serial, head.step, head.time, head.index)
-        self.frames, self.inventory, self.reads = frames, inventory, Reads()
+        self.frames, self.inventory, self.reads = frames, inventory, reads
         self.ranks, self.objects, self.specs = inventory.ranks, inventory.objects, inventory.specs
         self._pieces: dict[str, Any] = {}
         self._latest = latest
@@ -67,13 +70,16 @@ class NodeFrame:
         return self.reads.intact()
 
     def refs(self, key: str, fields: list[str] | None = None) -> list[tuple[RankReader, Ref]]:
+        """Of those fields, which must not have been left out; or else of all that the frame has."""
+        for name in fields or ():
+            self.reads.want(key, name)
         return [
             (frame.reader, ref)
             for frame in self.frames
             if key in frame.contents.tables
             for name, refs in frame.share(key).fields.items()
             if fields is None or name in fields
-            for ref in refs
+            for ref in (refs if fields is None else frame.refs(key, name))
         ]
 
     def pin(self, key: str, lease_s: float, fields: list[str] | None = None) -> None:
@@ -87,11 +93,11 @@ class NodeFrame:
 class NodeFrames:
     """Finds the ranks of the newest attempt. Their files stay readable here after the ranks have gone."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, want: Callable[[str, str], None] = lambda key, field: None) -> None:
         self.attempt = 0
         self.readers: list[RankReader] = []
         self.ranks = b""
-        self._folder, self._removed = folder, False
+        self._folder, self._want, self._removed = folder, want, False
         self._frames: dict[int, NodeFrame] = {}
         self._latest: dict[str, Any] = {}
         self._routing: dict[str, tuple[list[Any], bytes, int]] = {}
@@ -143,7 +149,7 @@ class NodeFrames:
             return None
         if contents != self._inventory.contents:
             self._inventory = Inventory(contents)
-        made = NodeFrame(serial, frames, self._inventory, self._latest)
+        made = NodeFrame(serial, frames, self._inventory, self._latest, Reads(self._want))
         if whole:
             self._frames[serial] = made
             if len(self._frames) > control.FRAME_RING:

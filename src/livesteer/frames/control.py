@@ -55,7 +55,7 @@ class Ref(Struct, frozen=True, array_like=True):
 
 
 class Share(Struct, array_like=True):
-    """One object's data in a frame. A field is one array, or the flat array and starts of packed patches."""
+    """One object's data in a frame. A field is one array, the flat array and starts of packed patches, or left out."""
 
     fields: dict[str, tuple[Ref, ...]] = {}
     bounds: dict[str, tuple[Any, Any]] = {}

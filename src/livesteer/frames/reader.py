@@ -19,6 +19,7 @@ from msgspec import Raw, Struct
 from livesteer.frames import control
 from livesteer.frames.arena import Arena
 from livesteer.frames.control import Control, Ref, Share
+from livesteer.frames.demand import LeftOut
 from livesteer.frames.fence import fence
 from livesteer.model.parts import Layout, Packed, Rows, Storage
 from livesteer.wire import codec
@@ -64,6 +65,11 @@ class RankFrame(Struct, eq=False, gc=False):
         if self.shares is None:
             self.shares = _decode_shares(self.head.shares)
         return self.shares[key]
+
+    def refs(self, key: str, field: str) -> tuple[Ref, ...]:
+        if refs := self.share(key).fields[field]:
+            return refs
+        raise LeftOut(key, field)
 
 
 class RankReader:
@@ -137,11 +143,15 @@ class RankReader:
 
 
 class Reads:
-    """The buffers of one frame that have been handed out. Only these have to be intact for an answer to stand."""
+    """The buffers of one frame that have been handed out. Only these have to be intact for an answer to stand.
 
-    __slots__ = ("_buffers", "_checks")
+    `want` must be told of each object's key and field that is asked for, whether the frame has it or not.
+    """
 
-    def __init__(self) -> None:
+    __slots__ = ("_buffers", "_checks", "want")
+
+    def __init__(self, want: Callable[[str, str], None]) -> None:
+        self.want = want
         self._checks: list[Callable[[Any], bool]] = []
         self._buffers: list[Any] = []
 
@@ -168,7 +178,8 @@ class LazyFields(Mapping[str, Storage]):
 
     def __getitem__(self, name: str) -> Storage:
         if name not in self._mapped:
-            refs, reader = self._frame.share(self._key).fields[name], self._frame.reader
+            self._reads.want(self._key, name)
+            refs, reader = self._frame.refs(self._key, name), self._frame.reader
             self._reads.add(reader.intact, refs)
             data = reader.array(refs[0])
             self._mapped[name] = Packed(data, reader.array(refs[1]).copy()) if len(refs) == 2 else data

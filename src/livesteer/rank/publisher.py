@@ -1,4 +1,7 @@
-"""Turns a rank's objects into a frame: lent arrays by reference, all others by copy, tables only when they change."""
+"""Turns a rank's objects into a frame: lent arrays by reference, all others by copy, tables only when they change.
+
+A thrifty frame leaves out each field that would cost a copy, now or at its next edit, unless it has been read lately.
+"""
 
 from __future__ import annotations
 
@@ -10,6 +13,7 @@ import numpy as np
 from msgspec import Raw
 
 from livesteer.frames.control import Head, Ref, Share
+from livesteer.frames.demand import Demand
 from livesteer.frames.pool import Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
@@ -37,6 +41,7 @@ class Publisher:
         self._copies: dict[tuple[str, str], Copy] = {}
         self._sentinel: tuple[str, str, Buffer, int, np.ndarray, bytes] | None = None
         self._editor = Editor(writer.pool, self.empty) if writer else None
+        self._demand = Demand(writer.mailbox) if writer else None
         self._warned = False
 
     def empty(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
@@ -71,7 +76,9 @@ class Publisher:
         self._writer = self._editor = None
         self._copies.clear()
 
-    def publish(self, serial: int, step: int, time: float, index: int, objects: Iterable[Steerable]) -> None:
+    def publish(
+        self, serial: int, step: int, time: float, index: int, objects: Iterable[Steerable], thrifty: bool = False
+    ) -> None:
         if not self._writer:
             return
         self._check_sentinel()
@@ -87,7 +94,7 @@ class Publisher:
             for it in objects:
                 if isinstance(it, Fielded):
                     tables[it.key] = self._table(it, buffers)
-                    shares[it.key] = Share(self._fields(it, serial, buffers), it.bounds)
+                    shares[it.key] = Share(self._fields(it, serial, buffers, thrifty), it.bounds)
                 elif isinstance(it, Parameters):
                     tables[it.key], shares[it.key] = (), Share(values=it.values)
             head = Head(step, time, index, catalogue, tables, Raw(codec.encode(shares)))
@@ -101,9 +108,10 @@ class Publisher:
             self._copy(name, table, owner.columns())
         return self._use(self._copies[name], buffers)
 
-    def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer]) -> dict[str, tuple[Ref, ...]]:
-        assert self._writer
-        pool, fields, small = self._writer.pool, {}, {}
+    def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer], thrifty: bool) -> dict[str, tuple[Ref, ...]]:
+        assert self._writer and self._editor and self._demand
+        pool, small = self._writer.pool, {}
+        fields: dict[str, tuple[Ref, ...]] = {}
         if not len(owner.columns()[0]):
             return {}
         for turn, (field, declared) in enumerate(owner.stored.items(), serial):
@@ -116,7 +124,14 @@ class Publisher:
                 continue
             owner.check(field)
             stacked = isinstance(array, np.ndarray)
-            if stacked and (buffer := pool.find(array)):
+            buffer, slight = pool.find(array) if stacked else None, stacked and array.nbytes < _SMALL_BYTES
+            free = slight or (buffer and (buffer.exposed or not declared.static))
+            if thrifty and not free and not self._demand.wants(*name):
+                self._forget(name)
+                self._editor.forget(*name)
+                fields[field] = ()
+                continue
+            if buffer:
                 if name in self._copies:
                     self._forget(name)
                 buffer.holds += 1
@@ -126,7 +141,7 @@ class Publisher:
                 if isinstance(owner, Mesh) and not turn % len(owner.stored):
                     self._post_sentinel(owner, field, buffer)
                 continue
-            if stacked and not declared.static and array.nbytes < _SMALL_BYTES:
+            if slight and not declared.static:
                 small[field] = array
                 continue
             self._copy(name, None, [array] if stacked else _packed(owner, field))

@@ -385,7 +385,8 @@ class Steering:
         voter, started = self._voter, thread_time()
         voter.published += 1
         self._shown = self._ledger.applied
-        self._publisher.publish(voter.published, int(self.step), float(self._time), self._shown, self._objects.values())
+        thrifty, objects = self._costs.budget.thrifty and not self._closed, self._objects.values()
+        self._publisher.publish(voter.published, int(self.step), float(self._time), self._shown, objects, thrifty)
         if self._writer:
             self._writer.announce(self._shown)
         if voter.published > 3:  # the first frames pay for their pages, once

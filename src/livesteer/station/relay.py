@@ -90,6 +90,7 @@ class Relay:
             tally.error,
             tally.cost_s,
             errand.stranded,
+            tally.left_out,
         )
         errand.ranks_sent, errand.area_sent = tally.ranks, tally.area
         if more == More.NOTHING:

@@ -26,6 +26,7 @@ class Tally:
         "expires_at",
         "found",
         "late",
+        "left_out",
         "lingering",
         "lost",
         "on_news",
@@ -40,7 +41,7 @@ class Tally:
         self.lingering: tuple[Child, ...] = ()
         self.partials: list[Raw] = []
         self.ranks = self.area = 0
-        self.found = self.lost = False
+        self.found = self.lost = self.left_out = False
         self.error = ""
         self.cost_s = 0.0
 
@@ -83,5 +84,6 @@ class Tally:
         self.partials += part.partials
         self.area += part.area
         self.found |= part.found
-        self.error = self.error or part.error
+        if part.error and not self.error:
+            self.error, self.left_out = part.error, part.left_out
         self.cost_s = max(self.cost_s, part.cost_s)
