@@ -46,11 +46,17 @@ class Aftermath:
         self.own_s = self.agreed_s = 0.0
         self.batches = 0  # with effects, in this period
         self.expected = False  # the last batch had effects
-        self._with, self._without = _Usual(), _Usual()
+        self.started_at: float | None = None  # as `apply` returned, on the steps that are timed
+        self._with, self._without, self._effects = _Usual(), _Usual(), False
 
-    def time(self, seconds: float, effects: bool, most_s: float) -> None:
-        """`seconds` have passed since `apply` returned."""
-        if effects:
+    def start(self, effects: bool) -> None:
+        self.started_at, self._effects = monotonic(), effects
+
+    def stop(self, most_s: float) -> None:
+        if self.started_at is None:
+            return
+        seconds, self.started_at = monotonic() - self.started_at, None
+        if self._effects:
             self._with.take(min(seconds, self._without.value + most_s))
             self.batches += 1
         else:

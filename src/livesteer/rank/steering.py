@@ -84,7 +84,7 @@ class Steering:
         self._reactions: dict[str, Callable[[], Any]] = {}
         self._reactions_max: dict[str, int] = {}
         self._time = 0.0
-        self._returned: tuple[float, bool] | None = None  # from `apply`, on steps that are timed: when, with effects?
+        self._last, self._has_work = self._ledger.applied, False  # as `_weigh_ballot` found
         self._layouts: dict[str, Any] = {}  # as they were at the last boundary
         self._shown = self._announced = self._ledger.applied
         self._begun = self._agreed = self._may_keep = self._quiet = self._closed = False
@@ -108,7 +108,7 @@ class Steering:
 
         It is the same on all ranks.
         """
-        return not self._agreed or (not self._quiet and self._has_work())
+        return not self._agreed or (not self._quiet and self._has_work)
 
     def mesh(
         self,
@@ -195,6 +195,8 @@ class Steering:
         started, self._agreed = perf_counter(), True
         value = voter.count()
         self._quiet = voter.quiet and not self._costs.budget.begun
+        if not self._quiet:
+            self._weigh_ballot()
         self._costs.time_call(perf_counter() - started)
         return value
 
@@ -212,12 +214,14 @@ class Steering:
             )
         self._costs.steps += 1
         self.step, self._begun, agreed, self._agreed = step, True, self._agreed, False
-        self._may_keep, self._returned = False, None
+        self._may_keep, self._costs.aftermath.started_at = False, None
         if agreed and self._quiet:
             return _NOTHING
         voter, self._quiet = self._voter, False
         # Settled here, since an `agree` before `publish` may end a period when the solver has bound nothing.
-        self._may_keep = self._has_work() if agreed else voter.vote_alone(step)
+        self._may_keep = self._has_work if agreed else voter.vote_alone(step)
+        if not agreed:
+            self._weigh_ballot()
         if voter.any_declared:
             voter.declared = voter.any_declared = False
             compare(self._comm, self._objects.values())
@@ -225,15 +229,15 @@ class Steering:
             started = thread_time()
             self._applier.settle_fates(voter.applied_by_all)
             self._costs.commands_s += thread_time() - started
-        last = self._last_affordable()
+        last = self._last
         voter.rationed = last < voter.ballot.frontier and not self._applier.due
         if last <= self._ledger.applied and not self._applier.due:
             if self._costs.budget.begun:
-                self._returned = (monotonic(), False)
+                self._costs.aftermath.start(effects=False)
             return _NOTHING
         effects = self._apply_batch(last, closing=False)
         self._costs.aftermath.expected = declared = bool(effects - {"applied"})
-        self._returned = (monotonic(), declared)
+        self._costs.aftermath.start(declared)
         return effects
 
     def publish(self, step: int, time: float) -> None:
@@ -304,19 +308,14 @@ class Steering:
         if writer:
             writer.close()
 
-    def _has_work(self) -> bool:
-        """Whether the last ballot leaves commands to apply, or a step that could be kept."""
-        budget, applied = self._costs.budget, self._ledger.applied
-        if budget.begun or self._applier.due or self._last_affordable() > applied:
-            return True
-        return applied != self._shown and budget.frame_possible(news=True)
-
-    def _last_affordable(self) -> int:
-        """The index at which this step's batch would end."""
-        frontier, applied = self._voter.ballot.frontier, self._ledger.applied
-        if frontier <= applied:
-            return frontier
-        return min(frontier, applied + self._costs.budget.commands_affordable(self._costs.batch_s))
+    def _weigh_ballot(self) -> None:
+        """Find the index at which the next batch would end, and whether there is that to apply or a step to keep."""
+        budget, last, applied = self._costs.budget, self._voter.ballot.frontier, self._ledger.applied
+        if last > applied:
+            last = min(last, applied + budget.commands_affordable(self._costs.batch_s))
+        self._last, self._has_work = last, budget.begun or bool(self._applier.due) or last > applied
+        if not self._has_work and applied != self._shown:
+            self._has_work = budget.frame_possible(news=True)
 
     def _apply_batch(self, last: int, closing: bool) -> frozenset[str]:
         applier, ledger, costs, comm = self._applier, self._ledger, self._costs, self._commands_comm
@@ -371,9 +370,7 @@ class Steering:
 
     def _show(self) -> None:
         costs, applied = self._costs, self._ledger.applied
-        if self._returned:
-            (returned_at, effects), self._returned = self._returned, None
-            costs.aftermath.time(monotonic() - returned_at, effects, costs.budget.commands.full_s)
+        costs.aftermath.stop(costs.budget.commands.full_s)
         costs.frames_s += self._publisher.take_editing_s()  # kept frames cause it, so fewer frames are the cure
         if self._may_keep and not self._quiet and costs.budget.frame_due(applied != self._shown):
             self._keep_frame()

@@ -1,8 +1,8 @@
 """One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
 
 Most of a short step's reductions have nothing to decide, and carry only the solver's value and a few words. In one of
-those any rank may call for a ballot, which the next reduction then carries. That makes no command slower than
-the slowest was: one that reaches some ranks just after they have voted needs a second ballot anyway.
+those any rank may call for a ballot, which the next reduction then carries. So a command may take two reductions,
+as one that reaches some ranks just after they have voted does anyway.
 """
 
 from __future__ import annotations
@@ -25,7 +25,8 @@ from livesteer.rank.comm import Communicator
 from livesteer.rank.costs import Costs
 from livesteer.rank.ledger import Ledger
 
-_VALUE, _FIRST, _LAST, _CALL, _QUERIES, _DECLARED, _BLOCKED, _COSTS = range(8)
+# Every reduction carries five words: the value, the least and greatest step, the call, and the queries' time.
+_DECLARED, _BLOCKED, _COSTS = range(5, 8)
 _OWN = _COSTS + Costs.WIDTH
 _ALWAYS, _REST = struct.Struct(f"{_DECLARED}d"), struct.Struct(f"{_OWN + Ballot.WIDTH - _DECLARED}d")
 _FOR_NEWS, _FOR_ACCOUNTS = -2, -1  # why a rank calls for a ballot
