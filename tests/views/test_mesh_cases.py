@@ -40,6 +40,13 @@ def test_large_windows_mask_exactly_a_silent_nodes_samples(seed, nodes):
     same_samples(unpack(mesh.spec, ask(pieces, "window", silent=[{0}], packed=True, **args)), *expected)
 
 
+def test_a_packed_window_is_right_for_a_client_that_knows_an_earlier_mesh_of_its_name():
+    (earlier, _), (spec, parts) = plain(8, 4, 1), plain(16, 4, 3)
+    packed = ask(on_nodes(spec, parts, 3), "window", field="level", shape=[32, 32], packed=True)
+    expected = np.arange(256.0).reshape(16, 16).repeat(2, 0).repeat(2, 1)
+    np.testing.assert_array_equal(unpack(earlier, packed)["value"], expected)
+
+
 def test_zoomed_in_each_cell_is_sent_once():
     spec, parts = plain(16, 4, 3, levels=6)
     rounds = []

@@ -17,6 +17,7 @@ from typing import Any, ClassVar
 
 import numpy as np
 from msgspec import Raw
+from msgspec.structs import replace
 
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import Grid, grid_of
@@ -91,21 +92,25 @@ class Window(View):
         return [_join(list(same)) for _, same in groupby(sorted(blocks, key=_layer), _layer)]
 
     def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> dict[str, Any]:
-        blocks = _blocks(partials)
+        if "packed" in args:  # The client may know only an earlier mesh of this name.
+            args = args | {"grid": [spec.domain, spec.cells, spec.levels, spec.ratio]}
         result = {
             "value": None,
             "extent": args["frame"],
             "unit": spec.fields[args["field"]].unit,
-            "packed": [args, blocks],
+            "packed": [args, _blocks(partials)],
         }
         return result if "packed" in args else unpack(spec, result)
 
 
 def unpack(spec: ObjectSpec, packed: dict[str, Any]) -> dict[str, Any]:
     """The usual result of a window, from a packed one."""
-    result, grid = dict(packed), grid_of(spec)
+    result = dict(packed)
     args, blocks = result.pop("packed")
-    blocks = sorted(blocks, key=_layer)
+    if "grid" in args:
+        domain, cells, levels, ratio = args["grid"]
+        spec = replace(spec, domain=tuple(domain), cells=tuple(cells), levels=levels, ratio=ratio)
+    grid, blocks = grid_of(spec), sorted(blocks, key=_layer)
     result["value"], gaps = _picture(grid, blocks, args, values=True)
     missing = ~_picture(grid, blocks, args, values=False)[0] if gaps else None
     if "polygon" in args:
