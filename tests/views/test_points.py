@@ -2,11 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from livesteer.model.errors import BadRequest
 from livesteer.model.parts import ParametersPart
 from livesteer.model.region import Region
-from livesteer.model.spec import ObjectSpec, Param
+from livesteer.model.spec import Field, ObjectSpec, Param
 from tests.views.meshes import Cloud, ask, on_nodes
 
 REGIONS = [None, [2, 1, 7.5, 4], [20, 20, 30, 30], {"type": "Polygon", "coordinates": [[[0, 0], [10, 1], [3, 5]]]}]
@@ -55,6 +56,17 @@ def test_rows_come_in_order_of_id(world, region, limit):
         np.testing.assert_array_equal(result["value"][name], column[rows])
     assert not len(rows) or "history" not in result["value"]
     assert list(ask(nodes, "layout", region=region, limit=limit)["value"]) == ["id", "position", "rank"]
+
+
+@pytest.mark.parametrize("name", ["id", "position", "rank"])
+def test_a_field_never_takes_the_place_of_a_points_id_position_or_rank(name):
+    cloud = Cloud(50)
+    cloud.columns[name] = np.full(50, -77.0)
+    nodes = on_nodes(replace(cloud.spec, fields=cloud.spec.fields | {name: Field()}), cloud.deal(4), 2)
+    np.testing.assert_array_equal(ask(nodes, "rows")["value"][name], ask(nodes, "layout")["value"][name])
+    np.testing.assert_array_equal(ask(nodes, "values", field=name)["value"], cloud.columns[name])
+    with pytest.raises(BadRequest, match="with values"):
+        ask(nodes, "rows", fields=f"level,{name}")
 
 
 def test_values_by_id(world):

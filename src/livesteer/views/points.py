@@ -19,6 +19,7 @@ from livesteer.views.tally import Extreme, Tally, Total, pair
 
 _IDS = Param(type="array", nullable=True, doc="Only the points with these ids.")
 _LIMIT = Param(10_000, low=1, high=ROWS_MAX, type="int")
+_OWN_COLUMNS = ("id", "position", "rank")  # of `rows`, so a field of such a name is read with `values`
 
 
 def _tiles(spec: ObjectSpec, args: dict[str, Any]) -> int | None:
@@ -119,6 +120,8 @@ class Rows(Listing):
         for name in names:
             if name not in spec.fields:
                 raise BadRequest(f"{spec.name} has no field {brief(name)}; {offer('fields', spec.fields)}")
+            if name in _OWN_COLUMNS:
+                raise BadRequest(f"rows has a column {name!r} of its own; read the field of that name with values")
         return names
 
     def tiles(self, spec: ObjectSpec, args: dict[str, Any]) -> int | None:
@@ -156,7 +159,7 @@ class Rows(Listing):
 
 
 def _names(spec: ObjectSpec, args: dict[str, Any]) -> list[str]:
-    return list(spec.fields) if args["fields"] is None else args["fields"]
+    return [name for name in spec.fields if name not in _OWN_COLUMNS] if args["fields"] is None else args["fields"]
 
 
 def _check_size(size: int) -> None:
