@@ -1,12 +1,14 @@
 """The client's commands, from a shell."""
 
 import json
+import sys
 
 import numpy as np
 import pytest
 from click.testing import CliRunner
 
 from livesteer.cli import main
+from livesteer.launch import LocalCluster
 from livesteer.wire import api
 from tests.front.fake import serving_in_thread
 
@@ -107,3 +109,56 @@ def test_a_token_from_issue_to_revocation(served, shell):
     assert " cy " not in shell("token", "list")
     assert "revoked" in shell("status", "--dir", "cy.json", status=1)
     assert "no token has" in shell("token", "revoke", "cy", status=2)
+
+
+SOLVER = """
+import itertools, time, livesteer
+from livesteer import Param
+
+steering = livesteer.attach()
+solver = steering.parameters("solver", sweeps=Param(1), timeout=Param(5.0), limiter=Param(True), every=Param(2))
+
+@solver.command
+def relax(target, label: str = "none", limiter: bool = True, timeout: float = 3.0): ...
+
+for step in itertools.count():
+    steering.apply(step)
+    steering.publish(step, step)
+    time.sleep(0.01)
+"""
+
+
+@pytest.fixture(scope="module")
+def solver(tmp_path_factory):
+    """Sends a command from the shell to a real run, and returns the arguments that were logged."""
+    folder = tmp_path_factory.mktemp("run")
+
+    def send(line):
+        where = ["--dir", str(folder), "--timeout", "60"]
+        result = CliRunner().invoke(main, ["command", "solver", *line.split(), *where])
+        assert result.exit_code == 0, result.output
+        return json.loads(CliRunner().invoke(main, ["history", "--json", *where]).output)["records"][-1]["command"][
+            "args"
+        ]
+
+    with LocalCluster(folder, nodes=1, ranks=1, command=[sys.executable, "-c", SOLVER]):
+        yield send
+
+
+@pytest.mark.parametrize(
+    ("line", "label", "limiter"),
+    [
+        ("relax --limiter false", "none", False),
+        ("relax --limiter False a", "a", False),
+        ("relax --limiter a", "a", True),
+    ],
+)
+def test_a_flag_takes_the_true_or_false_that_follows_it(solver, line, label, limiter):
+    assert solver(line) == {"label": label, "limiter": limiter, "timeout": 3}
+
+
+def test_an_argument_named_like_an_option_of_the_client_reaches_the_simulation(solver):
+    assert solver("relax timeout=8") == {"label": "none", "limiter": True, "timeout": 8}
+    assert solver("set timeout=7 sweeps=4") == {"timeout": 7, "sweeps": 4}
+    assert solver("set timeout 9") == {"timeout": 9}
+    assert solver("set every=6") == {"every": 6}

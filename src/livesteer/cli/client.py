@@ -9,7 +9,14 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from livesteer.cli.client_options import FREE_ARGUMENTS, connected, connection_options, open_run, parse_arguments
+from livesteer.cli.client_options import (
+    FREE_ARGUMENTS,
+    as_call,
+    connected,
+    connection_options,
+    open_run,
+    parse_arguments,
+)
 from livesteer.cli.client_tokens import token
 from livesteer.model.errors import BadRequest, Incomplete, Unavailable, UsageError
 
@@ -70,7 +77,8 @@ def query(
     if out is not None and out.suffix != ".npz":
         raise UsageError(f"--out writes NumPy's .npz format, so name it {out.with_suffix('.npz')}; or use --json")
     target = run[name]
-    reply = target.query(view, **_view_arguments(target, view, words), allow_partial=True)
+    values, named = _view_arguments(target, view, words)
+    reply = target.query(view, *values, **named, allow_partial=True)
     _check_whole(reply, allow_partial)
     if out is not None:
         output.save(reply, out)
@@ -94,7 +102,8 @@ def watch(
     from livesteer.cli import client_output as output
 
     target = run[name]
-    updates = target.subscribe(view, **_view_arguments(target, view, words), every=every, allow_partial=True)
+    values, named = _view_arguments(target, view, words)
+    updates = target.subscribe(view, *values, **named, every=every, allow_partial=True)
     for reply in islice(updates, count):
         _check_whole(reply, allow_partial)
         if as_json:
@@ -121,11 +130,9 @@ def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, 
     from livesteer.cli import client_output as output
 
     target = run[name]
-    if (target.kind, command, len(words)) == ("parameters", "set", 2) and words[0] in target.spec.params:
-        words = ("=".join(words),)
-    args = parse_arguments(words, target.command_params(command))
+    values, named = _command_arguments(target, command, words)
     try:
-        ticket = target.command(command, **args)
+        ticket = target.command(command, *values, **named)
     except Unavailable as error:
         if error.ticket is None:
             raise
@@ -185,8 +192,17 @@ def budget(run: Run, as_json: bool, share: str | None) -> None:
         click.echo(f"The budget is {found.budget:.1%} of step time. Steering now takes {found.overhead:.1%}.")
 
 
-def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> dict[str, Any]:
-    return parse_arguments(words, target.view_params(view))
+def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> tuple[list[Any], dict[str, Any]]:
+    params = target.view_params(view)
+    return as_call(parse_arguments(words, params), params)
+
+
+def _command_arguments(target: Object, command: str, words: tuple[str, ...]) -> tuple[list[Any], dict[str, Any]]:
+    params = target.command_params(command)
+    if (target.kind, command) != ("parameters", "set"):
+        return as_call(parse_arguments(words, params), params)
+    args = parse_arguments(("=".join(words),) if len(words) == 2 and words[0] in params else words, params)
+    return ["timeout", args.pop("timeout")] if "timeout" in args else [], args  # `as_call` would set the others too
 
 
 def _check_whole(reply: Any, allow_partial: bool) -> None:

@@ -84,12 +84,15 @@ def parse_arguments(words: tuple[str, ...], params: Mapping[str, Param]) -> dict
 
     texts: dict[str, str] = {}
     unnamed: list[str] = []
-    rest = iter(words)
-    for word in rest:
+    rest = list(words)
+    while rest:
+        word = rest.pop(0)
         name, equals, text = word.removeprefix("--").partition("=")
         name = name.replace("-", "_")
         if word.startswith("--") and not equals:
-            text = "true" if name in params and params[name].type == "bool" else next(rest, "")
+            if name in params and params[name].type == "bool" and not (rest and rest[0].lower() in ("true", "false")):
+                rest.insert(0, "true")
+            text = rest.pop(0) if rest else ""
         elif not (equals and name.isidentifier()):
             unnamed.append(word)
             continue
@@ -110,6 +113,13 @@ def parse_arguments(words: tuple[str, ...], params: Mapping[str, Param]) -> dict
         else from_text(text, params.get(name))
         for name, text in texts.items()
     }
+
+
+def as_call(args: dict[str, Any], params: Mapping[str, Param]) -> tuple[list[Any], dict[str, Any]]:
+    """Positional and named arguments for the client, which would take some names for its own options."""
+    if args.keys().isdisjoint(("timeout", "allow_partial", "every")):
+        return [], args
+    return [args.get(name, param.default) for name, param in params.items()], {}
 
 
 def _names_a_file(text: str, param: Param | None) -> bool:
