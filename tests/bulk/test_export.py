@@ -35,7 +35,7 @@ def test_patches_come_without_ghosts_in_their_own_dtype(run, tmp_path, name, fie
         assert np.array_equal(got.patch(number), shapes.cells(patch.level, patch.lo, patch.hi, got.step))
 
 
-def assert_vtk_reads(path, got):
+def assert_vtk_reads(path, got, name=None):
     reader = vtkHDFReader()
     reader.SetFileName(str(path))
     reader.Update()
@@ -44,7 +44,7 @@ def assert_vtk_reads(path, got):
         for block in range(amr.GetNumberOfBlocks(level)):
             image = amr.GetDataSetAsImageData(level, block)
             bounds = tuple(np.round(image.GetBounds()[: 2 * dim], 6))
-            found[bounds] = vtk_to_numpy(image.GetCellData().GetArray(got.field))
+            found[bounds] = vtk_to_numpy(image.GetCellData().GetArray(name or got.field))
             assert image.GetNumberOfCells() == len(found[bounds])
     assert len(found) == len(got)
     for number, box in enumerate(np.stack(got.edges(), 2).reshape(len(got), -1)):
@@ -54,6 +54,18 @@ def assert_vtk_reads(path, got):
 @pytest.mark.parametrize(("name", "field"), [mesh[:2] for mesh in MESHES])
 def test_vtk_reads_nested_and_solid_meshes(run, tmp_path, name, field):
     assert_vtk_reads(tmp_path / "x.vtkhdf", run[name].gather(field, out=tmp_path / "x.vtkhdf"))
+
+
+def test_vtk_reads_a_field_with_a_slash_in_its_name(run, tmp_path):
+    got = run["nested"].gather("heat")
+    got.field = "dT/dt"
+    got.to_vtkhdf(tmp_path / "x.vtkhdf")
+    assert_vtk_reads(tmp_path / "x.vtkhdf", got, "dT_dt")
+
+
+def test_a_missing_folder_is_named_before_anything_is_fetched(run, tmp_path):
+    with pytest.raises(livesteer.BadRequest, match="there is no folder"):
+        run["nested"].gather("heat", out=tmp_path / "absent" / "x.vtkhdf")
 
 
 def test_yt_takes_the_finest_level_of_a_nested_mesh(run):

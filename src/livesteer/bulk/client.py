@@ -41,6 +41,8 @@ async def gather(
 
     if order.allow_partial:
         raise BadRequest("a file never holds part of a gather; leave out allow_partial, or out")
+    if not path.parent.is_dir():
+        raise BadRequest(f"there is no folder {path.parent}")
     if path.suffix not in VTKHDF_SUFFIXES:
         check_target(path, overwrite)
         return await order.start(partial(_collect, order, partial(ZarrSink, path=path, overwrite=overwrite)))

@@ -21,6 +21,7 @@ def write_vtkhdf(gathered: Gathered, path: str | os.PathLike[str]) -> None:
     """
     h5py, path = _library("h5py", "vtk"), Path(path).expanduser()
     cells, grid = _cells(gathered), grid_of(gathered.spec)
+    name = gathered.field.replace("/", "_")  # HDF5 would take du/dt for a group, and VTK would show no array
     draft, flat = path.with_name(f"{path.name}.unfinished-{os.getpid()}"), 3 - grid.dim
     try:
         with h5py.File(draft, "w") as file:
@@ -39,7 +40,7 @@ def write_vtkhdf(gathered: Gathered, path: str | os.PathLike[str]) -> None:
                 group.attrs["Spacing"] = [*grid.spacing[level], *[grid.spacing[level, 0]] * flat]
                 group["AMRBox"] = boxes.astype(np.int32)
                 values = np.concatenate([cells[gathered.starts[n] : gathered.starts[n + 1]] for n in chosen.tolist()])
-                group.create_group("CellData")[gathered.field] = values.view("u1") if values.dtype == bool else values
+                group.create_group("CellData")[name] = values.view("u1") if values.dtype == bool else values
                 group.create_group("PointData")
                 facts = group.create_group("FieldData")
                 facts["step"] = np.full(len(chosen), gathered.step)

@@ -39,8 +39,6 @@ def _zarr() -> Any:
 
 def check_target(path: Path, overwrite: bool) -> None:
     _zarr()
-    if not path.parent.is_dir():
-        raise BadRequest(f"there is no folder {path.parent}")
     if os.path.lexists(path):
         if not overwrite:
             raise BadRequest(f"{path} already exists; choose another name, or say overwrite")
