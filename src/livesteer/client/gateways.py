@@ -4,6 +4,9 @@ A client has at most one link to each gateway, and sends on one of them. It move
 the gateway has sent nothing, not even the answer to a Ping, for SILENCE_S. Moving does not close the old link: answers
 that arrive on it late still count. So a gateway that is merely slow costs some repeated requests, and no reconnections.
 
+After DOUBT_S of silence the client asks the other gateways, and moves sooner if one says that it is fit while the
+present one has still not spoken. Both must be near: over a slow link, so short a silence means nothing.
+
 Each client ranks the gateways at random, and goes back to a higher one as soon as that says that it is fit. This keeps
 clients evenly spread. If they stayed where failovers took them, a few faults would leave them all on one gateway.
 A gateway can't know of every trouble, so one that has failed this client while it was up is asked later each time.
@@ -25,6 +28,7 @@ from livesteer.wire import api, codec, link
 from livesteer.wire.link import Link
 
 PING_S = 0.1
+DOUBT_S = 0.2
 SILENCE_S = 0.55
 STAGGER_S = 0.15  # how long one dial has to itself before the next gateway is tried as well
 SHUN_S = 1.0
@@ -46,6 +50,7 @@ class Peer:
         self.dial: asyncio.Task[None] | None = None
         self.ready = False  # logged in
         self.fit = False  # by its own word, since the client last moved
+        self.near = False  # it has answered some login within PING_S
         self.quiet_s = 0.0
         self.pinged = False
         self.bytes_heard = 0
@@ -59,6 +64,9 @@ class Peer:
     @property
     def opening(self) -> bool:
         return not self.ready and (self.dial is not None or self.link is not None)
+
+    def may_be_asked(self, now: float) -> bool:
+        return now >= self.shunned_until + self.wary_s and not (self.opening or self.pinged or self.hopeless)
 
 
 class Gateways:
@@ -90,14 +98,7 @@ class Gateways:
         best = min((peer for peer in self.peers if peer.ready), key=doubts, default=None)
         if best is None or any(doubts(best)[:2]):
             self._dial_another(now)
-        chosen = best.link if best else None
-        if chosen is not self.link:
-            self.link, self._moved_at = chosen, now
-            for peer in self.peers:
-                peer.fit = False
-            if chosen is not None:
-                self.moves += 1
-                self._on_move()
+        self._move(best.link if best else None)
 
     def shun(self, failing: Link | None) -> None:
         """Prefer any other gateway for a while: this one is there, but isn't getting requests answered."""
@@ -113,6 +114,9 @@ class Gateways:
 
     def is_heard(self, link: Link | None) -> bool:
         return any(peer.link is link and peer.ready and peer.quiet_s < SILENCE_S for peer in self.peers)
+
+    def is_in_doubt(self, link: Link | None) -> bool:
+        return any(peer.link is link and peer.ready and DOUBT_S <= peer.quiet_s < SILENCE_S for peer in self.peers)
 
     def greet(self) -> None:
         """Ask for a newer `welcome`."""
@@ -142,15 +146,16 @@ class Gateways:
         now = self._loop.time()
         gap_s = min(max((now - self._moved_at) / 4, ASK_S_MIN), ASK_S_MAX)
         for peer in takewhile(lambda peer: self.link not in (None, peer.link), self.peers):
-            ask_at = max(peer.asked_at + gap_s, peer.shunned_until + peer.wary_s)
-            if now < ask_at or peer.opening or peer.pinged or peer.hopeless:
-                continue
-            peer.asked_at = now
-            if peer.link is None:
-                self._open(peer, now)
-            else:
-                peer.pinged = True
-                peer.link.send(api.Login(UNNUMBERED, self._token))
+            if now >= peer.asked_at + gap_s and peer.may_be_asked(now):
+                self._ask(peer, now)
+
+    def ask_another(self) -> None:
+        """If a near gateway is in doubt. The others take turns, from the highest, for as long as its silence lasts."""
+        now, quiet = self._loop.time(), self.link
+        if quiet and self.is_in_doubt(quiet) and any(peer.near for peer in self.peers if peer.link is quiet):
+            others = [peer for peer in self.peers if peer.link is not quiet and peer.may_be_asked(now)]
+            if others:
+                self._ask(min(others, key=lambda peer: max(peer.asked_at, quiet.heard_at)), now)
 
     def trouble(self) -> str:
         """What is wrong with each gateway, for an error message."""
@@ -167,6 +172,23 @@ class Gateways:
         for peer in self.peers:
             self._release(peer)
         self.link = None
+
+    def _move(self, chosen: Link | None) -> None:
+        if chosen is not self.link:
+            self.link, self._moved_at = chosen, self._loop.time()
+            for peer in self.peers:
+                peer.fit = False
+            if chosen is not None:
+                self.moves += 1
+                self._on_move()
+
+    def _ask(self, peer: Peer, now: float) -> None:
+        peer.asked_at = now
+        if peer.link is None:
+            self._open(peer, now)
+        else:
+            peer.pinged = True
+            peer.link.send(api.Login(UNNUMBERED, self._token))
 
     def _dial_another(self, now: float) -> None:
         if self._closed or any(peer.opening and now < peer.dialled_at + STAGGER_S for peer in self.peers):
@@ -191,7 +213,7 @@ class Gateways:
             return self._end(peer, Unavailable("nothing is listening there"))
         except (OSError, UnicodeError) as error:
             return self._end(peer, Unavailable(str(error) or type(error).__name__))
-        peer.dial, peer.link = None, opened
+        peer.dial, peer.link, peer.asked_at = None, opened, self._loop.time()
         opened.send(api.Login(UNNUMBERED, self._token))
         if opened.closed:
             self._lost(peer, opened)
@@ -215,6 +237,10 @@ class Gateways:
         peer.abandon_s = min(max(ABANDON_S_MIN, 3 * peer.quiet_s), ABANDON_S_MAX)
         peer.ready, peer.quiet_s, peer.error, peer.hopeless = True, 0.0, None, False
         peer.pinged, peer.fit = False, welcome.fit
+        prompt = self._loop.time() < peer.asked_at + PING_S
+        peer.near |= prompt
+        if peer.fit and prompt and self.link and self.link.heard_at < peer.asked_at and self.is_in_doubt(self.link):
+            self._move(peer.link)
         self.choose()
 
     def _lost(self, peer: Peer, source: Link) -> None:

@@ -5,6 +5,7 @@ is given. One timer serves all deadlines, and runs only while something is unans
 
 A query that is overdue at a live gateway is repeated at another, and new ones go there too. The rest stay until they
 are overdue themselves: they probably wait for a lost node, and every copy would be answered when it returns.
+A gateway that is left before it counts as silent may only be held up, so just a few of its queries are repeated then.
 
 A program that floods on after a refusal, without waiting as it was told to, has its queries refused here until then.
 So a flood costs the gateway a few refusals a second, and not one for each query.
@@ -31,6 +32,7 @@ OVERDUE_S_MIN = 1.0
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
 FLOOD_S = 0.02  # for three queries. A slower client is always heard by a gateway, which may have room again
 CALLS_MAX = 16384
+COPIES_MAX, COPIES_SHARE = 16.0, 0.05  # of queries that may be repeated on a doubt: at once, and in the long run
 HOLD_S_MAX = 0.25  # after which the gateway is asked again, whatever it said
 
 
@@ -89,6 +91,7 @@ class Session:
         self._calls: dict[int, Call] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._ticked_at = 0.0
+        self._copies = COPIES_MAX
         self._asked_at = (-FLOOD_S, -FLOOD_S)  # of the last two queries
         self._refusal = ""  # the latest of a query
         self._retry_at = self._held_until = self._heedless_until = float("-inf")
@@ -114,6 +117,7 @@ class Session:
         flooding = False
         if type(message) is api.Query:
             flooding, self._asked_at = now < self._asked_at[0] + FLOOD_S, (self._asked_at[1], now)
+            self._copies = min(self._copies + COPIES_SHARE, COPIES_MAX)
         if now < self._retry_at and type(message) is api.Query:
             self._heedless_until = self._retry_at + HOLD_S_MAX
             if flooding and now < self._held_until:
@@ -188,8 +192,9 @@ class Session:
         now = self.loop.time()
         call.links = [other for other in call.links if other is not link and not other.closed]
         call.trusts = None if call.trusts is link else call.trusts
-        if isinstance(error, Overloaded) and call.links and self.gateways.link in call.links:
-            call.error = error  # from a gateway that has been left; the present one may yet answer
+        hopes = [it for it in call.links if it is self.gateways.link or self.gateways.is_heard(it)]
+        if isinstance(error, Overloaded) and hopes:
+            call.error, call.trusts = error, hopes[-1]  # another copy may yet be answered
         elif not isinstance(error, Unavailable) or call.deadline - now < MARGIN_S + TICK_S:
             if isinstance(error, Overloaded) and type(call.message) is api.Query:
                 self._note_refusal(error, now)
@@ -212,6 +217,8 @@ class Session:
         now = self.loop.time()
         self.pipeline.rewind()
         for id, call in list(self._calls.items()):
+            if self._copies >= 1 and self.gateways.is_in_doubt(call.trusts):
+                self._copies, call.trusts = self._copies - 1, None
             self._send(id, call, now)
 
     def _fail_all(self, error: SteeringError) -> None:
@@ -229,6 +236,8 @@ class Session:
         waited_s = min(now - self._ticked_at, 2 * TICK_S)
         self.watch()
         self.gateways.tick(waited_s, {call.trusts for call in self._calls.values()})
+        if now > self._retry_at + OVERDUE_S_MIN:  # in a flood, a move would only add work
+            self.gateways.ask_another()
         self.pipeline.tick(now)
         slow: dict[Link, None] = {}
         for id, call in list(self._calls.items()):
