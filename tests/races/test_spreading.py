@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 
+from livesteer.model.errors import Unavailable
 from tests.races.support import acked, answered, outcome
 
 
@@ -82,3 +83,19 @@ def test_commands_and_queries_on_their_way_when_a_client_goes_back_keep_their_or
         assert [outcome(world, sent).index for sent in user.sent] == list(range(1, len(user.sent) + 1))
         assert answered(world, user.ask()).reply.index == len(user.sent)
     assert all(asked.reply.complete for asked in user.asked)
+
+
+def test_a_gateway_that_turns_one_command_away_keeps_its_client(boot):
+    """One whose copy of the log is a moment behind the client's acks does that, which is likely just after a move."""
+    world = boot(gateways=3)
+    user = world.user("ann").ready()
+    [home] = places([user])
+    commands = world.roles[f"gateway{[it.public for it in world.cluster.gateways].index(home)}"].commands
+
+    def behind(caller, request, respond):
+        del commands.submit
+        raise Unavailable("this gateway's log is behind")
+
+    commands.submit = behind
+    sent = acked(world, user.send())
+    assert places([user]) == [home] and sent.acked_at - sent.began < 0.1

@@ -237,9 +237,10 @@ class Pipeline:
             return
         now, wait_s = self._session.loop.time(), max(self._retry_s, getattr(error, "retry_after", 0.0))
         self._retry_at = now + min(wait_s, OVERDUE_S)  # All later commands wait with it.
-        self._retry_s = min(2 * self._retry_s, RETRY_S_MAX)
+        again, self._retry_s = self._retry_s > RETRY_S_MIN, min(2 * self._retry_s, RETRY_S_MAX)
         if isinstance(error, Unavailable):
-            self._session.gateways.shun(link)
+            if again:  # a sound gateway's copy of the log can be a moment behind this client's acks
+                self._session.gateways.shun(link)
         elif isinstance(error, Overloaded) and now + wait_s + ANSWER_S < order.deadline:
             pass
         elif not order.live_copies:
