@@ -192,6 +192,20 @@ def uncovered() -> None:
     RankReader._copy_contents = lambda self, head: None if head.catalogue == self._catalogue else copy(self, head)
 
 
+def lavish() -> None:
+    """Frames never leave a field out."""
+    from livesteer.model import budget
+
+    budget._THRIFTY_FROM = math.inf
+
+
+def cached() -> None:
+    """Ranks copy through their caches, with NumPy."""
+    from livesteer.frames.copying import Copier
+
+    Copier.kernels, Copier.__init__ = None, lambda self: None
+
+
 def causes() -> None:
     """An agent's figures also have how often each of its handlers ran, for how long, and what it sent."""
     from collections import Counter

@@ -34,6 +34,7 @@ from livesteer.frames.control import (
     Ref,
     span_of,
 )
+from livesteer.frames.copying import Copier
 from livesteer.frames.fence import fence
 
 PINNED_MAX = 6  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
@@ -54,6 +55,7 @@ class Buffer:
 
 class Pool:
     def __init__(self, fd: int, control: Control) -> None:
+        self.copier = Copier()
         self._control = control
         self._arena = Arena(fd, writable=True)
         self._memory = self._arena.memory
@@ -90,7 +92,7 @@ class Pool:
         for array in arrays:
             # Keeping the order of Fortran arrays makes their copy a plain memcpy too.
             strides = array.strides if array.flags.f_contiguous and array.size else None
-            np.ndarray(array.shape, array.dtype, self._memory, offset, strides)[...] = array
+            self.copier.copy(np.ndarray(array.shape, array.dtype, self._memory, offset, strides), array)
             refs.append(Ref(buffer.slot, buffer.generation, offset, _code(array.dtype), array.shape, strides))
             offset += -(-array.nbytes // 64) * 64
         return buffer, tuple(refs)

@@ -17,8 +17,6 @@ from livesteer.frames.pool import Buffer, Pool
 from livesteer.frames.writer import FRAMES_KEPT
 from livesteer.rank.objects import Fielded
 
-_SMALL_ROW_BYTES = 2048  # below this, a call for each run of rows costs more than copying all of them twice
-
 
 class Spare(NamedTuple):
     buffer: Buffer
@@ -65,25 +63,15 @@ class Editor:
         for place in reversed(range(len(spares))):
             fresh = self._pool.lend_again(spares[place].buffer, array)
             if fresh is not None:
-                _copy_rows(fresh, array, spares.pop(place).behind)
+                self._pool.copier.copy_rows(fresh, array, spares.pop(place).behind)
                 self.spent_s += thread_time() - started
                 return fresh
         fresh = self._empty(array.shape, array.dtype)
         started = thread_time()
-        fresh[...] = array
+        self._pool.copier.copy(fresh, array)
         self.spent_s += (thread_time() - started) * counted
         return fresh
 
     def _drop(self, spares: list[Spare], kept: int) -> None:
         while len(spares) > kept:
             self._pool.drop(spares.pop(0).buffer)
-
-
-def _copy_rows(to: np.ndarray, source: np.ndarray, chosen: np.ndarray) -> None:
-    if source.strides[0] < _SMALL_ROW_BYTES:
-        to[chosen] = source[chosen]
-        return
-    ends = np.frombuffer(b"\0" + chosen.tobytes() + b"\0", bool)
-    edges = (ends[1:] != ends[:-1]).nonzero()[0].tolist()
-    for first, end in zip(edges[::2], edges[1::2], strict=True):
-        to[first:end] = source[first:end]
