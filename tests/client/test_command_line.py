@@ -65,6 +65,12 @@ def test_a_reply_is_saved_and_an_incomplete_one_is_an_error(served, shell):
         assert (saved["mask"].sum(), saved["value"][0, 2], saved["unit"], saved["complete"]) == (4, np.inf, "m", False)
 
 
+def test_a_list_may_have_one_number_and_a_file_needs_its_at_sign(shell):
+    shell("command", "water", "scatter", "level", "7")
+    assert "values=[7]" in shell("history")
+    assert "@FILE.npy" in shell("command", "water", "scatter", "level", "bed.npy", status=1)
+
+
 def test_commands_reach_the_history_and_their_text_stays_text(shell):
     np.save("bed.npy", np.ones((2, 2)))
     assert shell("command", "water", "add", "level", "-2.5") == "Command 1: applied at step 0 to 3 pieces\n"

@@ -80,8 +80,6 @@ def open_run(target: str | None, token_file: Path | None, ca: Path | None, timeo
 
 def parse_arguments(words: tuple[str, ...], params: Mapping[str, Param]) -> dict[str, Any]:
     """Values in the declared order, and NAME=VALUE or --NAME VALUE in any order."""
-    from livesteer.client.arguments import from_text
-
     texts: dict[str, str] = {}
     unnamed: list[str] = []
     rest = list(words)
@@ -107,12 +105,7 @@ def parse_arguments(words: tuple[str, ...], params: Mapping[str, Param]) -> dict
     if len(unnamed) > len(free):
         raise BadRequest(f"{unnamed[len(free)]!r} is one value too many; write a list with commas, as in at=10,20")
     texts |= zip(free, unnamed, strict=False)
-    return {
-        name: _load_array(Path(text[1:]))
-        if _names_a_file(text, params.get(name))
-        else from_text(text, params.get(name))
-        for name, text in texts.items()
-    }
+    return {name: _value(text, params[name]) for name, text in texts.items()}
 
 
 def as_call(args: dict[str, Any], params: Mapping[str, Param]) -> tuple[list[Any], dict[str, Any]]:
@@ -122,8 +115,15 @@ def as_call(args: dict[str, Any], params: Mapping[str, Param]) -> tuple[list[Any
     return [args.get(name, param.default) for name, param in params.items()], {}
 
 
-def _names_a_file(text: str, param: Param | None) -> bool:
-    return text.startswith("@") and param is not None and param.type == "array"
+def _value(text: str, param: Param) -> Any:
+    from livesteer.client.arguments import from_text
+
+    if param.type == "array" and text.startswith("@"):
+        return _load_array(Path(text[1:]))
+    value = from_text(text, param)
+    if param.type == "array" and isinstance(value, str):
+        raise BadRequest(f"{text!r} is not an array; write numbers with commas between, or @FILE.npy")
+    return [value] if param.type == "array" and isinstance(value, int | float) else value
 
 
 def _load_array(path: Path) -> Any:
