@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import os
 import re
-import shutil
 import signal
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -147,7 +146,7 @@ class LocalCluster:
         saved = load_saved(self.folder) if self.resume else None
         self.cluster = self._plan(saved.cluster if saved else None)
         self.connection.unlink(missing_ok=True)
-        shutil.rmtree(self.folder / roster.FOLDER, ignore_errors=True)
+        roster.clear(self.folder)
         private_folder(self.folder / roster.FOLDER)
         self.run_folder = run_folder(self.folder, self.cluster)
         self.logs = private_folder(self.run_folder / "output")

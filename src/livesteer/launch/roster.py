@@ -45,6 +45,12 @@ def enrol(folder: Path, process: Process) -> None:
             write_json(path, _Record(process, socket.gethostname(), started_at(process.pid) or -1))
 
 
+def clear(folder: Path) -> None:
+    """Only the roster's own files: the user may have given a folder that has `processes` in it already."""
+    for path in [*(folder / FOLDER).glob("*.process"), folder / FOLDER / RANKS]:
+        path.unlink(missing_ok=True)
+
+
 def _read_if_live(path: Path) -> _Record | None:
     try:
         record = msgspec.json.decode(path.read_bytes(), type=_Record)
