@@ -96,3 +96,16 @@ def test_a_resumed_or_replayed_run_applies_its_commands_again(tmp_path):
     resumed = output_of("livesteer", "run", "--resume", "python", STENCIL, steps, cwd=tmp_path)
     means = [float(re.search(r"mean temperature (.*)", text)[1]) for text in (replayed, resumed)]
     assert means[0] > 22 and abs(means[0] - means[1]) < 1e-10
+
+
+def test_run_keeps_the_users_own_files_in_its_folder(tmp_path):
+    (tmp_path / "processes").mkdir()
+    (tmp_path / "processes/erosion.py").write_text("rate = 1")
+    output_of("livesteer", "run", "--dir", ".", "true", cwd=tmp_path)
+    assert (tmp_path / "processes/erosion.py").read_text() == "rate = 1"
+
+
+def test_run_finds_the_modules_of_python_m_whatever_its_arguments(tmp_path):
+    (tmp_path / "model.py").write_text("import os; print(os.environ['PYTHONPATH'])")
+    output = output_of("livesteer", "run", "--", "python", "-m", "model", "cases/deck.py", cwd=tmp_path)
+    assert str(tmp_path.resolve()) in re.split("[:\n]", output)

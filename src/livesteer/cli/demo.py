@@ -98,8 +98,10 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     if given["resume"]:
         given |= _as_last_time(folder, ())
     # Agents import the simulation's own views and derived fields, so they look where its script does.
-    beside = next((Path(word).resolve().parent for word in command if word.endswith(".py")), Path.cwd())
-    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(beside)]))
+    beside = [str(Path(word).resolve().parent) for word in command if word.endswith(".py")][:1]
+    if "-m" in command or not beside:
+        beside.append(str(Path.cwd()))
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *beside]))
     given["saltmarsh"] = None
     cluster = LocalCluster(folder, settings={"shm_dir": str(shm_dir)}, **given)
     click.echo("Starting the steering processes. The first start compiles the kernels.")
