@@ -86,19 +86,25 @@ def find_boxes(
 
 
 @helper
-def _change(line: Any, value: Any, adds: Any, low: Any, high: Any) -> Any:
+def _change(cells: Any, block: Any, value: Any, adds: Any, low: Any, high: Any) -> Any:
     """As `values.added`: a NaN stays, and of two equal numbers the second is taken."""
-    if not adds:
-        for cell in range(len(line)):
-            line[cell] = value
-    elif value > 0:
-        for cell in range(len(line)):
-            new = high if line[cell] + value >= high else line[cell] + value
-            line[cell] = new if new >= line[cell] else line[cell]
-    else:
-        for cell in range(len(line)):
-            new = low if line[cell] + value <= low else line[cell] + value
-            line[cell] = new if new <= line[cell] else line[cell]
+    start, lines, pitch, width = block
+    if width == pitch:
+        lines, width = 1, lines * width
+    for line in range(lines):
+        first = np.uint64(start + line * pitch)  # Numba would check a signed index for wrapping
+        places = range(first, first + np.uint64(width))
+        if not adds:
+            for cell in places:
+                cells[cell] = value
+        elif value > 0:
+            for cell in places:
+                new = high if cells[cell] + value >= high else cells[cell] + value
+                cells[cell] = new if new >= cells[cell] else cells[cell]
+        else:
+            for cell in places:
+                new = low if cells[cell] + value <= low else cells[cell] + value
+                cells[cell] = new if new <= cells[cell] else cells[cell]
 
 
 @kernel
@@ -126,6 +132,6 @@ def write_boxes(
             if near[at]:
                 xs, ys, zs = _span(writes, at, 0, x), _span(writes, at, 1, y), _span(writes, at, 2, z)
                 for layer in range(zs[0], zs[1]):
-                    for line in range(ys[0], ys[1]):
-                        start = row[patch] * strides[0] + layer * strides[1] + line * strides[2]
-                        _change(cells[start + xs[0] : start + xs[1]], writes[_VALUE, at], writes[_ADDS, at], low, high)
+                    start = row[patch] * strides[0] + layer * strides[1] + ys[0] * strides[2] + xs[0]
+                    block = (start, ys[1] - ys[0], strides[2], xs[1] - xs[0])
+                    _change(cells, block, writes[_VALUE, at], writes[_ADDS, at], low, high)
