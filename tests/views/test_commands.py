@@ -14,8 +14,9 @@ from msgspec.structs import astuple, replace
 
 from livesteer import commands
 from livesteer.commands import handlers, kernels
-from livesteer.commands.batch import Batch, Write
+from livesteer.commands.batch import Batch
 from livesteer.commands.boxes import Centres
+from livesteer.commands.staged import pack_write
 from livesteer.commands.values import added, replaced
 from livesteer.model import jit, params
 from livesteer.model.entries import Blob
@@ -33,6 +34,10 @@ from tests.views.meshes import Cloud, Mesh, carried
 def either_way(request, monkeypatch):
     checked = {name: jit.CHECKED[name] for name in vars(kernels) if name in jit.CHECKED}
     monkeypatch.setattr(Batch, "kernels", SimpleNamespace(**checked) if request.param == "kernels" else None)
+
+
+def packed(*writes):
+    return b"".join(pack_write(*write) for write in writes)
 
 
 class Target(dict):
@@ -222,16 +227,16 @@ def test_a_batch_gives_the_bits_and_counts_of_its_writes_made_one_by_one(shape, 
     monkeypatch.setattr("livesteer.commands.batch._PAIRS_MAX", 600)
     mesh = Mesh([size, len(shape), 3], **shape)
     amounts = mesh.rng.normal(size=120) * scale * (mesh.rng.random(120) < 0.9)
-    writes = [Write(mesh.box(), mesh.rng.random() < 0.7, amount) for amount in amounts.tolist()]
+    writes = [(mesh.box(), mesh.rng.random() < 0.7, amount) for amount in amounts.tolist()]
     stacked = [part for _ in range(8) for part in mesh.deal(2) if isinstance(part.fields.get(field), np.ndarray)]
     assert any(part.fields[field].flags.c_contiguous for part in stacked)
     for part in stacked:
         together, singly = Target(mesh.spec, part), Target(mesh.spec, copy.deepcopy(part))
         for first in range(0, len(writes), size):
             some = writes[first : first + size]
-            assert Batch(together, field).write(some) == [
+            assert Batch(together, field).write(packed(*some)) == [
                 handlers._write_cells(singly, field, Region(tuple(box)), added if adds else replaced, lambda _, v=v: v)
-                for box, adds, v in map(astuple, some)
+                for box, adds, v in some
             ]
             assert part.fields[field].tobytes() == singly.part().fields[field].tobytes()
             assert set(together.edited) == set(singly.edited)
@@ -250,7 +255,7 @@ def test_zeros_limits_and_cells_that_are_no_numbers_end_as_under_a_mask(low, hig
     odd = np.resize([0.0, -0.0, 1, -1, 2, -2, 3, -3, np.nan, np.inf, -np.inf, 1e308, -1e308, 5e-324], (1, 20, 20))
     for adds, value in product((True, False), (0.0, -0.0, 1.0, -1.0, 5.0, -5.0, 1e308, -1e308)):
         fast, masked = (one_patch(Field(low=low, high=high), odd.copy(), 20) for _ in range(2))
-        Batch(fast, "f").write([Write((0, 0, 1, 1), adds, value)])
+        Batch(fast, "f").write(packed(((0, 0, 1, 1), adds, value)))
         handlers._write_cells(masked, "f", Region((0, 0, 1, 1)), added if adds else replaced, lambda _, v=value: v)
         assert fast.part().fields["f"].tobytes() == masked.part().fields["f"].tobytes(), (adds, value)
 
@@ -269,7 +274,7 @@ def test_a_batch_writes_the_cells_of_a_mask_when_edges_fall_on_centres(shape):
         if (corners[0] < corners[1]).all():
             box = tuple(corners.ravel().tolist())
             pieces = handlers._write_cells(masked, "u", Region(box), replaced, lambda _, v=value: v)
-            assert Batch(fast, "u").write([Write(box, False, value)]) == [pieces]
+            assert Batch(fast, "u").write(packed((box, False, value))) == [pieces]
             assert part.fields["u"].tobytes() == masked.part().fields["u"].tobytes()
 
 
@@ -279,7 +284,7 @@ def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, ro
     memory = np.zeros(200)
     inside = memory[100 : 100 + np.prod(shape)]
     with contextlib.suppress(IndexError):
-        Batch(one_patch(Field(), inside.reshape(shape), row=row), "f").write([Write((0, 0, 1, 1), False, 1.0)])
+        Batch(one_patch(Field(), inside.reshape(shape), row=row), "f").write(packed(((0, 0, 1, 1), False, 1.0)))
     assert memory.sum() == inside.sum()
 
 
@@ -287,14 +292,14 @@ def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, ro
 def test_a_write_does_not_fail_where_the_simulation_has_numpy_raise():
     target = one_patch(Field(), np.zeros((1, 4, 4)))
     with np.errstate(all="raise"):
-        assert Batch(target, "f").write([Write((-1, -1, 1, 0), False, 1.0), Write((0, 0, 1, 1), True, 2.0)]) == [0, 1]
+        assert Batch(target, "f").write(packed(((-1, -1, 1, 0), False, 1.0), ((0, 0, 1, 1), True, 2.0))) == [0, 1]
     assert (target.part().fields["f"] == 2).all()
 
 
 @pytest.mark.usefixtures("either_way")
 def test_a_masked_array_is_written_by_its_own_rules():
     target = one_patch(Field(), np.ma.MaskedArray(np.zeros((1, 4, 4)), True))
-    Batch(target, "f").write([Write((0, 0, 1, 1), False, 1.0)])
+    Batch(target, "f").write(packed(((0, 0, 1, 1), False, 1.0)))
     assert (target.part().fields["f"].filled(0) == 1).all()
 
 

@@ -12,13 +12,15 @@ import logging
 import math
 import sys
 from collections.abc import Sequence
+from functools import cached_property
 from importlib import import_module
 from typing import Any, ClassVar
 
 import numpy as np
 from msgspec import Struct
 
-from livesteer.commands.boxes import Cut, centres_of, solid
+from livesteer.commands.boxes import Centres, Cut, centres_of
+from livesteer.commands.staged import WRITE
 from livesteer.commands.values import Target, added, limits, replaced
 from livesteer.model.grid import grid_of
 from livesteer.model.spec import Field
@@ -29,7 +31,7 @@ _FEW_ROWS = 3  # for so few, a call each is quicker than indexing by an array
 logger = logging.getLogger(__name__)
 
 
-class Write(Struct, frozen=True, gc=False):
+class _Write(Struct, frozen=True, gc=False):
     bounds: Sequence[float]
     adds: bool
     value: float
@@ -43,33 +45,49 @@ class Batch:
     def __init__(self, target: Target, field: str) -> None:
         part = target.part()
         self._target, self._field, self._layout = target, field, part.layout
-        self._centres = centres_of(grid_of(target.spec), part.layout)
-        self.misses = self._centres.misses
         self._storage = storage = part.fields.get(field)
         self.possible = isinstance(storage, np.ndarray) and storage.dtype == np.float64
 
-    def write(self, writes: Sequence[Write]) -> list[int]:
-        """Returns how many patches each has a cell in."""
-        if not writes:
-            return []
-        low, high = limits(field := self._target.spec.fields[self._field], self._storage.dtype)
-        writes = [it if it.adds or low < it.value < high else _held(field, it) for it in writes]
-        if self.kernels and (pieces := self._write_compiled(writes, low, high)):
-            return pieces
-        most = max(_PAIRS_MAX // max(len(self._layout.row), 1), 1)
-        with np.errstate(all="ignore"):  # whatever the simulation has set, which the kernels never heed
-            return [count for at in range(0, len(writes), most) for count in self._write(writes[at : at + most])]
+    @cached_property
+    def _centres(self) -> Centres:
+        return centres_of(grid_of(self._target.spec), self._layout)
 
-    def _write_compiled(self, writes: Sequence[Write], low: float, high: float) -> list[int]:
+    def misses(self, write: bytes) -> bool:
+        """True only if no cell is in its box."""
+        return self._centres.misses(WRITE.unpack(write)[:6])
+
+    def write(self, packed: bytes) -> list[int]:
+        """Returns how many patches each write has a cell in. Unless the batch is `possible`, all must miss."""
+        pieces = [0] * (len(packed) // WRITE.size)
+        if not (pieces and self.possible):
+            return pieces
+        low, high = limits(field := self._target.spec.fields[self._field], self._storage.dtype)
+        numbers = memoryview(bytearray(packed)).cast("d")
+        for place, (value, adds) in enumerate(zip(numbers[6::8], numbers[7::8], strict=True)):
+            if not (adds or low < value < high):
+                numbers[8 * place + 6] = replaced(field, np.zeros(()), value).item()
+        if self.kernels and (counted := self._write_compiled(numbers, low, high)):
+            return counted
+        misses, flat = self._centres.misses, self._target.spec.dim == 2
+        near = [
+            (place, _Write((x0, y0, x1, y1) if flat else (x0, y0, z0, x1, y1, z1), bool(adds), value))
+            for place, (x0, y0, z0, x1, y1, z1, value, adds) in enumerate(WRITE.iter_unpack(numbers))
+            if not misses((x0, y0, x1, y1))
+        ]
+        most = max(_PAIRS_MAX // max(len(self._layout.row), 1), 1)
+        for at in range(0, len(near), most):
+            places, writes = zip(*near[at : at + most], strict=True)
+            with np.errstate(all="ignore"):  # whatever the simulation has set, which the kernels never heed
+                for place, count in zip(places, self._write(writes), strict=True):
+                    pieces[place] = count
+        return pieces
+
+    def _write_compiled(self, numbers: Any, low: float, high: float) -> list[int]:
         """Empty, with nothing written, if the array is not one that a kernel could keep within."""
         spec, layout, storage = self._target.spec, self._layout, self._storage
         if type(storage) is not np.ndarray or not storage.flags.carray or storage.ndim != spec.dim + 1:
             return []
-        numbers: list[float] = []
-        for it in writes:
-            numbers += solid(it.bounds)
-            numbers += it.value, it.adds
-        table = np.array(numbers, np.float64).reshape(-1, 8).T.copy()
+        table = np.ndarray((len(numbers) // 8, 8), np.float64, numbers).T.copy()
         given = (table, grid_of(spec).axes, layout.level, layout.lo, layout.hi, layout.row)
         room = [extent - 2 * spec.ghosts for extent in storage.shape[1:]]
         pieces, found, fits = self.kernels.find_boxes(*given, (len(storage), *[1, *room][-3:]))
@@ -82,7 +100,7 @@ class Batch:
             self.kernels.write_boxes(*given, found, cells, (strides[0], *[0, *strides[1:]][-3:]), low, high)
         return pieces.tolist()
 
-    def _write(self, writes: Sequence[Write]) -> list[int]:
+    def _write(self, writes: Sequence[_Write]) -> list[int]:
         selections = self._centres.select([write.bounds for write in writes], [not write.adds for write in writes])
         touched = {cut[0] for it in selections for cut in it.cuts}.union(*[it.rows for it in selections])
         if touched:
@@ -107,14 +125,10 @@ def compile_if_numba_is_loaded() -> None:
             logger.info("writes to meshes are not compiled: %r", error)
 
 
-def _held(field: Field, write: Write) -> Write:
-    return Write(write.bounds, False, replaced(field, np.zeros(()), write.value).item())
-
-
 class _Cells:
     """Follows bounds on the rows that are written, so that most sums need not be held to the field's limits."""
 
-    def __init__(self, field: Field, storage: np.ndarray, rows: np.ndarray, writes: Sequence[Write]) -> None:
+    def __init__(self, field: Field, storage: np.ndarray, rows: np.ndarray, writes: Sequence[_Write]) -> None:
         self._field, self._storage = field, storage
         self._low, self._high = limits(field, storage.dtype)
         self._chunk = max(CHUNK_BYTES * len(storage) // storage.nbytes, 1)

@@ -12,7 +12,8 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.commands.batch import Batch, Write
+from livesteer.commands.batch import Batch
+from livesteer.commands.staged import pack_write
 from livesteer.commands.values import Target, added, replaced
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
@@ -41,11 +42,11 @@ def _write_cells(target: Target, field: str, region: Region, change: Change, val
 
 
 def _write_value(target: Target, field: str, value: float, region: Region, change: Change) -> int:
-    batch = Batch(target, field)
-    if batch.misses(region.bounds):
-        return 0
+    batch, write = Batch(target, field), pack_write(region.bounds, change is added, value)
     if region.is_box and batch.possible:
-        return batch.write([Write(region.bounds, change is added, value)])[0]
+        return batch.write(write)[0]
+    if batch.misses(write):
+        return 0
     return _write_cells(target, field, region, change, lambda stack: value)
 
 

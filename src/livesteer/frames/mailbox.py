@@ -1,7 +1,8 @@
 """The agent's file: a few words for the ranks to read, and the entries that it has staged.
 
-Entries are appended, each after its length. When room runs out the agent starts a new epoch and writes from the
-beginning. A rank may therefore read torn bytes; it checks each entry's hash, and tries again at the next step.
+Entries are appended in records, each after its length and its checksum. When room runs out the agent starts a new
+epoch and writes from the beginning. A rank discards what it has read if the epoch changed meanwhile, and any record
+that fails its checksum, and tries again at the next step.
 """
 
 from __future__ import annotations
@@ -9,14 +10,19 @@ from __future__ import annotations
 import mmap
 import os
 import struct
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from zlib import crc32
 
 from livesteer.frames.fence import fence
-from livesteer.model.entries import ENTRY_BYTES_MAX, Entry
+from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Staged
+from livesteer.wire import codec
 
 STAGE_BYTES = 8 << 20
 _HEAD_BYTES = 4096
-_RECORD = struct.Struct("<Iq16s")
+_RECORD = struct.Struct("<II")
+_RECORD_BODIES_BYTES = ENTRY_BYTES_MAX // 8  # it ends with the entry that passes this, so that one read can hold it
+_decode_entries = codec.decoder(list[Staged]).decode
 
 # Integer words.
 EPOCH, END, STAGED, ARMED = range(4)
@@ -53,9 +59,9 @@ class Mailbox:
         self.ints[EPOCH] += 1
         fence()
 
-    def append(self, entries: list[Entry]) -> bool:
+    def append(self, entries: Sequence[Entry]) -> bool:
         """For the agent: stage entries, unless there is no room for them."""
-        data = b"".join(_RECORD.pack(len(entry.body), entry.index, entry.hash) + entry.body for entry in entries)
+        data = b"".join(_RECORD.pack(len(it), crc32(it)) + it for it in map(codec.encode, _records(entries)))
         end = self.ints[END]
         try:
             if end + len(data) > STAGE_BYTES or os.pwrite(self._fd, data, _HEAD_BYTES + end) < len(data):
@@ -67,8 +73,8 @@ class Mailbox:
         self.ints[STAGED] = entries[-1].index
         return True
 
-    def read(self, bytes_max: int) -> list[Entry]:
-        """For a rank: the unchecked entries that follow those it last read."""
+    def read(self, bytes_max: int) -> list[Staged]:
+        """For a rank: the entries that follow those it last read, as the agent wrote them."""
         if self._epoch != self.ints[EPOCH]:
             self._epoch, self._cursor = self.ints[EPOCH], 0
         size = min(self.ints[END] - self._cursor, bytes_max)
@@ -77,15 +83,29 @@ class Mailbox:
             return []
         fence()
         data = os.pread(self._fd, size, _HEAD_BYTES + self._cursor)
-        entries, at = [], 0
+        fence()
+        if self._epoch != self.ints[EPOCH]:
+            return []
+        entries: list[Staged] = []
+        at = 0
         while at + _RECORD.size <= len(data):
-            length, index, digest = _RECORD.unpack_from(data, at)
+            length, checksum = _RECORD.unpack_from(data, at)
             if at + _RECORD.size + length > len(data):
                 break
             at += _RECORD.size + length
-            entries.append(Entry(index, data[at - length : at], digest))
+            if crc32(record := data[at - length : at]) == checksum and record:
+                entries += _decode_entries(record)
         self._cursor = self._cursor + at if entries else 0
         return entries
 
     def rewind(self) -> None:
         self._cursor = 0
+
+
+def _records(entries: Sequence[Entry]) -> Iterator[Sequence[Entry]]:
+    first = size = 0
+    for end, entry in enumerate(entries, 1):
+        size += len(entry.body)
+        if size >= _RECORD_BODIES_BYTES or end == len(entries):
+            yield entries[first:end]
+            first, size = end, 0

@@ -4,16 +4,17 @@ from __future__ import annotations
 
 import logging
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer.commands.staged import decode_kind
 from livesteer.frames.control import OUTCOME_RING
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
-from livesteer.model.entries import BACKLOG_MAX, Command, Entry, Fate, Outcome, Progress, Script
+from livesteer.model.entries import BACKLOG_MAX, Command, Entry, Fate, Outcome, Progress, Script, Staged
 from livesteer.model.errors import UsageError
 from livesteer.rank.comm import Communicator
 from livesteer.rank.fates import Fates
@@ -69,21 +70,48 @@ class Applier:
         effects: dict[str, None] = {}
         ledger, stop = self.ledger, False
         while not stop and (self.is_due(step) if self.due else ledger.applied < last):
-            entry, command = ledger.pop()
-            stop = command.checked
-            for effect in self._begin(step, entry, command):
+            caused = self._take_writes(step, last, reactions)
+            if not caused:
+                entry, command = ledger.pop()
+                caused, stop = self._begin(step, entry, command), command.checked
+            for effect in caused:
                 effects[effect] = None
                 stop |= effect in reactions
         self._finish_writes(step)
         return tuple(effects)
 
+    def _take_writes(self, step: int, last: int, reactions: Collection[str]) -> tuple[str, ...]:
+        """Set aside the writes of one kind that come next, and return their effects. Empty if there are none."""
+        ledger = self.ledger
+        if not ledger.pending[0].kind:
+            return ()
+        key, field, declared = decode_kind(ledger.pending[0].kind)
+        effects = ("applied", *declared)
+        if self.due:
+            last = ledger.have
+        if any(effect in reactions for effect in effects):
+            last = ledger.applied + 1
+        run = self._writes.take(self._alike(step, last), self.targets.get(key), field)
+        if not run:
+            return ()
+        ledger.drop(len(run))
+        self.recent += [Outcome(entry.index, step) for entry in run]
+        for _ in run if self.due else ():
+            self.due.popleft()
+        return effects
+
+    def _alike(self, step: int, last: int) -> Iterator[Staged]:
+        pending, skip, due = self.ledger.pending, self._skip, iter(self.due) if self.due else None
+        kind = pending[0].kind
+        for entry in pending:
+            if entry.kind != kind or entry.index > last or entry.index in skip or (due and next(due, None) != step):
+                return
+            yield entry
+
     def _begin(self, step: int, entry: Entry, command: Command) -> tuple[str, ...]:
         if self.due:
             self.due.popleft()
         target = self.targets.get(command.key)
-        if command.stock and entry.index not in self._skip and self._writes.take(entry, command, target):
-            self.recent.append(Outcome(entry.index, step))
-            return ("applied", *command.effects)
         if not (command.stock and isinstance(target, Parameters)):
             self._finish_writes(step)
         payload = {command.blob.param: self.payloads.take(command.blob)} if command.blob else {}
@@ -106,11 +134,14 @@ class Applier:
         return self.fates.overlap and own != "failed"
 
     def _finish_writes(self, step: int) -> None:
-        for entry, pieces, failure in self._writes.finish():
-            if self._writer and failure:
-                self._writer.record(entry, step, "failed", 0, _describe(failure))
-            elif self._writer:
-                self._writer.record(entry, step, "applied", pieces, "")
+        writer = self._writer
+        for entries, result in self._writes.finish():
+            if writer and isinstance(result, Exception):
+                for entry in entries:
+                    writer.record(entry, step, "failed", 0, _describe(result))
+            elif writer and isinstance(result, list):
+                for entry, pieces in zip(entries, result, strict=True):
+                    writer.record(entry, step, "applied", pieces, "")
 
     def settle_fates(self, needed: int) -> None:
         """Take in what has been compared, waiting for other ranks only for the entries up to `needed`."""

@@ -1,26 +1,21 @@
-"""Collects a run of stock writes to boxes of meshes, so that each field's can be made together."""
+"""Collects runs of stock writes to boxes of meshes, so that each field's can be made together."""
 
 from __future__ import annotations
 
 import logging
-from typing import NamedTuple
+from collections.abc import Iterable
+from itertools import takewhile
 
 from livesteer.commands import handlers
-from livesteer.commands.batch import Batch, Write, compile_if_numba_is_loaded
-from livesteer.model.entries import Command, Entry
-from livesteer.rank.objects import Mesh, Steerable
+from livesteer.commands.batch import Batch, compile_if_numba_is_loaded
+from livesteer.model.entries import Staged
+from livesteer.rank.objects import Handler, Mesh, Steerable
 
-_ADDS: dict[object, bool] = {handlers.set_cells: False, handlers.add_to_cells: True}
+_STOCK = {"set": Handler(handlers.set_cells), "add": Handler(handlers.add_to_cells)}
 logger = logging.getLogger(__name__)
 compile_if_numba_is_loaded()  # ranks that are forked after this share the kernels
 
-Done = tuple[Entry, int, Exception | None]  # with the pieces that it touched here, or why it couldn't
-
-
-class _Group(NamedTuple):
-    batch: Batch
-    entries: list[Entry]
-    writes: list[Write]
+Done = tuple[list[Staged], list[int] | Exception]  # with the pieces that each touched here, or why they couldn't
 
 
 class Writes:
@@ -28,34 +23,26 @@ class Writes:
 
     def __init__(self) -> None:
         compile_if_numba_is_loaded()
-        self._groups: dict[tuple[Mesh, str], _Group] = {}
-        self._done: list[Done] = []
+        self._groups: dict[tuple[Mesh, str], tuple[Batch, list[Staged]]] = {}
 
-    def take(self, entry: Entry, command: Command, target: Steerable | None) -> bool:
-        """False if the command is not such a write, and must be run by its handler."""
-        if not isinstance(target, Mesh) or not (handler := target.handlers.get(command.name)):
-            return False
-        args, adds = command.args, _ADDS.get(handler.apply)
-        if adds is None or type(box := args.get("region")) is not list:
-            return False
-        name = (target, args["field"])
-        batch, entries, writes = self._groups.get(name) or self._groups.setdefault(name, _Group(Batch(*name), [], []))
-        if batch.misses(box):
-            self._done.append((entry, 0, None))
-        elif batch.possible:
-            entries.append(entry)
-            writes.append(Write(box, adds, args["value"]))
-        else:
-            return False
-        return True
+    def take(self, entries: Iterable[Staged], target: Steerable | None, field: str) -> list[Staged]:
+        """Returns the first of these writes, up to one that must be run by its handler."""
+        if not isinstance(target, Mesh) or not _STOCK.items() <= target.handlers.items():
+            return []
+        name = (target, field)
+        batch, taken = self._groups.get(name) or self._groups.setdefault(name, (Batch(*name), []))
+        run = list(entries if batch.possible else takewhile(lambda it: batch.misses(it.write), entries))
+        taken += run
+        return run
 
     def finish(self) -> list[Done]:
-        groups, done, self._groups, self._done = self._groups, self._done, {}, []
-        for (target, field), (batch, entries, writes) in groups.items():
+        groups, self._groups = self._groups, {}
+        done: list[Done] = []
+        for (target, field), (batch, entries) in groups.items():
             try:
-                done += [(entry, pieces, None) for entry, pieces in zip(entries, batch.write(writes), strict=True)]
+                done.append((entries, batch.write(b"".join([it.write for it in entries]))))
             except Exception as failure:
                 logger.exception("writing to %s[%r] raised", target.spec.name, field)
                 target.touched()
-                done += [(entry, 0, failure) for entry in entries]
+                done.append((entries, failure))
         return done
