@@ -9,7 +9,7 @@ from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.applier import Applier
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import Opening, Source
-from livesteer.wire import codec
+from livesteer.wire import codec, runs
 
 STEPS, EACH = 6, 40
 TRIANGLE = {"type": "Polygon", "coordinates": [[[0, 0], [6, 0], [0, 1]]]}
@@ -20,7 +20,7 @@ def script():
     for index in range(1, STEPS * EACH + 1):
         left, value = random.uniform(0, 9), random.normal()
         write = {
-            "field": random.choice(["a", "b", "c"]),
+            "field": "abc"[index // 7 % 3] if index % 80 < 40 else random.choice(["a", "b", "c"]),
             "value": value,
             "region": [left, 0.2 * (index % 2), left + 3, 1],
         }
@@ -82,6 +82,14 @@ def test_handlers_reactions_and_outcomes_see_no_difference(tmp_path, monkeypatch
         results.append(replay(folder))
     assert results[0] == results[1]
     assert len(set(results[0][0])) > 2 * STEPS + 5
+
+
+def test_runs_of_writes_end_as_their_handlers_would_have_them(tmp_path, monkeypatch):
+    (apart := tmp_path / "apart").mkdir()
+    together = replay(tmp_path)
+    assert max(len(run.bodies) for run in runs.runs_of(script().entries, genesis("run"))) > 5
+    monkeypatch.setattr(runs, "_as_write", lambda body: (None, b""))
+    assert replay(apart) == together
 
 
 def test_a_solver_may_count_its_steps_in_floats(tmp_path, monkeypatch):

@@ -16,7 +16,6 @@ from livesteer import commands
 from livesteer.commands import handlers, kernels
 from livesteer.commands.batch import Batch
 from livesteer.commands.boxes import Centres
-from livesteer.commands.staged import pack_write
 from livesteer.commands.values import added, replaced
 from livesteer.model import jit, params
 from livesteer.model.entries import Blob
@@ -27,6 +26,7 @@ from livesteer.model.pieces import interior
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.stacks import stacks
+from livesteer.wire.runs import WRITE, pack_write
 from tests.views.meshes import Cloud, Mesh, carried
 
 
@@ -208,7 +208,8 @@ def test_slices_and_masks_select_the_same_cells_when_edges_fall_on_centres(shape
                 if mask.any()
             }
             index = Centres(grid_of(mesh.spec), part.layout)
-            pieces, cuts, whole = astuple(index.select([region.bounds], [False])[0])
+            solid = WRITE.unpack(pack_write(region.bounds, False, 0.0))[:6]
+            pieces, cuts, whole = astuple(index.select([solid if dim == 3 else region.bounds], [False])[0])
             listed = [*cuts, *zip(whole)]
             assert sorted(row for row, *_ in listed) == sorted(masks) and pieces == len(masks)
             assert not (pieces and index.misses(region.bounds))

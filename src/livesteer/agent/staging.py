@@ -4,10 +4,9 @@ from __future__ import annotations
 
 from collections import deque
 
-from livesteer.commands.staged import staged
 from livesteer.frames import mailbox
 from livesteer.frames.mailbox import Mailbox
-from livesteer.model.entries import BACKLOG_MAX, Entry, Staged
+from livesteer.model.entries import BACKLOG_MAX, Entry
 
 _AHEAD_BYTES_MAX = mailbox.STAGE_BYTES // 4
 _RESTART_BYTES = 1 << 20
@@ -16,10 +15,9 @@ _RESTART_BYTES = 1 << 20
 class Stager:
     def __init__(self, box: Mailbox) -> None:
         self._box = box
-        self._staged: deque[Staged] = deque()  # from the first that some rank lacks
+        self._staged: deque[Entry] = deque()  # from the first that some rank lacks
         self._bytes = 0
         self.last = 0
-        self._last_hash = b""  # of whichever entry was staged last
         box.restart()
 
     @property
@@ -35,11 +33,10 @@ class Stager:
         while self._staged and self._staged[0].index <= have:
             self._bytes -= len(self._staged.popleft().body)
 
-    def stage(self, news: list[Entry]) -> None:
-        news = [entry for entry in news if entry.index > self.last]
-        if not news or news[0].index != self.last + 1:
+    def stage(self, entries: list[Entry]) -> None:
+        entries = [entry for entry in entries if entry.index > self.last]
+        if not entries or entries[0].index != self.last + 1:
             return
-        entries = list(map(staged, news, [self._last_hash, *[entry.hash for entry in news]]))
         box = self._box
         spent = box.ints[mailbox.END] > _RESTART_BYTES and not self._staged
         if spent or not box.append(entries):
@@ -50,4 +47,4 @@ class Stager:
                 return
         self._staged.extend(entries)
         self._bytes += sum(len(entry.body) for entry in entries)
-        self.last, self._last_hash = entries[-1].index, entries[-1].hash
+        self.last = entries[-1].index

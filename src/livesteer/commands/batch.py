@@ -20,10 +20,10 @@ import numpy as np
 from msgspec import Struct
 
 from livesteer.commands.boxes import Centres, Cut, centres_of
-from livesteer.commands.staged import WRITE
 from livesteer.commands.values import Target, added, limits, replaced
 from livesteer.model.grid import grid_of
 from livesteer.model.spec import Field
+from livesteer.wire.runs import WRITE
 
 CHUNK_BYTES = 1 << 17  # stays in a core's cache, and is small enough that malloc keeps its pages
 _PAIRS_MAX = 1 << 16  # of a box and a patch, in one search
@@ -52,9 +52,9 @@ class Batch:
     def _centres(self) -> Centres:
         return centres_of(grid_of(self._target.spec), self._layout)
 
-    def misses(self, write: bytes) -> bool:
-        """True only if no cell is in its box."""
-        return self._centres.misses(WRITE.unpack(write)[:6])
+    def misses(self, bounds: Sequence[float]) -> bool:
+        """True only if no cell is in the box."""
+        return self._centres.misses(bounds)
 
     def write(self, packed: bytes) -> list[int]:
         """Returns how many patches each write has a cell in. Unless the batch is `possible`, all must miss."""

@@ -63,8 +63,6 @@ class Centres:
         This needs memory for each box times each patch.
         """
         dim, layout, count = self._grid.dim, self._layout, len(boxes)
-        if dim == 3:
-            boxes = list(map(solid, boxes))
         # The least that each row of the table may be if a patch is near, and the most if it is whole.
         edges = np.array(boxes, np.float64).T
         np.nextafter(edges[dim:], -math.inf, edges[dim:])
@@ -107,10 +105,6 @@ class Centres:
             if len(cut) > 1:
                 cuts.append(tuple(cut))
         return cuts
-
-
-def solid(bounds: Sequence[float]) -> Sequence[float]:
-    return bounds if len(bounds) == 6 else (bounds[0], bounds[1], -math.inf, bounds[2], bounds[3], math.inf)
 
 
 @lru_cache(256)

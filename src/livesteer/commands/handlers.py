@@ -13,12 +13,12 @@ from typing import Any
 import numpy as np
 
 from livesteer.commands.batch import Batch
-from livesteer.commands.staged import pack_write
 from livesteer.commands.values import Target, added, replaced
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.spec import Field
 from livesteer.model.stacks import Stack, stacks
+from livesteer.wire.runs import pack_write
 
 Change = Callable[[Field, np.ndarray, Any], np.ndarray]  # from old values and the command's, to new ones
 
@@ -42,10 +42,10 @@ def _write_cells(target: Target, field: str, region: Region, change: Change, val
 
 
 def _write_value(target: Target, field: str, value: float, region: Region, change: Change) -> int:
-    batch, write = Batch(target, field), pack_write(region.bounds, change is added, value)
+    batch = Batch(target, field)
     if region.is_box and batch.possible:
-        return batch.write(write)[0]
-    if batch.misses(write):
+        return batch.write(pack_write(region.bounds, change is added, value))[0]
+    if batch.misses(region.bounds):
         return 0
     return _write_cells(target, field, region, change, lambda stack: value)
 

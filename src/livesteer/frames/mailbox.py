@@ -1,7 +1,7 @@
 """The agent's file: a few words for the ranks to read, and the entries that it has staged.
 
-Entries are appended in records, each after its length and its checksum. When room runs out the agent starts a new
-epoch and writes from the beginning. A rank discards what it has read if the epoch changed meanwhile, and any record
+Entries are appended in runs, each after its length and its checksum. When room runs out the agent starts a new
+epoch and writes from the beginning. A rank discards what it has read if the epoch changed meanwhile, and any run
 that fails its checksum, and tries again at the next step.
 """
 
@@ -10,19 +10,18 @@ from __future__ import annotations
 import mmap
 import os
 import struct
-from collections.abc import Iterator, Sequence
 from pathlib import Path
 from zlib import crc32
 
 from livesteer.frames.fence import fence
-from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Staged
+from livesteer.model.entries import ENTRY_BYTES_MAX, Entry
 from livesteer.wire import codec
+from livesteer.wire.runs import Run, runs_of
 
 STAGE_BYTES = 8 << 20
 _HEAD_BYTES = 4096
 _RECORD = struct.Struct("<II")
-_RECORD_BODIES_BYTES = ENTRY_BYTES_MAX // 8  # it ends with the entry that passes this, so that one read can hold it
-_decode_entries = codec.decoder(list[Staged]).decode
+_decode_run = codec.decoder(Run).decode
 
 # Integer words.
 EPOCH, END, STAGED, ARMED = range(4)
@@ -49,6 +48,7 @@ class Mailbox:
             raise
         self.ints, self.floats = words.cast("q"), words.cast("d")
         self._epoch = self._cursor = 0
+        self._last_hash = b""
 
     def close(self) -> None:
         os.close(self._fd)
@@ -59,9 +59,10 @@ class Mailbox:
         self.ints[EPOCH] += 1
         fence()
 
-    def append(self, entries: Sequence[Entry]) -> bool:
+    def append(self, entries: list[Entry]) -> bool:
         """For the agent: stage entries, unless there is no room for them."""
-        data = b"".join(_RECORD.pack(len(it), crc32(it)) + it for it in map(codec.encode, _records(entries)))
+        records = map(codec.encode, runs_of(entries, self._last_hash))
+        data = b"".join([_RECORD.pack(len(record), crc32(record)) + record for record in records])
         end = self.ints[END]
         try:
             if end + len(data) > STAGE_BYTES or os.pwrite(self._fd, data, _HEAD_BYTES + end) < len(data):
@@ -70,11 +71,11 @@ class Mailbox:
             return False
         fence()
         self.ints[END] = end + len(data)
-        self.ints[STAGED] = entries[-1].index
+        self.ints[STAGED], self._last_hash = entries[-1].index, entries[-1].hash
         return True
 
-    def read(self, bytes_max: int) -> list[Staged]:
-        """For a rank: the entries that follow those it last read, as the agent wrote them."""
+    def read(self, bytes_max: int) -> list[Run]:
+        """For a rank: the runs that follow those it last read."""
         if self._epoch != self.ints[EPOCH]:
             self._epoch, self._cursor = self.ints[EPOCH], 0
         size = min(self.ints[END] - self._cursor, bytes_max)
@@ -86,7 +87,7 @@ class Mailbox:
         fence()
         if self._epoch != self.ints[EPOCH]:
             return []
-        entries: list[Staged] = []
+        runs: list[Run] = []
         at = 0
         while at + _RECORD.size <= len(data):
             length, checksum = _RECORD.unpack_from(data, at)
@@ -94,18 +95,9 @@ class Mailbox:
                 break
             at += _RECORD.size + length
             if crc32(record := data[at - length : at]) == checksum and record:
-                entries += _decode_entries(record)
-        self._cursor = self._cursor + at if entries else 0
-        return entries
+                runs.append(_decode_run(record))
+        self._cursor = self._cursor + at if runs else 0
+        return runs
 
     def rewind(self) -> None:
         self._cursor = 0
-
-
-def _records(entries: Sequence[Entry]) -> Iterator[Sequence[Entry]]:
-    first = size = 0
-    for end, entry in enumerate(entries, 1):
-        size += len(entry.body)
-        if size >= _RECORD_BODIES_BYTES or end == len(entries):
-            yield entries[first:end]
-            first, size = end, 0

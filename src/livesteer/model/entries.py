@@ -48,14 +48,6 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     hash: bytes
 
 
-class Staged(Entry, frozen=True, array_like=True, gc=False):
-    """An entry with what `commands.staged` has worked out. It is never stored, and never leaves its node."""
-
-    follows: bytes = b""  # a hash that this entry has been found to continue
-    kind: bytes = b""  # only for a stock write to a box. Writes of one kind differ only in `write`
-    write: bytes = b""
-
-
 Fate = Literal["applied", "deleted", "rejected", "failed", "skipped", "not_applied"]
 ONLY_HERE = 8  # is added to the number of a rank's fate, while it doesn't know whether another's handler raised
 

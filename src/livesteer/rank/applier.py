@@ -4,25 +4,24 @@ from __future__ import annotations
 
 import logging
 from collections import deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
+from itertools import islice, repeat, takewhile
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.commands.staged import decode_kind
 from livesteer.frames.control import OUTCOME_RING
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
-from livesteer.model.entries import BACKLOG_MAX, Command, Entry, Fate, Outcome, Progress, Script, Staged
+from livesteer.model.entries import BACKLOG_MAX, Command, Entry, Fate, Outcome, Progress, Script
 from livesteer.model.errors import UsageError
 from livesteer.rank.comm import Communicator
 from livesteer.rank.fates import Fates
-from livesteer.rank.ledger import Ledger
+from livesteer.rank.ledger import Ledger, decode_command
 from livesteer.rank.objects import Parameters, Steerable
 from livesteer.rank.payloads import Payloads
-from livesteer.rank.writes import Writes
-from livesteer.wire import codec
+from livesteer.rank.writes import Writes, record_applied
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +45,7 @@ class Applier:
     def load(self, script: Script, read_blob: Callable[[Any], bytes]) -> None:
         """Collective: hold entries that rank 0 read from the log, in place of any that were staged."""
         self.ledger.forget_after(self.ledger.applied)
-        commands = map(codec.decoder(Command).decode, (entry.body for entry in script.entries))
+        commands = map(decode_command, (entry.body for entry in script.entries))
         self.payloads.share([command.blob for command in commands if command.blob], self._comm, read_blob)
         if not self.ledger.take(script.entries):
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
@@ -72,7 +71,8 @@ class Applier:
         while not stop and (self.is_due(step) if self.due else ledger.applied < last):
             caused = self._take_writes(step, last, reactions)
             if not caused:
-                entry, command = ledger.pop()
+                entry = ledger.pop(ledger.applied + 1).entry(ledger.applied)
+                command = decode_command(entry.body)
                 caused, stop = self._begin(step, entry, command), command.checked
             for effect in caused:
                 effects[effect] = None
@@ -81,32 +81,27 @@ class Applier:
         return tuple(effects)
 
     def _take_writes(self, step: int, last: int, reactions: Collection[str]) -> tuple[str, ...]:
-        """Set aside the writes of one kind that come next, and return their effects. Empty if there are none."""
-        ledger = self.ledger
-        if not ledger.pending[0].kind:
+        """Set aside the writes that come next, from one run, and return their effects. Empty if there are none."""
+        run = self.ledger.pending[0]
+        if not run.kind:
             return ()
-        key, field, declared = decode_kind(ledger.pending[0].kind)
-        effects = ("applied", *declared)
-        if self.due:
-            last = ledger.have
+        key, field, declared = run.kind
+        effects, first = ("applied", *declared), run.first
         if any(effect in reactions for effect in effects):
-            last = ledger.applied + 1
-        run = self._writes.take(self._alike(step, last), self.targets.get(key), field)
-        if not run:
+            last = first
+        elif self.due:
+            last = first + sum(1 for _ in takewhile(lambda at: at == step, islice(self.due, len(run.bodies)))) - 1
+        last = min(last, run.last)
+        if self._skip:
+            last = min(self._skip.intersection(range(first, last + 1)), default=last + 1) - 1
+        count = self._writes.take(self.targets.get(key), field, run, last)
+        if not count:
             return ()
-        ledger.drop(len(run))
-        self.recent += [Outcome(entry.index, step) for entry in run]
-        for _ in run if self.due else ():
+        self.ledger.pop(first + count - 1)
+        self.recent += map(Outcome, range(first, first + count), repeat(step))
+        for _ in range(count if self.due else 0):
             self.due.popleft()
         return effects
-
-    def _alike(self, step: int, last: int) -> Iterator[Staged]:
-        pending, skip, due = self.ledger.pending, self._skip, iter(self.due) if self.due else None
-        kind = pending[0].kind
-        for entry in pending:
-            if entry.kind != kind or entry.index > last or entry.index in skip or (due and next(due, None) != step):
-                return
-            yield entry
 
     def _begin(self, step: int, entry: Entry, command: Command) -> tuple[str, ...]:
         if self.due:
@@ -135,13 +130,12 @@ class Applier:
 
     def _finish_writes(self, step: int) -> None:
         writer = self._writer
-        for entries, result in self._writes.finish():
-            if writer and isinstance(result, Exception):
-                for entry in entries:
+        for runs, result in self._writes.finish():
+            if writer and isinstance(result, list):
+                record_applied(writer.control.outcomes, runs, step, result)
+            elif writer and isinstance(result, Exception):
+                for entry in [run.entry(index) for run in runs for index in range(run.first, run.last + 1)]:
                     writer.record(entry, step, "failed", 0, _describe(result))
-            elif writer and isinstance(result, list):
-                for entry, pieces in zip(entries, result, strict=True):
-                    writer.record(entry, step, "applied", pieces, "")
 
     def settle_fates(self, needed: int) -> None:
         """Take in what has been compared, waiting for other ranks only for the entries up to `needed`."""

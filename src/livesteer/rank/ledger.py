@@ -2,86 +2,99 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import islice
+from operator import attrgetter
+from typing import Any
 
-from livesteer.commands.staged import staged
 from livesteer.frames.control import short_hash
-from livesteer.model.entries import BACKLOG_MAX, Blob, Command, Entry, Staged, chain
+from livesteer.model.entries import BACKLOG_MAX, Blob, Command, Entry
 from livesteer.wire import codec
+from livesteer.wire.runs import Run, runs_of
 
 HELD_BYTES_MAX = 32 << 20
-_decode_command = codec.decoder(Command).decode
+decode_command = codec.decoder(Command).decode
 _BLOB_KEY = codec.encode("blob")
+_LAST = attrgetter("last")
 
 
 class Ledger:
-    """`pending` runs from `applied + 1` to `have` with no gap, and each entry's hash has been checked, here or by the
-    node's agent, against the one that this rank holds before it."""
+    """`pending` goes from `applied + 1` to `have` with no gap, and each run has been found to continue the one before.
+
+    Bodies are decoded as they are applied. Decoded a step sooner, they would have left the cache by then.
+    """
 
     def __init__(self, index: int, digest: bytes, hold_blob: Callable[[Blob], bool]) -> None:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
         self.have_short = short_hash(digest)
-        self.pending: deque[Staged] = deque()
+        self.pending: deque[Run] = deque()
         self._hold_blob = hold_blob
         self._bytes = 0
 
     @property
     def full(self) -> bool:
-        return len(self.pending) >= BACKLOG_MAX or self._bytes >= HELD_BYTES_MAX
+        return self.have - self.applied >= BACKLOG_MAX or self._bytes >= HELD_BYTES_MAX
 
-    def take(self, entries: Iterable[Entry]) -> bool:
+    def take(self, entries: list[Entry] | list[Run]) -> bool:
         """Hold the entries that continue the chain. False if one doesn't, or its blob isn't here."""
-        whole = self._extend(entries)
+        given: Any = entries
+        whole = self._extend(runs_of(given, self._have_hash) if given and type(given[0]) is Entry else given)
         self.have_short = short_hash(self._have_hash)
         return whole
 
-    def _extend(self, entries: Iterable[Entry]) -> bool:
-        for entry in entries:
-            if entry.index <= self.have:
+    def _extend(self, runs: Iterable[Run]) -> bool:
+        for run in runs:
+            if run.last <= self.have:
                 continue
-            if type(entry) is not Staged:
-                entry = staged(entry, self._have_hash)
-            chained = entry.follows == self._have_hash or chain(self._have_hash, entry.body) == entry.hash
-            if entry.index != self.have + 1 or not chained or not (entry.kind or self._holds_blob(entry)):
+            if run.first <= self.have:
+                run = run.part(self.have + 1, run.last)
+            if run.first != self.have + 1 or not run.continues(self._have_hash):
                 return False
-            self.pending.append(entry)
-            self._bytes += len(entry.body)
-            self.have, self._have_hash = entry.index, entry.hash
+            body = run.bodies[0]
+            if _BLOB_KEY in body and (blob := decode_command(body).blob) and not self._hold_blob(blob):
+                return False
+            self.pending.append(run)
+            self._bytes += _size(run)
+            self.have, self._have_hash = run.last, run.hash_at(run.last)
         return True
 
-    def _holds_blob(self, entry: Entry) -> bool:
-        blob = _BLOB_KEY in entry.body and _decode_command(entry.body).blob
-        return not blob or self._hold_blob(blob)
-
     def short_hash_at(self, index: int) -> int:
-        return short_hash(self.pending[index - self.applied - 1].hash if index > self.applied else self.applied_hash)
+        return short_hash(self._hash_at(index))
+
+    def _hash_at(self, index: int) -> bytes:
+        if index <= self.applied:
+            return self.applied_hash
+        return self.pending[bisect_left(self.pending, index, key=_LAST)].hash_at(index)
 
     def after(self, index: int, bytes_max: int) -> list[Entry]:
         entries: list[Entry] = []
-        for entry in islice(self.pending, index - self.applied, None):
-            if bytes_max <= 0:
-                break
-            entries.append(Entry(entry.index, entry.body, entry.hash))
-            bytes_max -= len(entry.body)
+        for run in islice(self.pending, bisect_left(self.pending, index + 1, key=_LAST), None):
+            for entry in map(run.entry, range(max(run.first, index + 1), run.last + 1)):
+                if bytes_max <= 0:
+                    return entries
+                entries.append(entry)
+                bytes_max -= len(entry.body)
         return entries
 
-    def pop(self) -> tuple[Entry, Command]:
-        entry = self.pending[0]
-        self.drop(1)
-        return entry, _decode_command(entry.body)
-
-    def drop(self, count: int) -> None:
-        """Count the first entries as applied."""
-        for _ in range(count):
-            entry = self.pending.popleft()
-            self._bytes -= len(entry.body)
-        self.applied, self.applied_hash = entry.index, entry.hash
+    def pop(self, last: int) -> Run:
+        """The first run up to `last`, which then counts as applied."""
+        run = self.pending.popleft()
+        if last < run.last:
+            self.pending.appendleft(run.part(last + 1, run.last))
+            run = run.part(run.first, last)
+        self._bytes -= _size(run)
+        self.applied, self.applied_hash = run.last, run.hash_at(run.last)
+        return run
 
     def forget_after(self, index: int) -> None:
-        while self.applied + len(self.pending) > index:
-            self._bytes -= len(self.pending.pop().body)
-        self.have, self._have_hash = index, self.pending[-1].hash if self.pending else self.applied_hash
+        self.have, self._have_hash = index, self._hash_at(index)
         self.have_short = short_hash(self._have_hash)
+        self.pending = deque(run.part(run.first, min(run.last, index)) for run in self.pending if run.first <= index)
+        self._bytes = sum(map(_size, self.pending))
+
+
+def _size(run: Run) -> int:
+    return sum(map(len, run.bodies))

@@ -1,21 +1,23 @@
-"""Collects runs of stock writes to boxes of meshes, so that each field's can be made together."""
+"""Collects runs of stock writes to boxes of meshes, so that each field's can be made and recorded together."""
 
 from __future__ import annotations
 
 import logging
-from collections.abc import Iterable
-from itertools import takewhile
+
+import numpy as np
 
 from livesteer.commands import handlers
 from livesteer.commands.batch import Batch, compile_if_numba_is_loaded
-from livesteer.model.entries import Staged
+from livesteer.frames.control import FATES, OUTCOME_RING
 from livesteer.rank.objects import Handler, Mesh, Steerable
+from livesteer.wire.runs import HASH_BYTES, WRITE, Run
 
 _STOCK = {"set": Handler(handlers.set_cells), "add": Handler(handlers.add_to_cells)}
+_SHORT_HASH = (1 << 48) - 1
 logger = logging.getLogger(__name__)
 compile_if_numba_is_loaded()  # ranks that are forked after this share the kernels
 
-Done = tuple[list[Staged], list[int] | Exception]  # with the pieces that each touched here, or why they couldn't
+Done = tuple[list[Run], list[int] | Exception]  # with the pieces that each write touched here, or why they couldn't
 
 
 class Writes:
@@ -23,26 +25,38 @@ class Writes:
 
     def __init__(self) -> None:
         compile_if_numba_is_loaded()
-        self._groups: dict[tuple[Mesh, str], tuple[Batch, list[Staged]]] = {}
+        self._groups: dict[tuple[Mesh, str], tuple[Batch, list[Run]]] = {}
 
-    def take(self, entries: Iterable[Staged], target: Steerable | None, field: str) -> list[Staged]:
-        """Returns the first of these writes, up to one that must be run by its handler."""
+    def take(self, target: Steerable | None, field: str, run: Run, last: int) -> int:
+        """Take a run's writes up to `last`, or until one that must go to its handler. Returns how many that is."""
         if not isinstance(target, Mesh) or not _STOCK.items() <= target.handlers.items():
-            return []
-        name = (target, field)
-        batch, taken = self._groups.get(name) or self._groups.setdefault(name, (Batch(*name), []))
-        run = list(entries if batch.possible else takewhile(lambda it: batch.misses(it.write), entries))
-        taken += run
-        return run
+            return 0
+        name, count = (target, field), last + 1 - run.first
+        batch, runs = self._groups.get(name) or self._groups.setdefault(name, (Batch(*name), []))
+        if not batch.possible:
+            hits = (place for place, it in enumerate(WRITE.iter_unpack(run.writes)) if not batch.misses(it[:6]))
+            count = min(next(hits, count), count)
+        if count:
+            runs.append(run if count == len(run.bodies) else run.part(run.first, run.first + count - 1))
+        return count
 
     def finish(self) -> list[Done]:
         groups, self._groups = self._groups, {}
         done: list[Done] = []
-        for (target, field), (batch, entries) in groups.items():
+        for (target, field), (batch, runs) in groups.items():
             try:
-                done.append((entries, batch.write(b"".join([it.write for it in entries]))))
+                if runs:
+                    done.append((runs, batch.write(b"".join([run.writes for run in runs]))))
             except Exception as failure:
                 logger.exception("writing to %s[%r] raised", target.spec.name, field)
                 target.touched()
-                done.append((entries, failure))
+                done.append((runs, failure))
         return done
+
+
+def record_applied(ring: np.ndarray, runs: list[Run], step: int, pieces: list[int]) -> None:
+    """Fill in a rank's ring of outcomes for whole runs."""
+    rows = np.empty(len(pieces), ring.dtype)
+    rows["hash"] = np.frombuffer(b"".join([run.hashes for run in runs]), "<i8")[:: HASH_BYTES // 8] & _SHORT_HASH
+    rows["step"], rows["pieces"], rows["fate"] = step, pieces, FATES.index("applied")
+    ring.put([index % OUTCOME_RING for run in runs for index in range(run.first, run.last + 1)], rows)
