@@ -2,6 +2,7 @@
 
 Forty clients send the benchmark's commands, and in a storm one more sets a parameter every 0.3 s. Each node's ranks
 share one of the last cores. With `--uneven`, the first node has two, and reaches each ballot early.
+`BOXES=4` in the environment makes the sides of the load's boxes four times as long.
 """
 
 from __future__ import annotations
@@ -23,9 +24,12 @@ import psutil
 from bench.load import run_load
 from bench.record import Header
 from bench.waits import Steps
-from bench.workload import Load
+from bench.workload import Load, Schedule
 from livesteer import SteeringError
 from livesteer.launch import LocalCluster, Pins
+
+_box, _SCALE = Schedule._box, float(os.environ.get("BOXES", 1))
+Schedule._box = lambda self, *sides: _box(self, *[it * _SCALE for it in sides])  # the generators import this too
 
 
 def _spread(waits: list[float]) -> str:
@@ -75,7 +79,7 @@ def main(
             LocalCluster(folder, saltmarsh=options, pins=pins, keep_checkpoints=False, **size) as cluster,
             cluster.connect() as run,
         ):
-            bystander, agent, used = [], psutil.Process(cluster.pid("agent1")), []
+            bystander, agent, used, shares = [], psutil.Process(cluster.pid("agent1")), [], {}
 
             def meanwhile(header: Header) -> None:
                 with ThreadPoolExecutor() as pool:
@@ -84,6 +88,7 @@ def main(
                     for moment in header.measured:
                         time.sleep(max(moment - time.time(), 0.0))
                         used.append([agent.num_ctx_switches().voluntary, sum(agent.cpu_times()[:2])])
+                shares.update(run.status(nodes=True).nodes[0].detail)
                 run.set_budget(1.0)  # to clear the backlog
 
             record = run_load(cluster.connection, given, folder / "load", meanwhile=meanwhile)
@@ -93,6 +98,7 @@ def main(
     wakes, cpu_s = np.diff(used, axis=0)[0] / (end - begin)
     print(f"step {steps.mean_ms(*steps.between(begin, end)):.0f} ms; {dict(Counter(it.status for it in ordered))}")
     print(f"confirmed {len(confirmed) / (end - begin):.0f}/s; an agent woke {wakes:.1f}/s, for {cpu_s:.2%} of a core")
+    print("charged:", *[f"{name[:-6]} {it:.2%}" for name, it in shares.items() if name.endswith("_share")])
     print("p50/p90/p99, ms: ack", _spread([it.acked - it.due for it in ordered if it.acked]), end="; ")
     print("confirmed", _spread([it.confirmed - it.due for it in confirmed]), end="; ")
     print("after its step", _spread([it.confirmed - np.interp(it.step, steps.step, steps.time) for it in confirmed]))
