@@ -1,7 +1,7 @@
 """What a stock command costs one rank, from its mailbox to its outcome: `python -m experiments.speed.commands`.
 
 "Cold" times one command a step after 100 MB of other work, and "storm" 50 in one step. With `--numba`
-the rank has loaded Numba, so its writes are compiled.
+the rank has loaded Numba, so its writes are compiled. With `--runs` its agent has made the runs.
 """
 
 from __future__ import annotations
@@ -54,7 +54,7 @@ def main(folder: str) -> None:
             args = {"field": "inflow", "value": value, "region": list(map(float, region))}
             body = codec.encode(Command(water.key, name, args, "user", "client", index, time.time(), stock=True))
             entries.append(Entry(index, body, digest := chain(digest, body)))
-        stager.stage(entries)
+        stager.stage(entries, "--runs" in sys.argv)
         step += 1
         other += 1
         started = time.thread_time()

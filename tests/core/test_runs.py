@@ -1,6 +1,7 @@
 """A rank trusts the runs that its agent has checked, so they must hold exactly what checking each entry would."""
 
 import os
+from functools import partial
 from itertools import product
 
 import pytest
@@ -33,9 +34,10 @@ def log(odd_one=None):
     return chained(commands)
 
 
-@pytest.fixture
-def box(tmp_path):
+@pytest.fixture(params=[True, False], ids=["in runs", "in lists"])
+def box(tmp_path, request):
     box = Mailbox(tmp_path)
+    box.append = partial(box.append, in_runs=request.param)
     yield box
     box.close()
 
@@ -60,8 +62,8 @@ def held(ledger):
 def test_entries_are_held_once_wherever_messages_and_relays_end(box):
     for cut, relayed in product(range(COUNT), range(COUNT + 1)):
         ledger = ledger_with(log()[:relayed])
-        runs = through(box, log()[:cut], log()[cut:])
-        assert len(runs) <= 4 and ledger.take(runs) and held(ledger) == log()
+        assert ledger.take(through(box, log()[:cut], log()[cut:])) and held(ledger) == log()
+        assert len(ledger.pending) <= 5
         assert [ledger.short_hash_at(it.index) for it in log()] == [short_hash(it.hash) for it in log()]
 
 
@@ -81,6 +83,14 @@ def test_a_sound_run_from_another_history_does_not_continue_this_one(box):
             ledger = ledger_with(log()[:relayed])
             assert not ledger.take(through(box, log(fork)))
             assert held(ledger) == log()[:relayed]
+
+
+def test_an_agent_may_change_its_way_between_two_reads(box):
+    box.restart()
+    for first in range(0, COUNT, 2):
+        assert box.append(log()[first : first + 2], in_runs=first % 4 == 0)
+    ledger = ledger_with()
+    assert ledger.take(box.read(2 * ENTRY_BYTES_MAX)) and held(ledger) == log()
 
 
 def test_a_run_can_be_applied_and_forgotten_in_parts():
@@ -109,7 +119,7 @@ def test_a_read_that_the_agent_overtakes_is_discarded(box, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(os, "pread", lambda *where: box.restart() or pread(*where))
         assert through(box, log()) == []
-    assert len(through(box, log())) == 3
+    assert through(box, log())
 
 
 def test_large_entries_still_fit_a_read(box):

@@ -67,7 +67,7 @@ def test_a_burst_reaches_an_agent_on_shared_cores_as_one_message(boot):
     world, staged = boot(step_s=0.5, shared_cores=True, nodes=1, stations=1), []
     user = world.user("ann").ready()
     world.run(3)
-    with watch(Stager, "stage", before=lambda _, entries: staged.append(len(entries))):
+    with watch(Stager, "stage", before=lambda _, entries, *how: staged.append(len(entries))):
         for _ in range(3):
             sent = user.send()
             world.run(0.003)

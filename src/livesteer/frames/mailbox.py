@@ -1,7 +1,7 @@
 """The agent's file: a few words for the ranks to read, and the entries that it has staged.
 
-Entries are appended in runs, each after its length and its checksum. When room runs out the agent starts a new
-epoch and writes from the beginning. A rank discards what it has read if the epoch changed meanwhile, and any run
+Entries are appended in lists or runs, each after its length and its checksum. When room runs out the agent starts a
+new epoch and writes from the beginning. A rank discards what it has read if the epoch changed meanwhile, and any record
 that fails its checksum, and tries again at the next step.
 """
 
@@ -10,18 +10,19 @@ from __future__ import annotations
 import mmap
 import os
 import struct
+from itertools import accumulate, groupby
 from pathlib import Path
 from zlib import crc32
 
 from livesteer.frames.fence import fence
 from livesteer.model.entries import ENTRY_BYTES_MAX, Entry
 from livesteer.wire import codec
-from livesteer.wire.runs import Run, runs_of
+from livesteer.wire.runs import RUN_BYTES, Run, runs_of
 
 STAGE_BYTES = 8 << 20
 _HEAD_BYTES = 4096
 _RECORD = struct.Struct("<II")
-_decode_run = codec.decoder(Run).decode
+_decode_record = codec.decoder(Run | list[Entry]).decode
 
 # Integer words.
 EPOCH, END, STAGED, ARMED = range(4)
@@ -59,9 +60,9 @@ class Mailbox:
         self.ints[EPOCH] += 1
         fence()
 
-    def append(self, entries: list[Entry]) -> bool:
+    def append(self, entries: list[Entry], in_runs: bool = False) -> bool:
         """For the agent: stage entries, unless there is no room for them."""
-        records = map(codec.encode, runs_of(entries, self._last_hash))
+        records = map(codec.encode, runs_of(entries, self._last_hash) if in_runs else _lists(entries))
         data = b"".join([_RECORD.pack(len(record), crc32(record)) + record for record in records])
         end = self.ints[END]
         try:
@@ -74,8 +75,8 @@ class Mailbox:
         self.ints[STAGED], self._last_hash = entries[-1].index, entries[-1].hash
         return True
 
-    def read(self, bytes_max: int) -> list[Run]:
-        """For a rank: the runs that follow those it last read."""
+    def read(self, bytes_max: int) -> list[Run | Entry]:
+        """For a rank: the records that follow those it last read."""
         if self._epoch != self.ints[EPOCH]:
             self._epoch, self._cursor = self.ints[EPOCH], 0
         size = min(self.ints[END] - self._cursor, bytes_max)
@@ -87,7 +88,7 @@ class Mailbox:
         fence()
         if self._epoch != self.ints[EPOCH]:
             return []
-        runs: list[Run] = []
+        records: list[Run | Entry] = []
         at = 0
         while at + _RECORD.size <= len(data):
             length, checksum = _RECORD.unpack_from(data, at)
@@ -95,9 +96,16 @@ class Mailbox:
                 break
             at += _RECORD.size + length
             if crc32(record := data[at - length : at]) == checksum and record:
-                runs.append(_decode_run(record))
-        self._cursor = self._cursor + at if runs else 0
-        return runs
+                decoded = _decode_record(record)
+                records += decoded if isinstance(decoded, list) else [decoded]
+        self._cursor = self._cursor + at if records else 0
+        return records
 
     def rewind(self) -> None:
         self._cursor = 0
+
+
+def _lists(entries: list[Entry]) -> list[list[Entry]]:
+    """No longer than runs, so that any of them fits in one read."""
+    ends = accumulate([len(entry.body) for entry in entries])
+    return [list(some) for _, some in groupby(entries, lambda _: next(ends) // RUN_BYTES)]

@@ -5,7 +5,7 @@ from __future__ import annotations
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterable
-from itertools import islice
+from itertools import groupby, islice
 from operator import attrgetter
 from typing import Any
 
@@ -38,12 +38,14 @@ class Ledger:
     def full(self) -> bool:
         return self.have - self.applied >= BACKLOG_MAX or self._bytes >= HELD_BYTES_MAX
 
-    def take(self, entries: list[Entry] | list[Run]) -> bool:
+    def take(self, records: Iterable[Run | Entry]) -> bool:
         """Hold the entries that continue the chain. False if one doesn't, or its blob isn't here."""
-        given: Any = entries
-        whole = self._extend(runs_of(given, self._have_hash) if given and type(given[0]) is Entry else given)
+        whole = all(self._extend(self._runs(kind, group)) for kind, group in groupby(records, type))
         self.have_short = short_hash(self._have_hash)
         return whole
+
+    def _runs(self, kind: type, records: Iterable[Any]) -> Iterable[Run]:
+        return records if kind is Run else runs_of([it for it in records if it.index > self.have], self._have_hash)
 
     def _extend(self, runs: Iterable[Run]) -> bool:
         for run in runs:

@@ -1,7 +1,7 @@
 """Entries as ranks hold them: in runs, with all worked out that doesn't depend on the step at which they will apply.
 
-An agent makes the runs once for its node, so that a rank takes in, applies and records many writes to boxes with no
-hash, decoding or call for each. A rank makes its own of the entries that come by relay or from the log.
+A rank applies and records a run of writes to boxes with no call for each. An agent with a core to spare makes the runs
+for its node, and then its ranks hash and decode none of those writes either. Otherwise each rank makes its own.
 """
 
 from __future__ import annotations
@@ -18,12 +18,12 @@ from livesteer.wire import codec
 
 HASH_BYTES = 16
 WRITE = struct.Struct("8d")  # a box's low corner and high corner in 3-D, the value, and whether it is added
-_BODIES_BYTES = ENTRY_BYTES_MAX // 4  # a run ends with the entry that passes this
+RUN_BYTES = ENTRY_BYTES_MAX // 4  # of bodies. A run ends with the entry that passes this
 
 Kind = tuple[str, str, tuple[str, ...]]  # the target's key, the field and the effects
 
 
-class Run(Struct, frozen=True, array_like=True, gc=False):
+class Run(Struct, frozen=True, gc=False):
     """Stock writes of one kind to boxes, or else one entry with no kind. It is never stored, and never leaves its node.
 
     Each hash after the first has been checked against the one before it. So has the first, if `follows` isn't empty.
@@ -87,7 +87,7 @@ def runs_of(entries: Iterable[Entry], previous: bytes) -> list[Run]:
     for entry in entries:
         kind, write = _as_write(entry.body)
         follows = previous if chain(previous, entry.body) == entry.hash else b""
-        if not (kind and kind == open_kind and follows and entry.index == index + 1 and size < _BODIES_BYTES):
+        if not (kind and kind == open_kind and follows and entry.index == index + 1 and size < RUN_BYTES):
             drafts.append((follows, kind, [], []))
             open_kind, size, (_, _, members, writes) = kind, 0, drafts[-1]
         members.append(entry)
