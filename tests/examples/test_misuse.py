@@ -196,6 +196,53 @@ def test_an_array_that_does_not_fit_is_refused_when_it_is_published(cluster, arr
         keep_stepping(steering, lambda: None)
 
 
+def test_numpy_values_may_be_declared():
+    steering = livesteer.attach()
+    mesh = steering.mesh("grid", **MESH | {"nested": np.True_, "fields": {"u": Field(low=np.zeros(3).min())}})
+    knobs = steering.parameters("knobs", gain=Param(1.0, high=np.float32(5)), weights=Param(np.ones(3)))
+
+    @mesh.command
+    def smooth(target, kernel: np.ndarray = np.ones(3)): ...  # noqa: B008
+
+    keep_stepping(steering, lambda: None, steps=3)
+    assert knobs["weights"].sum() == 3 and mesh.spec.commands["smooth"].params["kernel"].default == [1, 1, 1]
+
+
+@pytest.mark.parametrize(
+    ("mistake", "cause"),
+    [
+        (lambda steering: steering.mesh("grid", **MESH | {"fields": {"u": Field(effects="dt")}}), "effects"),
+        (lambda steering: steering.mesh("grid", **MESH | {"fields": {"u": Field(None)}}), "unit"),
+        (lambda steering: steering.mesh("grid", **MESH).command(flush, effects="dt"), "effects"),
+        (lambda steering: steering.parameters("knobs", effects="dt", gain=Param(1.0)), "effects"),
+    ],
+)
+def test_an_option_of_the_wrong_type_is_refused_at_once(mistake, cause):
+    with pytest.raises(UsageError, match=f"wrong type.*{cause}"):
+        mistake(livesteer.attach())
+
+
+def test_a_region_is_a_region_before_it_is_set_and_after_and_in_a_resumed_run(tmp_path):
+    def declare(steering):
+        return steering.parameters("zone", where=Param((0, 0, 1, 1), type="region"), at=Param((1, 2), type="point"))
+
+    with LocalCluster(tmp_path, nodes=1, saltmarsh=None) as cluster, ThreadPoolExecutor(1) as pool:
+
+        def steer():
+            with livesteer.connect(cluster.connection, timeout=60) as run:
+                run["zone"].set(where=(0, 0, 2, 3), at=(4, 5)).wait()
+                return run["zone"].values().value
+
+        steering = livesteer.attach(folder=cluster.folder, node="node0")
+        zone, seen = declare(steering), pool.submit(steer)
+        assert (zone["where"].bounds, zone["at"].y) == ((0, 0, 1, 1), 2)
+        wait_until(lambda: keep_stepping(steering, lambda: None, steps=0) or seen.done())
+        assert seen.result() == {"where": [0, 0, 2, 3], "at": [4, 5]}
+        steering.close()
+    for values in (zone, declare(livesteer.attach(resume=steering.checkpoint()))):
+        assert (values["where"].bounds, values["at"].y) == ((0, 0, 2, 3), 5)
+
+
 def test_the_references_examples_run_steered(tmp_path):
     use = 'assert dredge(water, Region.parse((0, 0, 100, 400))) == 1 and water["bed"].sum() == -16'
     (tmp_path / "model.py").write_text(f"{blocks('instrumenting.md', 'python')}\n{use}")

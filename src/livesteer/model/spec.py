@@ -4,7 +4,9 @@ from __future__ import annotations
 
 from typing import Any, Literal
 
-from msgspec import Struct
+from msgspec import Struct, ValidationError, convert, to_builtins
+
+from livesteer.model.errors import UsageError
 
 Kind = Literal["mesh", "points", "parameters"]
 ParamType = Literal["float", "int", "bool", "str", "region", "point", "array", "shape", "field"]
@@ -85,3 +87,11 @@ class ObjectSpec(Struct, frozen=True):
     @property
     def dim(self) -> int:
         return len(self.domain) // 2
+
+
+def as_decoded(spec: ObjectSpec) -> ObjectSpec:
+    """The declaration as other processes will read it, with no NumPy values. Raises UsageError if they couldn't."""
+    try:
+        return convert(to_builtins(spec, enc_hook=lambda value: value.tolist()), ObjectSpec, strict=False)
+    except (AttributeError, TypeError, ValidationError) as error:
+        raise UsageError(f"the declaration of {spec.name!r} has a value of the wrong type: {error}") from error

@@ -13,7 +13,7 @@ from livesteer.commands import stock_commands
 from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, ParametersPart, PointsPart, Rows
-from livesteer.model.spec import CommandSpec, ObjectSpec
+from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
 from livesteer.rank.declare import check_importable, check_layout
 from livesteer.views import describe, stock_views
 
@@ -33,7 +33,8 @@ class Steerable:
 
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         stock = stock_commands(spec)
-        self.spec = replace(spec, views=stock_views(spec.kind), commands={name: it[0] for name, it in stock.items()})
+        commands = {name: it[0] for name, it in stock.items()}
+        self.spec = as_decoded(replace(spec, views=stock_views(spec.kind), commands=commands))
         self.key = spec.key
         self.handlers = {name: Handler(it[1]) for name, it in stock.items()}
         self.compared = False  # with the other ranks' declarations, since it last changed
@@ -55,7 +56,7 @@ class Steerable:
 
         def declare(handler: Callable[..., int | None]) -> Callable[..., int | None]:
             doc = inspect.getdoc(handler) or ""
-            command = CommandSpec(params.declare(handler), tuple(effects), checked=check is not None, doc=doc)
+            command = CommandSpec(params.declare(handler), effects, checked=check is not None, doc=doc)  # type: ignore[arg-type]
             self.handlers[name or handler.__name__] = Handler(self._counted(handler), check)
             self._redeclare(commands={**self.spec.commands, name or handler.__name__: command})
             return handler
@@ -74,7 +75,7 @@ class Steerable:
         return handler
 
     def _redeclare(self, **changes: Any) -> None:
-        self.spec, self.compared = replace(self.spec, **changes), False
+        self.spec, self.compared = as_decoded(replace(self.spec, **changes)), False
         self._publisher.redeclare()
 
 
@@ -281,7 +282,8 @@ class Parameters(Steerable):
 
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         super().__init__(spec, rank, publisher)
-        self.values = {name: param.default for name, param in spec.params.items()}
+        defaults = {name: param.default for name, param in self.spec.params.items()}
+        self.values = params.bind(spec, spec.params, defaults)
 
     def __getitem__(self, name: str) -> Any:
         return self.values[name]

@@ -143,8 +143,9 @@ class Steering:
     def parameters(self, name: str, /, effects: Sequence[str] = (), **declared: Param) -> Parameters:
         """Declare values that clients may set. After a resume they start from the checkpoint's."""
         typed = {key: params.typed(param) for key, param in declared.items()}
-        made = self._declare(Parameters, ObjectSpec(name, "parameters", params=typed, effects=tuple(effects)))
-        made.values.update(self._progress.values.get(made.key, {}))
+        spec = ObjectSpec(name, "parameters", params=typed, effects=effects)  # type: ignore[arg-type]
+        made = self._declare(Parameters, spec)
+        made.values.update(params.bind(made.spec, typed, self._progress.values.get(made.key, {})))
         return made
 
     def delete(self, name: str) -> None:

@@ -8,6 +8,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from livesteer.model.region import Region
+
 _ARRAY = 1
 _DTYPES = [np.dtype(code) for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")]
 _CODES = {dtype: code for code, dtype in enumerate(_DTYPES)}
@@ -27,6 +29,8 @@ def _encode_other(value: Any) -> Any:
         return msgspec.msgpack.Ext(_ARRAY, head + np.ascontiguousarray(value, dtype).data)
     if isinstance(value, np.generic):
         return value.item()
+    if isinstance(value, Region):
+        return value.to_wire()
     raise TypeError(f"cannot send a {type(value).__name__}")
 
 
