@@ -196,6 +196,12 @@ def test_an_array_that_does_not_fit_is_refused_when_it_is_published(cluster, arr
         keep_stepping(steering, lambda: None)
 
 
+def test_positions_given_as_columns_are_refused_and_not_scrambled():
+    points = livesteer.attach().points("dust", domain=(0, 0, 1, 1), fields={})
+    with pytest.raises(UsageError, match=r"\(2, 3\), not \(3, 2\)"):
+        points.set_rows([1, 2, 3], ([0.1, 0.2, 0.3], [0.7, 0.8, 0.9]))
+
+
 def test_numpy_values_may_be_declared():
     steering = livesteer.attach()
     mesh = steering.mesh("grid", **MESH | {"nested": np.True_, "fields": {"u": Field(low=np.zeros(3).min())}})

@@ -23,6 +23,14 @@ if TYPE_CHECKING:
 _SAMPLES = 64
 
 
+def _in_rows(given: Any, dtype: type, count: int, dim: int) -> np.ndarray:
+    """A copy as (count, dim). Raises ValueError for (dim, count), which reshaping would scramble."""
+    array: np.ndarray = np.array(given, dtype, order="C")
+    if count and array.ndim > 1 and array.shape[-1] != dim:
+        raise ValueError(f"the shape is {array.shape}, not {(count, dim)}")
+    return array.reshape(count, dim)
+
+
 class Handler(NamedTuple):
     apply: Callable[..., int | None]
     check: Callable[..., Any] | None = None
@@ -182,7 +190,7 @@ class Mesh(Fielded):
         level = np.array(level, np.int64).reshape(-1)
         count, dim = len(level), self.spec.dim
         try:
-            lo, hi = (np.array(corner, np.int64, order="C").reshape(count, dim) for corner in (lo, hi))
+            lo, hi = (_in_rows(corner, np.int64, count, dim) for corner in (lo, hi))
             row = np.arange(count) if row is None else np.array(row, np.int64).reshape(count)
         except ValueError as error:
             raise UsageError(f"{self.spec.name} needs a level, a row and two {dim}-D corners a patch") from error
@@ -250,10 +258,12 @@ class Points(Fielded):
         """Say which points this rank holds now. `ghost` marks copies of points that other ranks own."""
         ids = np.array(ids, np.int64).reshape(-1)
         try:
-            positions = np.array(positions, np.float64, order="C").reshape(len(ids), self.spec.dim)
+            positions = _in_rows(positions, np.float64, len(ids), self.spec.dim)
             ghost = np.zeros(len(ids), bool) if ghost is None else np.array(ghost, bool).reshape(len(ids))
         except ValueError as error:
-            raise UsageError(f"{self.spec.name} needs an id, a position and a ghost flag for each point") from error
+            raise UsageError(
+                f"{self.spec.name} needs an id, a position and a ghost flag for each point: {error}"
+            ) from error
         self.rows = Rows(ids, positions, ghost)
         self.unchanged.clear()
 
