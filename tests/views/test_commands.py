@@ -140,6 +140,7 @@ def test_an_upload_is_checked_and_can_do_no_harm_unchecked():
         ("set", {"field": "speed", "value": 1}, "cannot be written"),
         ("set", {"field": "kind", "value": 1.5}, "whole numbers"),
         ("set", {"field": "kind", "value": 40000}, "at most 32767"),
+        ("set", {"field": "kind", "value": 2**53 + 1}, "would be rounded"),
         ("set", {"field": "v", "value": 1e39}, "at most"),
         ("add", {"field": "level", "value": -201}, "at least -200"),
         ("scatter", {"field": "level", "values": [1, 2]}, "2-D array"),
@@ -174,6 +175,11 @@ def test_commands_on_points():
             )
     with pytest.raises(BadRequest, match="repeat"):
         apply(cloud.spec, parts, "scatter", field="level", values=[1, 2], ids=[5, 5])
+
+
+def test_an_upload_may_be_the_only_parameter_that_is_set():
+    spec = declared(ObjectSpec("rain", "parameters", params={"rates": Param(type="array")}))
+    assert commands.prepare(spec, "set", {}, Blob(param="rates", digest="0" * 64, dtype="float64", shape=(1,)))[0] == {}
 
 
 def test_setting_one_parameter_keeps_the_others():

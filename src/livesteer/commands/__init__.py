@@ -67,7 +67,7 @@ def prepare(
         _check_blob_header(name, declared, args, blob)
         declared = {key: param for key, param in declared.items() if key != blob.param}
     if command.stock and spec.kind == "parameters":
-        return _new_values(spec, declared, args), command.effects
+        return {} if blob is not None and not args else _new_values(spec, declared, args), command.effects
     checked = params.check(spec, declared, args)
     if not command.stock:
         return checked, command.effects
@@ -79,6 +79,8 @@ def prepare(
         checked["ids"] = params.check_ids(checked["ids"])
     if name == "scatter":
         _check_scatter(spec, checked, checked["values"].shape if blob is None else blob.shape)
+    elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
+        raise BadRequest(f"value would be rounded, since it is beyond 2^53; scatter writes {field.dtype} exactly")
     if blob is None:
         _check_values(name, checked["field"], field, np.asarray(checked["values" if name == "scatter" else "value"]))
     return checked, tuple(dict.fromkeys((*command.effects, *field.effects)))
