@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import livesteer
 from livesteer.launch import LocalCluster
@@ -33,3 +34,34 @@ def test_a_layout_past_the_nodes_quotas_is_the_start_of_the_whole_one(tmp_path):
         cut, whole = run["water"].layout(limit=60), run["water"].layout()
         assert cut.total == whole.total == len(whole.value["level"]) > 1000
         np.testing.assert_equal(cut.value, {name: column[:60] for name, column in whole.value.items()})
+
+
+FORGETFUL = """
+import itertools, time, livesteer
+
+steering = livesteer.attach()
+steering.parameters("knobs", gain=livesteer.Param(1.0)).view("bare", "forgetful:Bare")
+for step in itertools.count():
+    steering.apply(step)
+    steering.publish(step, step)
+    time.sleep(0.01)
+"""
+BARE = """
+import livesteer
+
+class Bare(livesteer.View):
+    def evaluate(self, pieces, args): return 1
+    def merge(self, partials, args): return sum(partials)
+    def finish(self, spec, partials, args, whole): return sum(partials)
+"""
+
+
+def test_a_view_that_finishes_without_a_dict_is_told_so(tmp_path, monkeypatch):
+    (tmp_path / "forgetful.py").write_text(BARE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with (
+        LocalCluster(tmp_path / "run", nodes=1, ranks=1, command=[sys.executable, "-c", FORGETFUL]) as cluster,
+        livesteer.connect(cluster.connection, timeout=60) as run,
+        pytest.raises(livesteer.BadRequest, match="finish must return a dict"),
+    ):
+        run["knobs"].bare()

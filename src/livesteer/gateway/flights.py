@@ -306,4 +306,7 @@ class Flights:
 
 
 def _result(flight: Flight, partials: list[Raw], whole: bool) -> dict[str, Any] | Again:
-    return load_view(flight.path).finish(flight.spec, list(map(codec.decode, partials)), flight.plan.args, whole)
+    result = load_view(flight.path).finish(flight.spec, list(map(codec.decode, partials)), flight.plan.args, whole)
+    if not isinstance(result, dict | Again):
+        raise BadRequest(f"the view's finish must return a dict with 'value', not {type(result).__name__}")
+    return result
