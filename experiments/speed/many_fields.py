@@ -1,4 +1,4 @@
-"""How often a code with 25 copied fields keeps a step while one is watched, and how long the first read of another waits.
+"""How often a code with 25 copied fields keeps a step while one is watched, and how long another's first read waits.
 
 python -m experiments.speed.many_fields, with and without the variant `lavish`
 """
