@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from click.testing import CliRunner
 
+import livesteer
 from livesteer.cli import main
 from livesteer.launch import LocalCluster
 from livesteer.wire import api
@@ -135,9 +136,14 @@ for step in itertools.count():
 
 
 @pytest.fixture(scope="module")
-def solver(tmp_path_factory):
+def folder(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("run"), nodes=1, ranks=1, command=[sys.executable, "-c", SOLVER]) as it:
+        yield it.folder
+
+
+@pytest.fixture
+def solver(folder):
     """Sends a command from the shell to a real run, and returns the arguments that were logged."""
-    folder = tmp_path_factory.mktemp("run")
 
     def send(line):
         where = ["--dir", str(folder), "--timeout", "60"]
@@ -147,8 +153,7 @@ def solver(tmp_path_factory):
             "args"
         ]
 
-    with LocalCluster(folder, nodes=1, ranks=1, command=[sys.executable, "-c", SOLVER]):
-        yield send
+    return send
 
 
 @pytest.mark.parametrize(
@@ -168,3 +173,11 @@ def test_an_argument_named_like_an_option_of_the_client_reaches_the_simulation(s
     assert solver("set timeout=7 sweeps=4") == {"timeout": 7, "sweeps": 4}
     assert solver("set timeout 9") == {"timeout": 9}
     assert solver("set every=6") == {"every": 6}
+
+
+def test_python_refuses_a_timeout_that_may_be_meant_for_the_simulation(folder):
+    with livesteer.connect(folder, timeout=60) as run:
+        with pytest.raises(livesteer.BadRequest, match="argument named timeout"):
+            run["solver"].set(timeout=9, sweeps=2)
+        run["solver"].set("timeout", 11, timeout=60).wait()
+        assert run.history()[-1].command.args == {"timeout": 11}

@@ -43,7 +43,7 @@ class Object(Declared):
         self, view: str, /, *args: Any, timeout: float | None = None, allow_partial: bool = False, **named: Any
     ) -> Reply:
         """Ask for a view at the newest finished step."""
-        given = self._view_args(view, args, named)
+        given = self._view_args(view, args, named, timeout)
         request = api.Query(0, self.spec.name, view, given)
         answer = await self.session.request(request, seconds(timeout, self.run.timeout))
         return _whole(Reply(answer, self.spec, view, given), allow_partial)
@@ -53,7 +53,7 @@ class Object(Declared):
         session, spec = self.session, self.spec
         if (spec.kind, name, len(args)) == ("parameters", "set", 2) and str(args[0]) in spec.params:
             named, args = {args[0]: args[1], **named}, ()  # set("inflow", 300), as on a mesh
-        given = arguments.named(f"{spec.name}.{name}", self.command_params(name), args, named)
+        given = arguments.named(f"{spec.name}.{name}", self.command_params(name), args, named, timeout)
         param = _bulky(given)
         array = _snapshot(param, given.pop(param)) if param else np.empty(0)
         data = arguments.encoded(given)  # Decoded below, so that a resend is the same whatever the caller changes.
@@ -75,7 +75,7 @@ class Object(Declared):
         **named: Any,
     ) -> Subscription:
         """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
-        given = self._view_args(view, args, named)
+        given = self._view_args(view, args, named, timeout)
 
         def ask(step_min: int, timeout_s: float) -> Awaitable[api.Reply]:
             return self.session.request(api.Query(0, self.spec.name, view, given, step_min=step_min), timeout_s)
@@ -93,8 +93,8 @@ class Object(Declared):
         """A whole field from one step, in chunks of whole patches."""
         return _bulk().stream(self, field, **_with_region(options))
 
-    def _view_args(self, view: str, args: tuple[Any, ...], named: dict[str, Any]) -> dict[str, Any]:
-        given = arguments.named(f"{self.spec.name}.{view}", self.view_params(view), args, named)
+    def _view_args(self, view: str, args: tuple[Any, ...], named: dict[str, Any], timeout: Any) -> dict[str, Any]:
+        given = arguments.named(f"{self.spec.name}.{view}", self.view_params(view), args, named, timeout)
         arguments.encoded(given)
         if self.spec.views[view].path == STOCK_WINDOW:
             given.setdefault("packed", True)  # Each distinct cell is sent once, and the picture is made here.

@@ -20,14 +20,24 @@ REGION_SUFFIXES = (".json", ".geojson")
 _PLAIN = (str, float, int, tuple, bool, type(None))
 
 
-def named(what: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any]) -> dict[str, Any]:
-    """All arguments by name, as plain values and arrays. Positional ones follow the order of the declaration."""
+def named(
+    what: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any], timeout: Any = None
+) -> dict[str, Any]:
+    """All arguments by name, as plain values and arrays. Positional ones follow the order of the declaration.
+
+    `timeout` is the client's own option, which a caller may have meant for the simulation.
+    """
     if len(positional) > len(params):
         raise BadRequest(f"{what} takes at most {len(params)} arguments ({', '.join(params)}), not {len(positional)}")
     args = dict(zip(params, positional, strict=False))
     if twice := args.keys() & given.keys():
         raise BadRequest(f"{what} was given {twice.pop()} twice")
     args.update(given)
+    if timeout is not None and "timeout" in params and "timeout" not in args:
+        raise BadRequest(
+            f"{what} has an argument named timeout, and timeout= is the client's own; give the argument by position, "
+            "or as set('timeout', value) on parameters, and the client's as run.timeout"
+        )
     for name, value in args.items():
         kind = params[name].type if name in params else None
         if kind == "region":
