@@ -26,6 +26,7 @@ class Run:
     frame_s: float = 2e-4
     guess: float = 1.0
     refusing: bool = False
+    file_odds: float = 0.002
     seed: int = 0
 
     def __post_init__(self) -> None:
@@ -46,7 +47,8 @@ class Run:
         self._step += 1
         self._mood += (1 - self._mood) / 50 + random.gauss(0, 0.01)
         regrids = self._step % 4 == 0
-        bare_s = STEP_S * self._mood * (1 + 0.5 * regrids + random.expovariate(20)) + 2 * (random.random() < 0.002)
+        bare_s = STEP_S * self._mood * (1 + 0.5 * regrids + random.expovariate(20))
+        bare_s += 2 * (random.random() < self.file_odds)
         if len(self._unsettled) == 2:
             budget.settle(self._unsettled.pop(0), 0.0)
         budget.age_s = STEP_S
@@ -111,6 +113,31 @@ def test_a_flood_that_a_link_holds_back_before_the_budget_does_is_priced_too(see
     run = Run(queries=0.015, query_price=6, refusing=True, seed=seed)
     run.steps(400)
     assert run.steps(2000)["added"] < BUDGET
+
+
+def test_noise_and_checkpoints_never_take_a_price_far_below_a_right_guess():
+    for seed in range(30):
+        run = Run(queries=0.2, query_price=0.5, guess=0.5, file_odds=0.03, seed=seed)
+        for _ in range(300):
+            run.steps(1)
+            assert run.budget.queries.price.value > 0.25, seed
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_low_price_that_has_stopped_being_true_is_found_out_though_nothing_is_being_rationed(seed):
+    run = Run(queries=0.1, query_price=0.1, seed=seed)
+    run.steps(1500)
+    assert run.steps(500)["queries_s"] > 0.98 * 0.1 * STEP_S * 500
+    run.query_price = 1.0
+    run.steps(1000)
+    assert run.steps(500)["added"] < BUDGET
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_two_first_guesses_that_are_too_low_are_corrected_together(seed):
+    run = Run(queries=1, query_price=3, bulk=1, bulk_price=3, seed=seed)
+    run.steps(300)
+    assert run.steps(500)["added"] < 1.25 * AIM
 
 
 def test_every_kind_of_work_gets_a_share_when_all_want_everything():

@@ -31,7 +31,7 @@ _SMOOTHING_S = 3.0
 _AMPLE_CREDIT = 0.6  # of an account's limit
 _SHORT_CREDIT, _RATIONED = 0.2, 0.6  # an account is rationed if it has lately been below the first for the second
 _DEAR_FRAMES, _THRIFTY_FROM = 0.1, 0.1  # of the budget, and of the recent past
-_SURE, _ODDS_WHEN_SURE = 0.08, 1 / 8
+_SURE, _ODDS_WHEN_SURE, _ODDS_TO_WATCH = 0.04, 1 / 8, 1 / 64
 _REST_S_MAX = 1.5  # with longer steps, queries are never held for an audit
 
 
@@ -135,11 +135,13 @@ class Budget:
         self.commands.unsettled.append(0)
         self.frames.unsettled.append(0)
         queries, bulk = self.queries, self.bulk
-        wanted = queries.short > _RATIONED or queries.risk > self.budget - self.overhead
+        price, room = queries.price, self.budget - self.overhead
+        wanted = queries.short > _RATIONED or queries.risk > room
+        trusted = queries.spending * (price.guess / price.value - 1) > room  # only a low price keeps it in the budget
         self.length_s = PERIOD_S + _STRETCH_S * max(self.frames.lack, min(queries.lack, 1.0))
         # Work that credit holds back makes up for a rest. Work that a CPU or a link holds back can't, so it rests less.
-        odds = self._odds(queries) if wanted and self.period_s < _REST_S_MAX else 0.0
-        queries.price.draw(odds, 2 if queries.lack else 4)
+        odds = self._odds(queries) if wanted else _ODDS_TO_WATCH * trusted
+        price.draw(odds * (self.period_s < _REST_S_MAX), 2 if queries.lack else 4)
         bulk.price.draw(self._odds(bulk) if self._bulk_moves else 0.0, 2 if bulk.short > _RATIONED else 4)
 
     def settle(self, period: Period, batches_s: float) -> None:
