@@ -110,6 +110,20 @@ async def test_a_numbered_command_can_be_repeated_and_is_its_users_own(served, w
     assert [record["command"]["user"] for record in body["records"]] == ["ada", "bo"]
 
 
+async def test_a_command_is_the_same_in_any_order_of_its_keys(served, web):
+    ring = [[[0, 0], [1, 0], [1, 1], [0, 0]]]
+    args = ONE | {"region": {"type": "Polygon", "coordinates": ring}}
+    turned = {"region": {"coordinates": ring, "type": "Polygon"}} | dict(reversed(ONE.items()))
+    first = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args)
+    assert first[0] == 200 and await ask(web, "POST", f"{ADD}?client=me&seq=1", json=turned) == first
+    async with web.ws_connect("/api/ws") as socket:
+        await socket.send_json({"type": "Login", "id": 0, "token": served.token})
+        await socket.receive_json()
+        again = {"client": "me", "born": 0, "seq": 1, "object": "water", "command": "add", "args": turned}
+        await socket.send_json({"type": "Submit", "id": 1, **again})
+        assert await socket.receive_json() == {"type": "Ack", "id": 1, "index": 1}
+
+
 async def test_an_unnumbered_command_in_doubt_says_how_to_repeat_it(served, web):
     gateway = served.gateway
     gateway.intercept = lambda request, respond: not gateway.serve(gateway.callers[-1], request, lambda lost: None)

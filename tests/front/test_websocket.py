@@ -103,3 +103,10 @@ async def test_revocation_closes_the_socket(served, socket):
     assert (await receive(socket))["code"] == "unauthorized"
     await until(lambda: not served.front.doors.open)
     assert served.gateway.callers[-1].gone
+
+
+async def test_a_misplaced_argument_is_refused_and_not_left_out(served, socket):
+    command = {"client": "me", "born": 0, "seq": 1, "object": "water", "command": "add"}
+    answer = await ask(socket, "Submit", 3, **command, args={"field": "level", "value": 1}, region=[0, 0, 1, 1])
+    assert (answer["id"], answer.get("code"), served.gateway.log.head) == (3, "bad_request", 0)
+    assert "no field 'region'" in answer["message"] and "args" in answer["message"]

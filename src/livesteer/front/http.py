@@ -215,7 +215,7 @@ async def _command(request: web.Request) -> web.Response:
     born = options.born or (0 if options.client else front.gateway.log.position)
     client, seq = options.client or secrets.token_hex(12), options.seq or 1
     again: dict[str, Any] = {"client": client, "seq": seq, "born": born}
-    submit = api.Submit(0, client, born, seq, match["object"], match["name"], args, options.incarnation)
+    submit = api.Submit(0, client, born, seq, match["object"], match["name"], text.in_order(args), options.incarnation)
     submit.void = options.void
     ack = await _ask(request, submit, options)
     if isinstance(ack, api.Failure):

@@ -90,7 +90,10 @@ class Browser(Conversation):
         try:
             request = _DECODER.decode(data)
             if self.caller is not None:
+                _check_fields(request, data)
                 arguments.encoded(getattr(request, "args", {}))
+                if isinstance(request, api.Submit):
+                    request.args = text.in_order(request.args)
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             self.send(api.Failure.of(_id_of(data), BadRequest(f"the message is not a valid request: {error}")))
             return self.hang_up() if self.caller is None else None
@@ -172,6 +175,14 @@ class Browser(Conversation):
                 pause_s = RETRY_S
             await asyncio.sleep(pause_s)
             await self._drained.wait()  # A slow reader gets fewer updates, never older ones.
+
+
+def _check_fields(request: api.Message, data: str | bytes) -> None:
+    """A `region` beside `args` would otherwise be dropped, and the command would go to the whole domain."""
+    known = ("type", *request.__struct_fields__)
+    for name in msgspec.json.decode(data, type=dict[str, msgspec.Raw]):
+        if name not in known:
+            raise ValueError(f"{type(request).__name__} has no field {name!r}; it has {', '.join(known)}")
 
 
 def _id_of(data: str | bytes) -> int:
