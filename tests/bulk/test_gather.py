@@ -86,6 +86,45 @@ def test_only_an_earlier_gather_is_overwritten_and_only_on_request(run, tmp_path
     assert (tmp_path / "thesis/draft").exists()
 
 
+@pytest.mark.parametrize("suffix", [".zarr", ".vtkhdf"])
+def test_a_gather_is_written_through_a_link(run, tmp_path, suffix):
+    water, link, far = run["water"], tmp_path / f"link{suffix}", tmp_path / f"far{suffix}"
+    water.gather("age", out=far)
+    link.symlink_to(far.name)
+    before = far.stat().st_ino
+    water.gather("level", out=link, overwrite=True)
+    assert link.is_symlink() and far.stat().st_ino != before
+
+
+@pytest.mark.parametrize("name", ["out.zarr", "out.vtkhdf"])
+def test_a_file_that_appears_during_a_gather_is_kept(run, tmp_path, name):
+    out = tmp_path / name
+    with pytest.raises(livesteer.BadRequest, match="already exists"):
+        run["water"].gather("age", out=out, progress=lambda *_: out.write_text("another's"))
+    assert list(tmp_path.iterdir()) == [out] and out.read_text() == "another's"
+
+
+TERMINATED = """
+import os, signal
+from livesteer.bulk.zarr_store import ZarrSink
+from livesteer.cli import main
+
+def write(*_):
+    ZarrSink.write = lambda *_: None
+    os.kill(os.getpid(), signal.SIGTERM)
+
+ZarrSink.write = write
+ZarrSink.finish = lambda _: None
+main()
+"""
+
+
+def test_a_terminated_gather_leaves_nothing(cluster, tmp_path):
+    argv = [sys.executable, "-c", TERMINATED, "gather", "water", "age", "--streams", "1", "--dir", cluster.folder]
+    done = subprocess.run([*argv, "--timeout", str(TIMEOUT_S)], cwd=tmp_path, capture_output=True, text=True)
+    assert "Aborted" in done.stderr and list(tmp_path.iterdir()) == []
+
+
 def test_a_region_outside_the_domain_is_empty(run, tmp_path):
     assert list(run["water"].stream("age", region=(-9, -9, -1, -1))) == []
     assert len(run["water"].gather("age", region=(-9, -9, -1, -1), out=tmp_path / "none.zarr")) == 0

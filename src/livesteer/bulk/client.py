@@ -15,7 +15,7 @@ import numpy as np
 
 from livesteer.bulk import blobs, wire
 from livesteer.bulk.feed import Feed, in_thread
-from livesteer.bulk.gathered import Gathered, MemorySink
+from livesteer.bulk.gathered import Gathered, MemorySink, check_free
 from livesteer.bulk.remote import Remote
 from livesteer.bulk.throttle import STREAMS_MAX, Throttle
 from livesteer.bulk.transfer import Chunk, Transfer, incomplete, lease_s, release
@@ -37,19 +37,20 @@ async def gather(
     order, path = _Order(obj, field, **options), None if out is None else Path(out).expanduser()
     if path is None:
         return await order.start(partial(_collect, order, MemorySink))
+    from livesteer.bulk.export import write_vtkhdf
     from livesteer.bulk.zarr_store import ZarrSink, check_target
 
     if order.allow_partial:
         raise BadRequest("a file never holds part of a gather; leave out allow_partial, or out")
     if not path.parent.is_dir():
         raise BadRequest(f"there is no folder {path.parent}")
-    if path.suffix not in VTKHDF_SUFFIXES:
+    is_store, path = path.suffix.lower() not in VTKHDF_SUFFIXES, Path(os.path.realpath(path))  # a link stays a link
+    if is_store:
         check_target(path, overwrite)
         return await order.start(partial(_collect, order, partial(ZarrSink, path=path, overwrite=overwrite)))
-    if path.exists() and not overwrite:
-        raise BadRequest(f"{path} already exists; choose another name, or say overwrite")
+    check_free(path, overwrite)
     gathered = await order.start(partial(_collect, order, MemorySink))
-    await in_thread(partial(gathered.to_vtkhdf, path))
+    await in_thread(partial(write_vtkhdf, gathered, path, overwrite))
     return gathered
 
 

@@ -3,26 +3,27 @@
 from __future__ import annotations
 
 import os
+import secrets
 from importlib import import_module
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from livesteer.bulk.gathered import Gathered
+from livesteer.bulk.gathered import Gathered, check_free
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.grid import grid_of
 
 
-def write_vtkhdf(gathered: Gathered, path: str | os.PathLike[str]) -> None:
+def write_vtkhdf(gathered: Gathered, path: str | os.PathLike[str], overwrite: bool = True) -> None:
     """An OverlappingAMR file, which appears whole or not at all.
 
     VTK's reader takes only solid boxes, so a 2-D mesh is written one cell thick.
     """
-    h5py, path = _library("h5py", "vtk"), Path(path).expanduser()
+    h5py, path = _library("h5py", "vtk"), Path(os.path.realpath(os.path.expanduser(path)))
     cells, grid = _cells(gathered), grid_of(gathered.spec)
     name = gathered.field.replace("/", "_")  # HDF5 would take du/dt for a group, and VTK would show no array
-    draft, flat = path.with_name(f"{path.name}.unfinished-{os.getpid()}"), 3 - grid.dim
+    draft, flat = path.with_name(f"{path.name}.unfinished-{secrets.token_hex(4)}"), 3 - grid.dim
     try:
         with h5py.File(draft, "w") as file:
             root = file.create_group("VTKHDF", track_order=True)
@@ -45,6 +46,7 @@ def write_vtkhdf(gathered: Gathered, path: str | os.PathLike[str]) -> None:
                 facts = group.create_group("FieldData")
                 facts["step"] = np.full(len(chosen), gathered.step)
                 facts["time"] = np.full(len(chosen), gathered.time)
+        check_free(path, overwrite)
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)

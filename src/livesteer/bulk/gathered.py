@@ -131,3 +131,8 @@ class MemorySink(Sink):
     def finish(self) -> Gathered:
         manifest = self.manifest
         return Gathered(describe(manifest), self.table, self._cells.reshape(manifest.shape), manifest.missing)
+
+
+def check_free(path: os.PathLike[str], overwrite: bool) -> None:
+    if os.path.lexists(path) and not overwrite:
+        raise BadRequest(f"{path} already exists; choose another name, or say overwrite")

@@ -20,7 +20,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.bulk import wire
-from livesteer.bulk.gathered import FORMAT, Gathered, Sink, describe
+from livesteer.bulk.gathered import FORMAT, Gathered, Sink, check_free, describe
 from livesteer.bulk.transfer import Chunk
 from livesteer.log.disk import sync_folder as sync  # it syncs a file too
 from livesteer.model.errors import BadRequest, UsageError
@@ -39,9 +39,8 @@ def _zarr() -> Any:
 
 def check_target(path: Path, overwrite: bool) -> None:
     _zarr()
+    check_free(path, overwrite)
     if os.path.lexists(path):
-        if not overwrite:
-            raise BadRequest(f"{path} already exists; choose another name, or say overwrite")
         _open_group(path)  # never remove anything but an earlier gather
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import signal
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -44,8 +45,9 @@ def gather(
     """
     if out and target_path:
         raise click.UsageError("give OUT or --out, not both")
-    out, started = out or target_path or Path(f"{field}.zarr"), time.monotonic()
+    out, started = out or target_path or Path(f"{field}.zarr".replace("/", "_")), time.monotonic()
     where = parse_arguments((f"region={region}",), {"region": Param(type="region")}) if region else {}
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that a job's time limit leaves no half store
     got = run[name].gather(field, out=out, **where, **options)
     seconds = time.monotonic() - started
     if as_json:
