@@ -2,6 +2,8 @@
 
 import json
 import stat
+import subprocess
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
@@ -9,11 +11,13 @@ from click.testing import CliRunner
 from livesteer.cli import main
 from livesteer.front.tokens import Keyring
 from livesteer.launch import Pins
+from livesteer.launch.claims import Claims
 from livesteer.launch.hosts import expand_hosts
 from livesteer.launch.placement import crowd_settings, ranks_of_node
 from livesteer.launch.routes import seen_from
 from livesteer.model.cluster import load_cluster, split_address
 from livesteer.model.errors import Unauthorized, UsageError
+from tests.system.support import LIVESTEER
 
 
 def livesteer(*words):
@@ -111,6 +115,34 @@ def test_a_run_is_replaced_or_moved_only_when_asked(tmp_path):
     assert fresh.run_id != first.run_id and fresh.secret != first.secret
 
 
+@pytest.mark.parametrize(
+    ("name", "words"),
+    [
+        ("cluster.json", ["init", "--force"]),
+        ("connection.json", ["init"]),
+        ("hosts/agent", ["init"]),
+        ("cluster.json", ["demo", "--duration", 0]),
+        ("connection.json", ["demo", "--duration", 0]),
+        ("local.json", ["demo", "--duration", 0]),
+    ],
+)
+def test_a_users_own_file_is_not_replaced(tmp_path, name, words):
+    (path := tmp_path / name).parent.mkdir(exist_ok=True)
+    path.write_text('{"mine": 1}')
+    done = subprocess.run([*LIVESTEER, *map(str, words), "--dir", tmp_path], capture_output=True, text=True)
+    assert done.returncode == 2 and f"{path} would be replaced" in done.stderr
+    assert path.read_text() == '{"mine": 1}' and len(list(tmp_path.iterdir())) == 1
+
+
+def test_init_leaves_a_folder_that_is_in_use(tmp_path, monkeypatch):
+    first = init(tmp_path)
+    monkeypatch.setattr("livesteer.launch.claims.LOCK_WAIT_S", 0)
+    with Claims() as claims:
+        claims.folder(tmp_path)
+        assert "another cluster is running" in livesteer("init", "--dir", tmp_path, "--force").output
+    assert load_cluster(tmp_path) == first
+
+
 def test_an_existing_etcds_credentials_travel_with_the_folder(tmp_path, monkeypatch):
     (tmp_path / "ca").write_text("authority")
     monkeypatch.setenv("LIVESTEER_ETCD_PASSWORD", "word")
@@ -118,6 +150,20 @@ def test_an_existing_etcds_credentials_travel_with_the_folder(tmp_path, monkeypa
     log = init(tmp_path / "run", "--gateway-hosts", "a,b", *words).log
     assert (log.endpoints, log.peers, log.password) == (["https://e1:2379", "https://e2:2379"], [], "word")
     assert log.ca_file == "etcd-ca.pem" and (tmp_path / "run" / log.ca_file).read_text() == "authority"
+
+
+def test_an_export_looks_for_etcds_credentials_in_the_folder(tmp_path, monkeypatch):
+    (tmp_path / "ca").write_text("authority")
+    init(tmp_path / "run", "--etcd", "https://127.0.0.1:1", "--etcd-ca", tmp_path / "ca")
+    read = []
+
+    def refuse(cafile):
+        read.append(Path(cafile).read_text())
+        raise OSError("no certificate")
+
+    monkeypatch.setattr("ssl.create_default_context", refuse)
+    monkeypatch.chdir(tmp_path)
+    assert "no certificate" in livesteer("history", "--export", "copy").output and read == ["authority"]
 
 
 @pytest.mark.parametrize(

@@ -161,3 +161,42 @@ def test_replaying_imports_little():
     heavy = "{'asyncio', 'aiohttp', 'cryptography'}"
     code = f"import sys; from livesteer.log import read_script; sys.exit(bool({heavy} & set(sys.modules)))"
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0
+
+
+async def test_an_export_replaces_only_an_earlier_export(log, tmp_path):
+    await fill(log, 1, [7])
+    other = await open_log(Cluster("other", "", [], [], []), tmp_path)
+    await export(other, tmp_path / "copy")
+    await other.close()
+    (tmp_path / "thesis.tex").write_text("mine")
+    with closing(sqlite3.connect(tmp_path / "results.sqlite")) as database:
+        database.execute("CREATE TABLE run (id TEXT)")
+    for name, cause in (
+        ("thesis.tex", "not an"),
+        ("results.sqlite", "not an"),
+        ("log-other.sqlite", "own log"),
+    ):
+        before = (tmp_path / name).read_bytes()
+        with pytest.raises(UsageError, match=cause):
+            await export(log, tmp_path / name)
+        assert (tmp_path / name).read_bytes() == before
+    (tmp_path / "link").symlink_to("copy")
+    (tmp_path / "empty").touch()
+    for name in ("link", "empty"):
+        await export(log, tmp_path / name)
+    assert read_script(tmp_path / "copy").steps == read_script(tmp_path / "empty").steps == [7]
+
+
+async def test_an_export_finds_the_log_where_the_gateway_put_it(tmp_path):
+    folder, scratch = tmp_path / "folder", tmp_path / "scratch"
+    for path in (folder / "backup", data := scratch / CLUSTER.run_id / "gateway0"):
+        path.mkdir(parents=True)
+    (folder / FILE_NAME).write_bytes(msgspec.json.encode(CLUSTER))
+    log = await open_log(CLUSTER, data)
+    await export(log, log_path(CLUSTER, folder / "backup"))
+    await fill(log, 1, [7])
+    await log.close()
+    await export_run(folder, tmp_path / "by option", scratch)
+    (folder / "runs").symlink_to(scratch)
+    await export_run(folder, tmp_path / "by link")
+    assert read_script(tmp_path / "by option").steps == read_script(tmp_path / "by link").steps == [7]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import stat
 import subprocess
@@ -124,3 +125,20 @@ def test_a_demo_that_cannot_start_says_why(tmp_path, words, cause):
     done = subprocess.run(argv, cwd=tmp_path, env=env, capture_output=True, text=True, timeout=300)
     assert done.returncode != 0 and cause in done.stderr and "Traceback" not in done.stderr
     assert not (tmp_path / "run" / "connection.json").exists()
+
+
+def test_a_run_can_be_resumed_after_mistakes_and_later_runs(tmp_path):
+    def command(*words, status=0):
+        done = subprocess.run([*LIVESTEER, *words], cwd=tmp_path, capture_output=True, text=True, timeout=300)
+        assert done.returncode == status, done.stderr
+        return load_cluster(tmp_path / "run").run_id
+
+    brief = ["demo", "--ranks", "1", "--nodes", "1", "--duration", "0"]
+    (tmp_path / "run" / "hosts").mkdir(parents=True)  # the user's own
+    first = command(*brief, "--", *CHURN)
+    command(*brief, "--resume", "--", "--misspelt", status=1)
+    command(*brief, "--", "--misspelt", status=1)
+    assert command("run", "--resume", "true") == command(*brief, "--resume") == first
+    assert command("run", "true") != first
+    shutil.copy(tmp_path / "run" / "runs" / first / "local.json", tmp_path / "run")
+    assert command(*brief, "--resume") == first

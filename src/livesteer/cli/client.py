@@ -156,7 +156,7 @@ def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, 
 @click.option("--after", type=click.IntRange(min=0), metavar="INDEX", help="Start after this. [default: the newest]")
 @click.option("--limit", type=click.IntRange(min=1), default=100, help="The most to list.")
 @click.option("--export", type=click.Path(dir_okay=False, path_type=Path), help="Copy the whole log, for replay.")
-@click.option("--data", type=click.Path(file_okay=False), help="With --export: the SQLite file's folder, if moved.")
+@click.option("--data", type=click.Path(file_okay=False), help="With --export: the gateway's --data, if it had one.")
 @connection_options
 def history(as_json: bool, after: int | None, limit: int, export: Path | None, data: str | None, **where: Any) -> None:
     """List who changed what, and at which step.

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import socket
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,10 +15,11 @@ from msgspec.structs import astuple, replace
 
 from livesteer.cli import launch_options as options
 from livesteer.launch import roles, roster, system
+from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
     CONNECTION,
-    ETCD_FILES,
     HOSTS,
+    check_replaceable,
     issue_owner_token,
     private_folder,
     write_cluster,
@@ -31,6 +33,7 @@ from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster, split_addr
 from livesteer.model.errors import UsageError
 
 LOOPBACK = "127.0.0.1"
+KINDS = ("log", "gateway", "station", "agent")
 
 
 @click.command()
@@ -54,17 +57,22 @@ def init(folder: Path, https: bool, ca: Path | None, resume: bool, force: bool, 
 
     Put it on a shared file system, or copy it to every machine. With no hosts, all addresses are on loopback.
     """
+    from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
+
     cluster = _plan(**given)
+    check_replaceable(folder, *(f"{HOSTS}/{kind}" for kind in KINDS))
+    claims = click.get_current_context().with_resource(Claims())
+    with suppress(OSError):  # some shared file systems have no locks
+        claims.folder(folder if resume else private_folder(folder))
     if resume:
         cluster = _moved(load_cluster(folder), cluster)
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
-    private_folder(folder)
     credentials = {key: _copy_into(folder, getattr(cluster.log, key), f"etcd-{key[:-5]}.pem") for key in ETCD_FILES}
     urls = [f"{'https' if https or ca else 'http'}://{place.public}" for place in cluster.gateways]
     write_connection(folder, urls, issue_owner_token(folder, resume), ca)
     lines = [f"Run {cluster.run_id} is in {folder}. Clients need {CONNECTION} from there. Start:"]
-    for kind in ("log", "gateway", "station", "agent"):
+    for kind in KINDS:
         hosts = _hosts_of(kind, cluster)
         write_private(folder / HOSTS / kind, "".join(f"{host}\n" for host in hosts).encode())
         if hosts:

@@ -6,18 +6,18 @@ import os
 import secrets
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from livesteer.front.tokens import issue, revoke
-from livesteer.model.cluster import FILE_NAME, Cluster
-from livesteer.model.errors import SteeringError
+from livesteer.front.tokens import grants, issue, revoke
+from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
+from livesteer.model.errors import SteeringError, UsageError
 
 CONNECTION = "connection.json"
 HOSTS = "hosts"  # only a real cluster's folder has this
-ETCD_FILES = ("ca_file", "cert_file", "key_file")  # fields of LogPlace
 OWNER = "owner"  # the user that connection.json's token belongs to
 
 
@@ -33,6 +33,16 @@ def private_folder(path: Path) -> Path:
         if not folder.is_dir():
             folder.mkdir(0o700, exist_ok=True)
     return path
+
+
+def check_replaceable(folder: Path, *names: str) -> None:
+    """Files with these names are the user's own, unless a run has been made in the folder, or begun there."""
+    with suppress(UsageError):
+        load_cluster(folder)
+        return
+    taken = [folder / name for name in (FILE_NAME, CONNECTION, *names) if os.path.lexists(folder / name)]
+    if taken and not any(grant.user == OWNER for grant in grants(folder)):
+        raise UsageError(f"{taken[0]} would be replaced, and is not from a run in that folder; choose another --dir")
 
 
 def write_private(path: Path, content: bytes) -> None:

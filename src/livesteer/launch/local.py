@@ -24,6 +24,7 @@ from livesteer.launch.folder import (
     CONNECTION,
     HOSTS,
     LaunchError,
+    check_replaceable,
     issue_owner_token,
     private_folder,
     run_folder,
@@ -122,7 +123,7 @@ class LocalCluster:
             if self.wait:
                 self.wait_ready()
             else:
-                write_connection(self.folder, self.urls, self.token)
+                self._open_to_clients()
         except BaseException:
             self.close()
             raise
@@ -135,7 +136,8 @@ class LocalCluster:
     # Starting
 
     def _prepare(self) -> None:
-        if (self.folder / HOSTS).is_dir() and (self.folder / FILE_NAME).exists():
+        check_replaceable(self.folder, SAVED)
+        if (self.folder / HOSTS / "agent").exists() and (self.folder / FILE_NAME).exists():
             raise UsageError(f"{self.folder} holds a run made by `livesteer init`; choose another --dir")
         if self.gateways > 1 and not self._etcd.endpoints and not self.resume:
             from livesteer.log.member import require_etcd
@@ -155,9 +157,15 @@ class LocalCluster:
         self.urls = [f"http://{place.public}" for place in self._seen_from("client").gateways]
         write_cluster(self.folder, self._seen_from("ranks"))
         write_cluster(self.run_folder, self.cluster)  # so that its log can be exported after later runs
-        options = list(self.saltmarsh or ())
-        write_json(self.folder / SAVED, Saved(self.cluster, self.ranks, self.cell_size, options))
-        sync_files(self.folder, SAVED)
+        options = saved.saltmarsh if saved and self.saltmarsh is None else list(self.saltmarsh or ())
+        self._saved = Saved(self.cluster, self.ranks, self.cell_size, options)
+
+    def _open_to_clients(self) -> None:
+        """Only a start that gets this far is the one to resume, so a mistyped option spoils nothing."""
+        for folder in (self.run_folder, self.folder):
+            write_json(folder / SAVED, self._saved)
+            sync_files(folder, SAVED)
+        write_connection(self.folder, self.urls, self.token)
 
     def _plan(self, old: Cluster | None) -> Cluster:
         nodes = [f"node{index}" for index in range(self.nodes)]
@@ -279,7 +287,7 @@ class LocalCluster:
         for index, url in enumerate(self.urls):
             if f"gateway{index}" not in self._held:
                 self._wait_for_gateway(f"gateway{index}", url, timeout_s)
-        write_connection(self.folder, self.urls, self.token)
+        self._open_to_clients()
 
     def _wait_for_gateway(self, name: str, url: str, timeout_s: float) -> None:
         from livesteer.client import connect

@@ -22,10 +22,9 @@ from typing import Any
 
 import uvloop
 from msgspec import Struct
-from msgspec.structs import replace
 
 from livesteer.launch import roster, system
-from livesteer.launch.folder import ETCD_FILES, private_folder, run_folder
+from livesteer.launch.folder import private_folder, run_folder
 from livesteer.model.cluster import Cluster, load_cluster, split_address
 from livesteer.model.errors import UsageError
 
@@ -161,10 +160,10 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     from livesteer.bulk.service import Service
     from livesteer.front import Front
     from livesteer.gateway import Gateway
-    from livesteer.log import open_log
+    from livesteer.log.opening import open_log, with_credentials_in
 
     tls, data = server_tls(role), private_folder(role.data_folder(cluster))
-    log = await open_log(_with_credentials_in(Path(role.folder), cluster), data, role.index)
+    log = await open_log(with_credentials_in(Path(role.folder), cluster), data, role.index)
     stack.push_async_callback(log.close)
     gateway = Gateway(cluster, role.index, log, data, role.listen)
     await _start(gateway, stack)
@@ -173,13 +172,6 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     stack.callback(Service(front).close)
     await _start(front, stack)
     return f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}"
-
-
-def _with_credentials_in(folder: Path, cluster: Cluster) -> Cluster:
-    """cluster.json names etcd's credentials relative to the run's folder, which may be anywhere on this machine."""
-    names = {key: getattr(cluster.log, key) for key in ETCD_FILES}
-    paths = {key: str(folder / name) for key, name in names.items() if name}
-    return replace(cluster, log=replace(cluster.log, **paths))
 
 
 async def _open_log(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:

@@ -6,8 +6,12 @@ import asyncio
 import glob
 import logging
 import os
+import sqlite3
 import tempfile
+from contextlib import closing
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from livesteer.log.command_log import CommandLog
 from livesteer.log.disk import sync_folder
@@ -17,11 +21,20 @@ from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.errors import Unavailable, UsageError
 
+ETCD_FILES = ("ca_file", "cert_file", "key_file")  # fields of LogPlace
+
 logger = logging.getLogger(__name__)
 
 
 def log_path(cluster: Cluster, folder: str | Path) -> Path:
     return Path(folder) / f"log-{cluster.run_id}.sqlite"
+
+
+def with_credentials_in(folder: Path, cluster: Cluster) -> Cluster:
+    """cluster.json names etcd's credentials relative to the run's folder, which may be anywhere on this machine."""
+    names = {key: getattr(cluster.log, key) for key in ETCD_FILES}
+    paths = {key: str(folder / name) for key, name in names.items() if name}
+    return replace(cluster, log=replace(cluster.log, **paths))
 
 
 def _store(cluster: Cluster, folder: str | Path, gateway_index: int) -> Store:
@@ -60,25 +73,51 @@ async def export(log: CommandLog, path: str | Path) -> None:
 async def export_run(folder: str | Path, path: str | Path, data: str | Path | None = None) -> None:
     """Exports the log of the run in `folder`. It needs no gateway, but a log on etcd needs its members.
 
-    A SQLite log is looked for in `data` if that is given, and otherwise in `folder` and the folders below it.
+    `data` is the gateway's --data, or the folder that holds a SQLite log.
     """
-    cluster = load_cluster(folder)
-    name = glob.escape(log_path(cluster, "").name)
-    files = [] if cluster.log.endpoints else list(Path(data or folder).glob(name if data else f"**/{name}"))
-    if not cluster.log.endpoints and len(files) != 1:
-        raise UsageError(
-            f"found {len(files)} files named {name} in {data or folder}; name the gateway's data folder, on its machine"
-        )
-    store = SqliteStore(files[0], cluster.run_id, read_only=True) if files else _store(cluster, folder, 0)
+    cluster = with_credentials_in(Path(folder), load_cluster(folder))
+    if cluster.log.endpoints:
+        store = _store(cluster, folder, 0)
+    else:
+        store = SqliteStore(_find_log(cluster, folder, data), cluster.run_id, read_only=True)
     try:
         await _copy(store, cluster.run_id, Path(path))
     finally:
         await store.close()
 
 
+def _find_log(cluster: Cluster, folder: str | Path, data: str | Path | None) -> Path:
+    """The gateway's own place comes first, since a search may find old copies, and doesn't follow links."""
+    own = log_path(cluster, Path(data or Path(folder) / "runs") / cluster.run_id / "gateway0")
+    if own.exists():
+        return own
+    name = glob.escape(own.name)
+    files = list(Path(data or folder).glob(name if data else f"**/{name}"))
+    if len(files) != 1:
+        raise UsageError(
+            f"found {len(files)} files named {name} in {data or folder}; give the gateway's --data, on its machine"
+        )
+    return files[0]
+
+
+def _check_replaceable(path: Path, run_id: str) -> None:
+    """Only an earlier export is replaced, or an empty file such as mktemp makes."""
+    if not path.exists() or (path.is_file() and not path.stat().st_size):
+        return
+    try:
+        with closing(sqlite3.connect(f"{path.as_uri()}?immutable=1", uri=True)) as database:
+            owner, _ = database.execute("SELECT max(id), (SELECT max(position) FROM records) FROM run").fetchone()
+    except sqlite3.Error:
+        raise UsageError(f"{path} exists, and is not an earlier export; name a new file") from None
+    if owner != run_id and path.name == f"log-{owner}.sqlite":
+        raise UsageError(f"{path} is run {owner}'s own log; name a new file")
+
+
 async def _copy(source: Store, run_id: str, path: Path) -> None:
-    if Path(f"{path}-wal").exists() or (isinstance(source, SqliteStore) and source.path.resolve() == path.resolve()):
+    path = Path(os.path.realpath(path))
+    if Path(f"{path}-wal").exists() or (isinstance(source, SqliteStore) and source.path.resolve() == path):
         raise UsageError(f"{path} is a log in use; export to another path")
+    _check_replaceable(path, run_id)
     try:
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
             copy = SqliteStore(Path(scratch) / "log", run_id)
