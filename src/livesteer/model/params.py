@@ -20,6 +20,7 @@ from livesteer.model.spec import ObjectSpec, Param, ParamType
 TEXT_CHARS_MAX = 4096
 ARRAY_ITEMS_MAX = 1 << 21
 ARRAY_DIMS_MAX = 4
+DEFAULT_ITEMS_MAX = 1 << 14  # a default travels with every declaration, and must fit in a command's entry
 SAMPLES_MAX = 1 << 21  # 16 MiB of float64
 SIDE_MAX = 1 << 14
 _INT_MAX = (1 << 63) - 1
@@ -38,7 +39,14 @@ _NO_OBJECT = ObjectSpec("", "parameters")
 
 def typed(param: Param) -> Param:
     """The parameter with its type filled in from its default, and that default checked and in wire form."""
+    if not isinstance(param, Param):
+        raise UsageError(f"a parameter must be a livesteer.Param, such as Param({brief(param)})")
+    if param.type not in (None, *_CHECKS):
+        raise UsageError(f"a parameter's type cannot be {param.type!r}; {offer('types', map(repr, _CHECKS))}")
+    if isinstance(param.choices, str):
+        raise UsageError(f"choices must be a tuple of words, not {brief(param.choices)}")
     default = param.default.item() if isinstance(param.default, np.generic) else param.default
+    default = np.array(default) if isinstance(default, np.ndarray) else default
     kind = param.type or _TYPES.get(type(default))
     if kind is None:
         raise UsageError(f"cannot tell a parameter's type from the default {brief(default)}; give Param(type=...)")
@@ -46,9 +54,15 @@ def typed(param: Param) -> Param:
     if default is None or kind == "field" or (kind == "region" and isinstance(default, str)):
         return param
     try:
-        return replace(param, default=_CHECKS[kind](_NO_OBJECT, "the default", param, default))
+        default = _CHECKS[kind](_NO_OBJECT, "the default", param, default)
     except BadRequest as error:
         raise UsageError(str(error)) from error
+    if kind == "array" and default.size > DEFAULT_ITEMS_MAX:
+        raise UsageError(
+            f"a default may have {DEFAULT_ITEMS_MAX} numbers, not {default.size}; "
+            'declare it as Param(type="array"), and supply the array in the code'
+        )
+    return replace(param, default=default)
 
 
 def declare(handler: Callable[..., Any]) -> dict[str, Param]:
@@ -59,7 +73,7 @@ def declare(handler: Callable[..., Any]) -> dict[str, Param]:
         parameters = list(signature.parameters.values())[1:]
         hints = _hints({p.name: p.annotation for p in parameters if p.annotation is not p.empty}, scope)
         return {p.name: _declare_one(p, hints.get(p.name)) for p in parameters}
-    except (NameError, UsageError) as error:
+    except (NameError, TypeError, ValueError, UsageError) as error:
         raise UsageError(f"cannot declare the command {getattr(handler, '__name__', handler)}: {error}") from error
 
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any, Literal
 
-from msgspec import Struct, ValidationError, convert, to_builtins
+from msgspec import Struct, msgpack
 
 from livesteer.model.errors import UsageError
 
@@ -92,6 +92,7 @@ class ObjectSpec(Struct, frozen=True):
 def as_decoded(spec: ObjectSpec) -> ObjectSpec:
     """The declaration as other processes will read it, with no NumPy values. Raises UsageError if they couldn't."""
     try:
-        return convert(to_builtins(spec, enc_hook=lambda value: value.tolist()), ObjectSpec, strict=False)
-    except (AttributeError, TypeError, ValidationError) as error:
+        data = msgpack.encode(spec, enc_hook=lambda value: value.tolist())
+        return msgpack.decode(data, type=ObjectSpec, strict=False)
+    except (AttributeError, TypeError, ValueError, OverflowError, RecursionError) as error:
         raise UsageError(f"the declaration of {spec.name!r} has a value of the wrong type: {error}") from error

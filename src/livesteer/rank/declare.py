@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pkgutil import resolve_name
 from typing import Any, Protocol
 
@@ -17,11 +18,21 @@ from livesteer.model.spec import Field, Kind, ObjectSpec
 from livesteer.rank.comm import Communicator, from_first
 
 _ABSENT = object()
+_CELLS_BITS_MAX = 61  # kernels count in halves of the finest cells, as int64
 
 
 class Declared(Protocol):
     spec: ObjectSpec
     compared: bool
+
+
+@contextmanager
+def declaring(what: str) -> Iterator[None]:
+    """Whatever goes wrong with a modeller's arguments in here is a UsageError that says what they were for."""
+    try:
+        yield
+    except (UsageError, AttributeError, TypeError, ValueError, OverflowError) as error:
+        raise UsageError(f"cannot declare {what}: {error}") from error
 
 
 def spatial_spec(
@@ -37,13 +48,15 @@ def spatial_spec(
     dim = len(box) // 2
     if len(box) not in (4, 6) or not all(math.isfinite(b - a) and a < b for a, b in zip(box, box[dim:], strict=False)):
         raise UsageError(f"the domain of {name} must be a low corner then a high one, in 2-D or 3-D, not {box}")
-    if kind == "mesh" and (len(cells) != dim or min(cells) < 1):
-        raise UsageError(f"{name} needs a positive number of cells along each of its {dim} axes, not {cells}")
+    if kind == "mesh" and (np.shape(cells) != (dim,) or any(count < 1 or count % 1 for count in cells)):
+        raise UsageError(f"{name} needs a positive whole number of cells along each of its {dim} axes, not {cells}")
     for key, least in (("levels", 1), ("ratio", 2), ("ghosts", 0)):
         if key in mesh:
             if not isinstance(mesh[key], int | np.integer) or mesh[key] < least:
                 raise UsageError(f"{key} of {name} must be a whole number, {least} or more, not {mesh[key]!r}")
             mesh[key] = int(mesh[key])
+    if mesh and math.log2(max(cells)) + (mesh["levels"] - 1) * math.log2(mesh["ratio"]) > _CELLS_BITS_MAX:
+        raise UsageError(f"the finest level of {name} is over 2^{_CELLS_BITS_MAX} cells across; declare fewer levels")
     declared = {key: Field(field) if isinstance(field, str) else field for key, field in fields.items()}
     declared = {key: _checked_field(name, key, declared) for key in declared}
     named = {key: Region.parse(region).to_wire() for key, region in (regions or {}).items()}
@@ -72,9 +85,11 @@ def check_importable(path: str, what: str) -> None:
     if not isinstance(path, str) or path.startswith("__main__"):
         raise UsageError(f"{what} must be in a module that agents can import, named as 'module:name', not {path!r}")
     try:
-        resolve_name(path)
+        found = resolve_name(path)
     except (ImportError, AttributeError, ValueError) as error:
         raise UsageError(f"cannot load {path!r} for {what}: {error}; name it as 'module:name'") from error
+    if not callable(found):
+        raise UsageError(f"{path!r} can't be called, so it won't do for {what}; name it as 'module:name'")
 
 
 def check_layout(spec: ObjectSpec, layout: Layout, corners: Sequence[Any]) -> None:

@@ -14,7 +14,7 @@ from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, ParametersPart, PointsPart, Rows
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
-from livesteer.rank.declare import check_importable, check_layout
+from livesteer.rank.declare import check_importable, check_layout, declaring
 from livesteer.views import describe, stock_views
 
 if TYPE_CHECKING:
@@ -63,10 +63,15 @@ class Steerable:
         """
 
         def declare(handler: Callable[..., int | None]) -> Callable[..., int | None]:
-            doc = inspect.getdoc(handler) or ""
-            command = CommandSpec(params.declare(handler), effects, checked=check is not None, doc=doc)  # type: ignore[arg-type]
-            self.handlers[name or handler.__name__] = Handler(self._counted(handler), check)
-            self._redeclare(commands={**self.spec.commands, name or handler.__name__: command})
+            declared, doc = params.declare(handler), inspect.getdoc(handler) or ""
+            command = CommandSpec(declared, effects, checked=check is not None, doc=doc)  # type: ignore[arg-type]
+            with declaring(f"a command of {self.spec.name}"):
+                called = name or handler.__name__
+            for function in filter(None, (handler, check)):
+                with declaring(f"{called}, whose handler and check must take a target and then {list(declared)}"):
+                    inspect.signature(function, follow_wrapped=False).bind(self, **declared)
+            self._redeclare(commands={**self.spec.commands, called: command})
+            self.handlers[called] = Handler(self._counted(handler), check)
             return handler
 
         return declare if handler is None else declare(handler)
@@ -74,7 +79,8 @@ class Steerable:
     def view(self, name: str, path: str) -> None:
         """Declare a view by the import path of a `livesteer.View` subclass, which agents and gateways import."""
         check_importable(path, f"the view {name!r} of {self.spec.name}")
-        self._redeclare(views={**self.spec.views, name: describe(path)})
+        with declaring(f"the view {name!r} of {self.spec.name}"):
+            self._redeclare(views={**self.spec.views, name: describe(path)})
 
     def touched(self) -> None:
         """A command has changed something here."""

@@ -25,7 +25,7 @@ from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.rank.applier import Applier
 from livesteer.rank.comm import Communicator, Counting, adapt
 from livesteer.rank.costs import Costs
-from livesteer.rank.declare import compare, spatial_spec
+from livesteer.rank.declare import compare, declaring, spatial_spec
 from livesteer.rank.fates import Fates
 from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
 from livesteer.rank.opening import Opening, Source, open_run
@@ -124,10 +124,9 @@ class Steering:
         regions: Mapping[str, Any] | None = None,
     ) -> Mesh:
         """Declare a mesh of boxes. `domain` is the low corner then the high one, and `cells` spans it at level 0."""
-        spec = spatial_spec(
-            name, "mesh", domain, fields, regions, cells=cells, levels=levels, ratio=ratio, ghosts=ghosts, nested=nested
-        )
-        return self._declare(Mesh, spec)
+        shape = {"levels": levels, "ratio": ratio, "ghosts": ghosts, "nested": nested}
+        with declaring(f"the mesh {name!r}"):
+            return self._declare(Mesh, spatial_spec(name, "mesh", domain, fields, regions, cells, **shape))
 
     def points(
         self,
@@ -138,18 +137,25 @@ class Steering:
         regions: Mapping[str, Any] | None = None,
     ) -> Points:
         """Declare a set of points, such as gauges or the centroids of triangles."""
-        return self._declare(Points, spatial_spec(name, "points", domain, fields, regions))
+        with declaring(f"the points {name!r}"):
+            return self._declare(Points, spatial_spec(name, "points", domain, fields, regions))
 
     def parameters(self, name: str, /, effects: Sequence[str] = (), **declared: Param) -> Parameters:
         """Declare values that clients may set. After a resume they start from the checkpoint's."""
-        typed = {key: params.typed(param) for key, param in declared.items()}
+        typed = {}
+        for key, param in declared.items():
+            with declaring(f"{name}[{key!r}]"):
+                typed[key] = params.typed(param)
         spec = ObjectSpec(name, "parameters", params=typed, effects=effects)  # type: ignore[arg-type]
-        made = self._declare(Parameters, spec)
-        made.values.update(params.bind(made.spec, typed, self._progress.values.get(made.key, {})))
+        with declaring(f"the parameters {name!r}"):
+            made = self._declare(Parameters, spec)
+            made.values.update(params.bind(made.spec, typed, self._progress.values.get(made.key, {})))
         return made
 
     def delete(self, name: str) -> None:
         """Delete an object. Call it on every rank, even those that never had the object."""
+        if not isinstance(name, str):
+            raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
         if gone := self._objects.pop(name, None):
             del self._applier.targets[gone.key]
