@@ -9,6 +9,7 @@ from livesteer.gateway.flights import Flights
 from livesteer.model.budget import Budget
 from tests.races.support import answered, restart_ranks
 from tests.simulator.seams import watch
+from tests.simulator.toy import Census
 
 
 @pytest.fixture
@@ -32,6 +33,18 @@ def test_the_first_query_waits_for_one_frame_and_asks_nothing_meanwhile(boot, mi
     assert misses and len(set(misses)) == len(misses) <= 2
     misses.clear()
     assert answered(world, user.ask(view)).reply.complete and not misses
+
+
+def test_a_view_that_catches_its_own_errors_still_waits_for_the_field(boot, misses, monkeypatch):
+    def careful(view, pieces, args, answer=Census.answer):
+        try:
+            return answer(view, pieces, args)
+        except Exception:
+            return [], 0
+
+    monkeypatch.setattr(Census, "answer", careful)
+    world = boot(lends=False, move_every=1000)
+    assert answered(world, world.user("ann").ready().ask("census")).reply.value and misses
 
 
 def test_lent_fields_that_alternate_are_never_left_out(boot, misses):

@@ -11,8 +11,11 @@ from livesteer.frames import mailbox
 WANTED_S = 600.0
 
 
-class LeftOut(Exception):
-    """The frame lacks a field that nobody had wanted. It is wanted now, so a later frame will have it."""
+class LeftOut(BaseException):
+    """The frame lacks a field that nobody had wanted. It is wanted now, so a later frame will have it.
+
+    It passes through the simulation's own views, and one that catches Exception must not answer without the field.
+    """
 
     def __init__(self, key: str, field: str) -> None:
         super().__init__(f"{key.rpartition('#')[0]}[{field!r}]")
