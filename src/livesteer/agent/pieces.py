@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.frames.reader import LazyFields, RankFrame, Reads
+from livesteer.model.errors import UsageError
 from livesteer.model.parts import MeshPart, ParametersPart, PointsPart
 from livesteer.model.pieces import MeshPieces, Pieces, make_pieces
 from livesteer.model.spec import ObjectSpec
@@ -50,7 +51,16 @@ class PublishedMesh(MeshPieces):
     def bounds(self, field: str, side: int) -> np.ndarray:
         names = self._key.encode(), field.encode()
         found = load_kernels().gather_bounds(self._headers, len(self._frames), *names, side, codec.FLOAT64)
-        return found if len(found) else super().bounds(field, side)
+        if len(found):
+            return found
+        for part in self.parts:
+            given = part.bounds.get(field, (None, None))[side]
+            if given is not None and not (isinstance(given, np.ndarray) and given.shape[:1] in ((), (given.size,))):
+                raise UsageError(
+                    f"rank {part.rank} must give set_bounds a NumPy array with one number for each row of "
+                    f"{self.spec.name}[{field!r}], not a {type(given).__name__} of shape {np.shape(given)}"
+                )
+        return super().bounds(field, side)
 
     def _find_addresses(self, field: str) -> np.ndarray:
         compiled, spec = load_kernels(), self.spec

@@ -205,6 +205,7 @@ def _polygons(geojson: dict[str, Any]) -> list[list[np.ndarray]]:
     return polygons
 
 
+@np.errstate(all="ignore")  # whatever the simulation has set
 def _edges(polygons: list[list[np.ndarray]]) -> np.ndarray:
     """Outer rings wind +1 and holes -1, whichever way the file ran them."""
     rings = [ring for polygon in polygons for ring in polygon]
@@ -238,6 +239,7 @@ def _check_outline(edges: np.ndarray) -> None:
         )
 
 
+@np.errstate(all="ignore")
 def _wound(edges: np.ndarray, x: np.ndarray, y: np.ndarray) -> np.ndarray:
     """Whether the winding number is nonzero. Positions are taken in rows of one y, so each edge meets a slice."""
     shape = np.broadcast_shapes(x.shape, y.shape)

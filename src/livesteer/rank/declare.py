@@ -109,13 +109,15 @@ def check_layout(spec: ObjectSpec, layout: Layout, corners: Sequence[Any]) -> No
             raise UsageError(f"the patch of {spec.name} {box} {problem}")
 
 
-def compare(comm: Communicator, objects: Iterable[Declared]) -> None:
+def compare(comm: Communicator, objects: Iterable[Declared]) -> set[str]:
     """Raise UsageError on all ranks if two declare an object differently. Collective.
+
+    Returns the names of the parameters objects that were shown and that this rank lacks.
 
     An object may be on some ranks only. Each round, the first rank with declarations that are not yet compared shows
     them to the others, so it takes one round unless ranks hold different objects.
     """
-    own, problem = {it.spec.name: it for it in objects}, None
+    own, problem, lacking = {it.spec.name: it for it in objects}, None, set()
     while True:
         news = [it.spec for it in own.values() if not it.compared]
         shown = from_first(comm, msgspec.msgpack.encode(news) if news else None)
@@ -127,8 +129,11 @@ def compare(comm: Communicator, objects: Iterable[Declared]) -> None:
                 ours = msgspec.msgpack.decode(msgspec.msgpack.encode(it.spec))
                 if not problem and (found := _difference(theirs, ours, shown[0], comm.rank)):
                     problem = f"ranks declare {it.spec.name!r} differently: {found}".encode()
+            elif theirs["kind"] == "parameters":
+                lacking.add(theirs["name"])
     if told := from_first(comm, problem):
         raise UsageError(f"{told[1].decode()}. Declare it alike, between the same two boundaries, wherever it exists")
+    return lacking
 
 
 def _difference(theirs: Any, ours: Any, their_rank: int, our_rank: int, path: str = "") -> str | None:

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import inspect
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, Any, NamedTuple
+from copy import copy
+from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,14 +14,17 @@ from livesteer.commands import stock_commands
 from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, ParametersPart, PointsPart, Rows
+from livesteer.model.region import Region, brief
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
 from livesteer.rank.declare import check_importable, check_layout, declaring
 from livesteer.views import describe, stock_views
+from livesteer.wire import codec
 
 if TYPE_CHECKING:
     from livesteer.rank.publisher import Publisher
 
 _SAMPLES = 64
+_SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every frame copies
 
 
 def _in_rows(given: Any, dtype: type, count: int, dim: int) -> np.ndarray:
@@ -38,6 +42,8 @@ class Handler(NamedTuple):
 
 class Steerable:
     """What all kinds of object share: their own commands and views."""
+
+    _PIECES_UNSAID: ClassVar[int | None] = None  # what a handler has touched, if it doesn't say
 
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         stock = stock_commands(spec)
@@ -86,7 +92,14 @@ class Steerable:
         """A command has changed something here."""
 
     def _counted(self, handler: Callable[..., int | None]) -> Callable[..., int | None]:
-        return handler
+        def counted(target: Steerable, /, **arguments: Any) -> int | None:
+            pieces = handler(target, **arguments)
+            try:
+                return self._PIECES_UNSAID if pieces is None else int(pieces)
+            except (TypeError, ValueError, OverflowError) as error:
+                raise UsageError(f"the handler must return a count of pieces or None, not {brief(pieces)}") from error
+
+        return counted
 
     def _redeclare(self, **changes: Any) -> None:
         self.spec, self.compared = as_decoded(replace(self.spec, **changes)), False
@@ -294,12 +307,20 @@ class Points(Fielded):
 
 
 class Parameters(Steerable):
-    """Values that are the same on all ranks: `parameters[name]`."""
+    """Values that are the same on all ranks: `parameters[name]`.
+
+    Each is held just as a resumed run would get it from a checkpoint, so that the two compute alike.
+    """
+
+    _PIECES_UNSAID = 1  # each rank's values are one piece
 
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         super().__init__(spec, rank, publisher)
-        defaults = {name: param.default for name, param in self.spec.params.items()}
-        self.values = params.bind(spec, spec.params, defaults)
+        self.values: dict[str, Any] = dict.fromkeys(spec.params)
+        self._declared = spec.params  # in which arrays still have their types
+        self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
+        for name, param in spec.params.items():
+            self[name] = copy(param.default)
 
     def __getitem__(self, name: str) -> Any:
         return self.values[name]
@@ -307,16 +328,37 @@ class Parameters(Steerable):
     def __setitem__(self, name: str, value: Any) -> None:
         if name not in self.values:
             raise UsageError(f"{self.spec.name} has no parameter {name!r}; it has {', '.join(self.values)}")
+        if type(value) is not float or type(self.values[name]) is not float:
+            try:
+                value = None if value is None else self._held(name, value)
+            except codec.ENCODE_ERRORS as error:
+                raise UsageError(f"{self.spec.name}[{name!r}] cannot hold {brief(value)}: {error}") from error
         self.values[name] = value
+
+    def shown(self) -> dict[str, Any]:
+        """The values for a frame, with a few words in place of each array that there is no room for."""
+        values, room = self.values, _SHOWN_BYTES_MAX
+        for name in self._array_names:
+            if (array := values[name]) is not None and array.nbytes > room:
+                values = values | {name: f"an array of {array.dtype} of shape {array.shape}, too large to show"}
+            elif array is not None:
+                room -= array.nbytes
+        return values
 
     def part(self) -> ParametersPart:
         return ParametersPart(self._rank, self.values)
 
-    def _counted(self, handler: Callable[..., int | None]) -> Callable[..., int | None]:
-        """Each rank's values are one piece, so a handler needn't say so."""
-
-        def counted(target: Parameters, /, **arguments: Any) -> int:
-            pieces = handler(target, **arguments)
-            return 1 if pieces is None else pieces
-
-        return counted
+    def _held(self, name: str, value: Any) -> Any:
+        param = self._declared[name]
+        if param.type == "region":
+            return Region.parse(value)
+        if param.type == "array":
+            if type(value) is not np.ndarray and np.ma.is_masked(value):
+                raise ValueError("its mask would be lost; fill it first, with .filled(...)")
+            dtype = codec.dtype_sent(array := np.asarray(value))
+            if param.default is not None and param.default.dtype.kind == "f":
+                dtype = np.result_type(dtype, param.default.dtype)  # in JSON, [1, 2] is how 1.0 and 2.0 are written
+            return array if array.dtype == dtype and array.flags.writeable else array.astype(dtype)
+        if param.type in ("point", "shape"):
+            value = list(value)
+        return params.bind(self.spec, self._declared, {name: codec.decode(codec.encode(value))})[name]

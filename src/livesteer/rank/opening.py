@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import logging
+import operator
+from collections.abc import Iterable
 from pathlib import Path
 
-import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -86,12 +87,12 @@ class Source:
         return read_blob_beside(Path(self._replay or ""), blob)
 
 
-def open_run(comm: Communicator, source: Source, resume: bytes | None, skip: list[int]) -> Opening:
+def open_run(comm: Communicator, source: Source, resume: bytes | None, skip: Iterable[int]) -> Opening:
     """Collective. Raises UsageError on all ranks if the attempt can't start."""
     data = None
     if comm.rank == 0:
         try:
-            data = codec.encode(source.open(_read_progress(resume) if resume else None, skip))
+            data = codec.encode(source.open(None if resume is None else _read_progress(resume), _indices(skip)))
         except (SteeringError, OSError) as error:
             data = codec.encode(Opening(Script(""), error=str(error)))
     opening: Opening = codec.decoder(Opening).decode(comm.broadcast(data, 0))
@@ -103,11 +104,18 @@ def open_run(comm: Communicator, source: Source, resume: bytes | None, skip: lis
 def _read_progress(data: bytes) -> Progress:
     try:
         progress: Progress = codec.decoder(Progress).decode(data)
-    except msgspec.DecodeError as error:
+    except (TypeError, *codec.DECODE_ERRORS) as error:
         raise UsageError(f"resume must be the bytes that checkpoint() returned: {error}") from error
     if progress.format != 1:
         raise UsageError(f"the checkpoint has format {progress.format}, from a later release; upgrade livesteer")
     return progress
+
+
+def _indices(skip: Iterable[int]) -> list[int]:
+    try:
+        return list(map(operator.index, skip))
+    except TypeError as error:
+        raise UsageError(f"skip must be a list of commands' indices: {error}") from error
 
 
 def _adopt(progress: Progress | None, run_id: str) -> Progress | None:

@@ -96,8 +96,8 @@ class Publisher:
                     tables[it.key] = self._table(it, buffers)
                     shares[it.key] = Share(self._fields(it, serial, buffers, thrifty), it.bounds)
                 elif isinstance(it, Parameters):
-                    tables[it.key], shares[it.key] = (), Share(values=it.values)
-            head = Head(step, time, index, catalogue, tables, Raw(codec.encode(shares)))
+                    tables[it.key], shares[it.key] = (), Share(values=it.shown())
+            head = Head(step, time, index, catalogue, tables, Raw(_encoded(shares)))
         except OSError as error:
             self._warn(error)
         self._writer.publish(serial, head, buffers)
@@ -192,6 +192,17 @@ class Publisher:
         if not self._warned:
             self._warned = True
             logger.warning("no room in shared memory (%s); the simulation goes on, but may not be visible", error)
+
+
+def _encoded(shares: dict[str, Share]) -> bytes:
+    try:
+        return codec.encode(shares)
+    except codec.ENCODE_ERRORS as error:
+        if len(shares) > 1:
+            for key in shares:
+                _encoded({key: shares[key]})
+        name = next(iter(shares)).rpartition("#")[0]
+        raise UsageError(f"the bounds or values of {name} must be plain numbers or NumPy arrays: {error}") from error
 
 
 def _packed(mesh: Fielded, field: str) -> list[np.ndarray]:

@@ -59,7 +59,7 @@ def attach(
     """
     ranks = adapt(comm)
     source = Source(folder or os.environ.get("LIVESTEER_DIR"), replay) if ranks.rank == 0 else Source(None, None)
-    opening = open_run(ranks, source, resume, list(skip))
+    opening = open_run(ranks, source, resume, skip)
     return Steering(ranks, opening, source, node or os.environ.get("LIVESTEER_NODE") or socket.gethostname())
 
 
@@ -81,6 +81,8 @@ class Steering:
         self._voter = Voter(self._ledger, comm, self._writer, self._costs)
         self._objects: dict[str, Steerable] = {}
         self._incarnations = dict(progress.incarnations)
+        self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
+        self._parameters_elsewhere: set[str] = set()
         self._reactions: dict[str, Callable[[], Any]] = {}
         self._reactions_max: dict[str, int] = {}
         self._time = 0.0
@@ -149,13 +151,17 @@ class Steering:
         spec = ObjectSpec(name, "parameters", params=typed, effects=effects)  # type: ignore[arg-type]
         with declaring(f"the parameters {name!r}"):
             made = self._declare(Parameters, spec)
-            made.values.update(params.bind(made.spec, typed, self._progress.values.get(made.key, {})))
+            for key, value in params.bind(made.spec, typed, self._saved_values.pop(made.key, {})).items():
+                if key in typed:
+                    made[key] = value
         return made
 
     def delete(self, name: str) -> None:
         """Delete an object. Call it on every rank, even those that never had the object."""
         if not isinstance(name, str):
             raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
+        self._parameters_elsewhere.discard(name)
+        self._saved_values = {key: it for key, it in self._saved_values.items() if key.rpartition("#")[0] != name}
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
         if gone := self._objects.pop(name, None):
             del self._applier.targets[gone.key]
@@ -231,7 +237,7 @@ class Steering:
             self._weigh_ballot()
         if voter.any_declared:
             voter.declared = voter.any_declared = False
-            compare(self._comm, self._objects.values())
+            self._parameters_elsewhere |= compare(self._comm, self._objects.values())
         if self._applier.fates.under_way:
             started = thread_time()
             self._applier.settle_fates(voter.applied_by_all)
@@ -266,14 +272,20 @@ class Steering:
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
         ledger, applier = self._ledger, self._applier
+        if ledger.applied > (applier.recent[-1].index if applier.recent else self._progress.index):
+            raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
+        if self._comm.rank == 0 and (lacking := sorted(self._parameters_elsewhere - self._objects.keys())):
+            raise UsageError(
+                f"rank 0 lacks the parameters {lacking[0]!r}, so it can't save them; declare them there too"
+            )
         applier.settle_fates(ledger.applied)
-        values = {it.key: it.values for it in self._objects.values() if isinstance(it, Parameters)}
+        values = self._saved_values | {it.key: it.values for it in self._objects.values() if isinstance(it, Parameters)}
         recent = [(outcome.index, outcome.step or 0) for outcome in applier.recent]
         rejected = [outcome.index for outcome in applier.recent if outcome.status == "rejected"]
         return codec.encode(
             Progress(
                 self._run_id,
-                self.step,
+                int(self.step),
                 ledger.applied,
                 ledger.applied_hash,
                 recent,

@@ -18,13 +18,20 @@ _HEADS = [struct.Struct(f"<BB{ndim}I") for ndim in range(7)]
 
 # What decoding can raise on bad bytes.
 DECODE_ERRORS = (msgspec.DecodeError, ValueError, IndexError, struct.error, RecursionError)
+ENCODE_ERRORS = (TypeError, ValueError, OverflowError, RecursionError)
+
+
+def dtype_sent(array: np.ndarray) -> np.dtype:
+    """Raises TypeError if the array can't be carried."""
+    dtype: np.dtype = array.dtype if array.dtype.isnative else array.dtype.newbyteorder()
+    if dtype not in _CODES or array.ndim >= len(_HEADS):
+        raise TypeError(f"cannot send a {array.ndim}-dimensional array of {array.dtype}")
+    return dtype
 
 
 def _encode_other(value: Any) -> Any:
     if isinstance(value, np.ndarray):
-        dtype = value.dtype if value.dtype.isnative else value.dtype.newbyteorder()
-        if dtype not in _CODES or value.ndim >= len(_HEADS):
-            raise TypeError(f"cannot send a {value.ndim}-dimensional array of {value.dtype}")
+        dtype = dtype_sent(value)
         head = _HEADS[value.ndim].pack(_CODES[dtype], value.ndim, *value.shape)
         return msgspec.msgpack.Ext(_ARRAY, head + np.ascontiguousarray(value, dtype).data)
     if isinstance(value, np.generic):
