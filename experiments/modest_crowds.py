@@ -5,6 +5,8 @@ python -m experiments.modest_crowds
 
 from __future__ import annotations
 
+import os
+from concurrent.futures import ProcessPoolExecutor
 from itertools import product
 from random import Random
 
@@ -38,9 +40,12 @@ def trial(shared: bool, number: int, times: float, runaway_times: float, seed: i
 
 def main() -> None:
     print("shared clients load runaway | p50 p99 longest queue refused% served runaway's, the most of three seeds")
-    for shared, number, times, runaway_times in product((False, True), (40, 400, 4000), (0.9, 1.3, 3), (0, 3)):
-        worst = np.max([trial(shared, number, times, runaway_times, seed) for seed in SEEDS], axis=0)
-        print(f"{shared:6} {number:7} {times:4} {runaway_times:7} |", *(f"{it:8.2f}" for it in worst), flush=True)
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        cases = product((False, True), (40, 400, 4000), (0.9, 1.3, 3), (0, 3))
+        trials = {case: [pool.submit(trial, *case, seed) for seed in SEEDS] for case in cases}
+        for (shared, number, times, runaway_times), its in trials.items():
+            worst = np.max([it.result() for it in its], axis=0)
+            print(f"{shared:6} {number:7} {times:4} {runaway_times:7} |", *(f"{it:8.2f}" for it in worst), flush=True)
 
 
 if __name__ == "__main__":

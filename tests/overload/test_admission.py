@@ -325,6 +325,47 @@ def test_a_newcomer_is_not_refused_for_what_a_runaway_has_in_flight():
     assert not model.refusals[newcomer]
 
 
+def test_a_crowd_that_floods_beside_a_runaway_is_not_left_waiting_long():
+    model, crowd = Model(), callers(400)
+    loads = (callers(1), 4 / COST_S, COST_S), (crowd, 3 / COST_S, COST_S)
+    model.run(6, *loads)
+    model.run(3, *loads)
+    waits = of(model.waits, crowd)
+    assert len(waits) > 0.9 * 3 / COST_S and max(waits) < 0.3
+
+
+@pytest.mark.parametrize("number", [40, 4000])
+@pytest.mark.parametrize("times", [1.3, 3])
+@pytest.mark.parametrize("shared", [False, True])
+def test_a_crowd_that_joins_a_runaway_is_told_from_a_burst_before_it_waits_a_second(shared, times, number):
+    model, crowd = Model(shared, saves_s=2.0), callers(number)
+    cost_s, capacity = (2e-4, SHARE / 2.3e-4) if shared else (COST_S, 1 / COST_S)
+    runaway, flood = (callers(1), 3 * capacity, cost_s), (crowd, times * capacity, cost_s)
+    model.run(3, runaway)
+    model.run(5, runaway, flood)
+    assert max(of(model.waits, crowd)) < 1
+    model.run(3, runaway, flood)
+    waits = sorted(of(model.waits, crowd))
+    assert len(waits) > 0.9 * 3 * capacity and waits[len(waits) * 98 // 100] < 0.3
+
+
+@pytest.mark.parametrize("before", ["another runaway", "a crowd"])
+def test_an_earlier_flood_does_not_get_modest_callers_refused_beside_a_runaway(before):
+    model, modest = Model(shared=True), callers(39)
+    runaway = (callers(1), 1000, 1e-3)
+    if before == "a crowd":
+        model.run(3, runaway, (callers(400), 3 * SHARE / 2e-4, 2e-4))
+        model.run(4, runaway)
+    else:
+        model.run(3, (callers(1), 1000, 1e-3))
+        model.run(0.1, runaway)
+    for caller in modest:
+        model.ask(caller, 6e-4)
+    assert not of(model.refusals, modest)
+    model.run(3, runaway)
+    assert len(of(model.waits, modest)) == 39 and not of(model.refusals, modest)
+
+
 def test_cutting_a_full_queue_keeps_its_modest_callers(monkeypatch):
     monkeypatch.setattr("livesteer.gateway.admission.QUEUED_MAX", 400)
     model, (runaway, modest) = Model(shared=True), callers(2)

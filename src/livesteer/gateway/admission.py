@@ -6,9 +6,9 @@ lets later ones pass for a bounded time. A caller that has lately spent much of 
 So a caller that asks little waits neither behind a flood nor for its debts, from the first moment and at any gateway.
 
 A burst, a pause or a failover leaves a backlog that then drains, and only delays queries. One that doesn't drain is a
-flood, and starts shedding: the queue is cut back, and a query is then let in only if its wait is short. Those who have
-had less than others may wait longer. So those who ask for more than some level all get the same, and the rest get all
-that they ask. Work is scarce then, and none is spent on a frame that is going stale.
+flood, and starts shedding. Callers whose sustained demand is under a fair level are still queued. The others' queries
+are cut back, and then let in only if their wait is short. Those who have had less may wait a little longer, which evens
+out their shares. Work is scarce then, and none is spent on a frame that is going stale.
 
 A query can't be split, so a very costly one holds everybody up. While others are asking, such queries are booked
 for turns that leave each of them as much time.
@@ -21,10 +21,10 @@ import math
 from collections import deque
 from collections.abc import Callable
 from itertools import chain, count
-from statistics import fmean
 from typing import NamedTuple
 
 from livesteer.gateway.caller import RECENT_S, Caller
+from livesteer.gateway.demand import SUSTAINED_S, Demand
 from livesteer.gateway.flight import Flight, Waiter
 from livesteer.gateway.pace import Pace
 from livesteer.model.errors import Overloaded
@@ -37,7 +37,6 @@ _SCATTER, _DRAIN = 0.25, 0.1  # after that its bound is this much above it, and 
 _FREE_S, _RESERVE = 0.3, 0.5
 _YIELD_OWN, _YIELD_ALL = 8, 1.5  # later queries may pass one for this long, in its caller's backlogs and in the whole
 _ASIDE = 0.25  # for dear queries of callers that have had next to nothing, of the work that others get
-_MODEST = 4  # a caller is modest if those being refused have had this many times as much
 _LATE_S = 0.25  # after its turn, when a held query is refused in a flood
 _CALM_S = 2.0  # with no refusal, after which shedding ends
 _COSTLY_S = 0.25  # how long a costly query holds the nodes, or the budget
@@ -75,7 +74,8 @@ class Admission:
         self._shedding_until = self._booked_until = -math.inf
         self._aside_s = 0.0  # below 0 until other queries have made up for the last dear one
         self._last_s = 0.0  # the cost of the newest query
-        self._level_s = self._refused_s = 0.0  # the recent use of callers: those let in, and the heavier ones refused
+        self._usual_s = 0.0  # the recent use of the callers that are let in
+        self._demand = Demand()
         self._askers: dict[Caller, float] = {}  # when the latest few sent their last ordinary queries
 
     def __len__(self) -> int:
@@ -100,6 +100,12 @@ class Admission:
     def _waits(self) -> Waits:
         return _WAITS[self._pace.shared]
 
+    @property
+    def _supply_s(self) -> float:
+        """The cost that can be served in SUSTAINED_S, from when any debt has been paid."""
+        pace = self._pace
+        return min(SUSTAINED_S * pace.capacity, (SUSTAINED_S + max(pace.saved_s, 0.0)) * pace.income)
+
     def check(self, waiter: Waiter, cost_s: float = 0.0) -> None:
         """Raise Overloaded unless a query may queue. Asking first with no cost spares most refusals the planning."""
         now, pace = self._clock(), self._pace
@@ -107,21 +113,22 @@ class Admission:
             raise Overloaded("steering has used its share of step time for now", pace.resume_at - now)
         if waiter.path:  # gathers are few, and are paced elsewhere
             return
+        if self._demand.is_due(now):
+            self._demand.review(now, self._supply_s)
         if now < self._shedding_until and not self._fits(waiter.caller, cost_s, now):
-            target_s, used_s = self._waits.target_s, waiter.caller.used_s(now)
             work_s, pay_s = self._foresee_s(self._queued_s, self._reserve_s(waiter.caller, cost_s, now))
-            self._refused_s += (used_s - self._refused_s) / (4 if used_s > self._refused_s else 32)
+            self._demand.note(waiter.caller, cost_s or self._mean_s)
             if pace.saturated or pay_s > work_s:
                 self._shedding_until = now + _CALM_S
-            turn_s = RECENT_S * self._mean_s / max(used_s, self._mean_s)  # for one query's cost to fade
-            raise Overloaded(_TOO_MUCH, min(max(3 * turn_s, max(work_s, pay_s) - target_s, target_s / 3), RECENT_S))
+            raise self.refusal(max(work_s, pay_s))
         if self._length >= QUEUED_MAX:
             raise Overloaded(f"{QUEUED_MAX} queries are already waiting for the run's nodes", self.retry_s)
 
     def _fits(self, caller: Caller, cost_s: float, now: float) -> bool:
         """A query's own cost counts against it. So that dear ones aren't starved, a part of the work is set aside."""
         used_s = caller.used_s(now)
-        if self._is_soon(caller, used_s, self._queued_s, cost_s, now):
+        modest = self._demand.is_modest(caller, cost_s or self._mean_s) and self._queued_s < self._supply_s
+        if modest or self._is_soon(caller, used_s, self._queued_s, cost_s, now):
             self._aside_s = min(self._aside_s + _ASIDE * cost_s, 0.0)
             return True
         if self._aside_s < 0 or used_s > self._mean_s or not self._is_soon(caller, used_s, self._queued_s, 0.0, now):
@@ -131,13 +138,9 @@ class Admission:
 
     def _is_soon(self, caller: Caller, used_s: float, ahead_s: float, cost_s: float, now: float) -> bool:
         """Whether a wait is short enough, while shedding, for a caller that has had `used_s`."""
-        patience = self._level_s / max(used_s + cost_s, 1e-9)
+        patience = self._usual_s / max(used_s + cost_s, 1e-9)
         limit_s = min(max(patience, 1.0) * self._waits.target_s, self._waits.patient_s)
-        work_s, pay_s = self._foresee_s(ahead_s, self._reserve_s(caller, cost_s, now))
-        if _MODEST * (used_s + max(cost_s, self._mean_s)) < self._refused_s:  # the flood and its debt are not its doing
-            debt_s = max(self._foresee_s(0.0, 0.0)[1], 0.0)  # with what is in flight
-            return max(work_s, pay_s - debt_s) <= _LONGEST_S
-        return max(work_s, pay_s) <= limit_s
+        return max(self._foresee_s(ahead_s, self._reserve_s(caller, cost_s, now))) <= limit_s
 
     def _reserve_s(self, caller: Caller, cost_s: float, now: float) -> float:
         """The credit that there must be before this caller spends `cost_s`, in seconds of income."""
@@ -181,9 +184,10 @@ class Admission:
         yield_s = min(_YIELD_OWN * caller.queued_s, _YIELD_ALL * self._queued_s) / rate
         caller.charge(cost_s, now)
         caller.queued_s += cost_s
+        self._demand.note(caller, cost_s)
         self._queued_s += cost_s
         self._length, self._last_s = self._length + 1, cost_s
-        self._level_s += (caller.used_s(now) - self._level_s) / 16
+        self._usual_s += (caller.used_s(now) - self._usual_s) / 16
         self._mean_s += (cost_s - self._mean_s) / 16
         heapq.heappush(self._heap, Place(now + yield_s, next(self._order), cost_s, flight))
 
@@ -239,7 +243,7 @@ class Admission:
         if not self._flooded(now, recovering):
             return []
         self._shedding_until, self._long_s, self._aside_s = now + _CALM_S, None, 0.0
-        self._refused_s = fmean(place.flight.waiters[0].caller.used_s(now) for place in self._places())
+        self._demand.review(now, self._supply_s)
         return self._cut(now)
 
     def _cut(self, now: float) -> list[Flight]:
@@ -254,7 +258,9 @@ class Admission:
         ahead_s, unwanted = 0.0, set()
         for *_, cost_s, flight in sorted(claims):
             caller = flight.waiters[0].caller
-            if self._is_soon(caller, used_s[caller] - cost_s, ahead_s, cost_s, now):
+            if self._demand.is_modest(caller, 0.0) or self._is_soon(
+                caller, used_s[caller] - cost_s, ahead_s, cost_s, now
+            ):
                 ahead_s += cost_s
             else:
                 unwanted.add(flight)
@@ -284,9 +290,10 @@ class Admission:
         sure_s = work_s if self._pace.link_is_full else work_s * min(self._pace.capacity, 1.0)
         return backlog_s > self._ceiling_s or max(sure_s, pay_s) > _LONGEST_S
 
-    def refusal(self) -> Overloaded:
-        """For the queries that were shed."""
-        return Overloaded(_TOO_MUCH, self.retry_s)
+    def refusal(self, wait_s: float) -> Overloaded:
+        """For a query that would have waited `wait_s`. It may come back when that is over, and after a few turns."""
+        target_s, turn_s = self._waits.target_s, SUSTAINED_S * self._mean_s / self._demand.share_s
+        return Overloaded(_TOO_MUCH, min(max(3 * turn_s, wait_s - target_s, target_s / 3), RECENT_S))
 
     def remove_overdue(self) -> list[Flight]:
         now = self._clock()

@@ -129,7 +129,7 @@ class Queries:
 
     def _refuse(self, shed: list[Flight]) -> None:
         if shed:
-            fail([flight.waiters[0] for flight in shed], self._queue.refusal(), self._counters)
+            fail([flight.waiters[0] for flight in shed], self._queue.refusal(self.pace.busy_s), self._counters)
 
     def _pump(self) -> None:
         pace = self.pace
