@@ -194,7 +194,7 @@ class Flights:
         size = sum(map(len, tally.partials))
         self._stranded_bytes += size - flight.held_bytes
         flight.held_bytes, flight.held_up = size, True
-        if self._stranded_bytes < STRANDED_BYTES_MAX and not (tally.expected and self._fanout.all_quiet):
+        if self._stranded_bytes < STRANDED_BYTES_MAX and not self._fanout.all_quiet:
             self._pace.vacate(flight)
 
     def _attend(self, flight: Flight, now: float) -> None:
