@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from typing import Any
 
+import pytest
+
 import livesteer
 from livesteer.model.errors import Overloaded, SteeringError
 from livesteer.model.view import Plan
@@ -100,6 +102,22 @@ def test_a_stall_as_the_flood_begins_does_not_open_it_either(boot):  # noqa: F81
     flood.world.run(5)
     assert flood.unsent_bytes < 8e6
     assert len(flood.waits) > 200 and max(flood.waits) < 1.0
+
+
+@pytest.mark.parametrize("ends", [("gateway0", "station0"), ("station0", "gateway0")])
+def test_a_stall_so_long_that_no_station_is_heard_does_not_turn_the_queue_into_second_tries(boot, ends):  # noqa: F811
+    flood = flood_over(boot, 1, 50e6)
+    flood.world.scheduler.later(1.0, flood.world.cut(*ends, one_way=True))
+    flood.run(1.5)
+    flood.world.run(5)
+    assert flood.world.roles["gateway0"].counters["queries_retried"] < 150
+    assert len(flood.waits) > 150 and max(flood.waits) < 1.7 and not flood.errors
+
+
+def test_refused_clients_come_back_in_time_to_keep_the_link_busy(boot):  # noqa: F811
+    flood = flood_over(boot, 1, 50e6)
+    flood.run(1.0)
+    assert len(flood.waits) > 50 + 0.9 * 50e6 / (2 * PART_BYTES)
 
 
 def test_a_backlog_that_a_stall_hid_is_cut_once_the_link_is_found_slow(boot):  # noqa: F811

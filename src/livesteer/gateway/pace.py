@@ -33,7 +33,7 @@ _FRESH_S, _FRAME_DUE_S = 0.05, 0.5  # beyond a step: a frame's age while it is f
 _TIMINGS = 32
 _TRIP_S_MAX = 0.3  # for the bytes in flight, so that they are bounded before any trip is timed
 _ARRIVING_S = 0.05  # answers in flight are what has lately come in this long
-_BYTES_MIN, _BYTES_MIN_UNMEASURED = 1 << 20, 4 << 20  # or this much
+_BYTES_MIN, _BYTES_MIN_UNMEASURED = 1 << 20, 4 << 20  # or this much, once a full link has been timed and before
 
 
 class Pace:
@@ -51,6 +51,7 @@ class Pace:
         self._sizes: dict[str, float] = {}  # of an answer in bytes, by kind
         self._byte_rates: deque[float] = deque([0.0], maxlen=_SAMPLES)  # kept through a calm, unlike the others
         self._window_bytes = self._flying_bytes = self._landed_bytes = 0.0
+        self._bytes_min = _BYTES_MIN_UNMEASURED
         self._timed: Counter[str] = Counter()
         self._rates: deque[float] = deque(maxlen=_SAMPLES)
         self._sampled_at = self._saturated_at = self._moved_at = self._frame_at = clock()
@@ -186,10 +187,9 @@ class Pace:
             self.income, self.saves_s = vitals.income, vitals.saves_s
         self._passing_s = _PASSING_SHARED_S if self.shared else _PASSING_S
         # It takes several samples to lower the median, so a frozen station does not.
-        measured = len(self._rates) > 1
-        self.capacity = median_high(self._rates) if measured else 2 * self._nodes
+        self.capacity = median_high(self._rates) if len(self._rates) > 1 else 2 * self._nodes
         arriving_s = max(_ARRIVING_S, _AHEAD_S + 2 * min(self._trip_s, _TRIP_S_MAX))
-        self._window_bytes = max(max(self._byte_rates) * arriving_s, _BYTES_MIN if measured else _BYTES_MIN_UNMEASURED)
+        self._window_bytes = max(max(self._byte_rates) * arriving_s, self._bytes_min)
         self._window_s = min(max(vitals.step_s / 2, WINDOW_S), WINDOW_S_MAX) / self._sharers
 
     def _end_sample(self, now: float) -> None:
@@ -197,6 +197,8 @@ class Pace:
         rate, self.saturated = self._landed_s / elapsed_s, self._idle_s < elapsed_s / 4
         if self.saturated:
             self._saturated_at = now
+            if self._flying_bytes > self._window_bytes / 2:
+                self._bytes_min = _BYTES_MIN
         elif now > self._saturated_at + _FORGET_S:
             self._rates.clear()
         if rate and (self.saturated or (self._rates and rate > self.capacity)):
