@@ -386,3 +386,14 @@ def test_a_burst_of_modest_callers_beside_a_runaway_is_delayed_as_it_would_be_al
     assert not of(model.refusals, modest)
     model.run(2, flood)
     assert len(of(model.waits, modest)) == 39 and not of(model.refusals, modest) and model.refusals[runaway[0]]
+
+
+def test_a_modest_burst_does_not_become_a_flood_by_spending_the_credit_that_a_runaway_left():
+    model, modest = Model(shared=True, saves_s=4.0), callers(39)
+    flood = (callers(1), 1000, 1e-3)
+    model.run(4, flood)
+    for caller in modest:
+        model.ask(caller, 3.3 * SHARE / 39)
+    assert not of(model.refusals, modest)
+    model.run(3, flood)
+    assert len(of(model.waits, modest)) == 39 and max(of(model.waits, modest)) > 1

@@ -24,7 +24,7 @@ from itertools import chain, count
 from typing import NamedTuple
 
 from livesteer.gateway.caller import RECENT_S, Caller
-from livesteer.gateway.demand import SUSTAINED_S, Demand
+from livesteer.gateway.demand import Demand
 from livesteer.gateway.flight import Flight, Waiter
 from livesteer.gateway.pace import Pace
 from livesteer.model.errors import Overloaded
@@ -75,7 +75,7 @@ class Admission:
         self._aside_s = 0.0  # below 0 until other queries have made up for the last dear one
         self._last_s = 0.0  # the cost of the newest query
         self._usual_s = 0.0  # the recent use of the callers that are let in
-        self._demand = Demand()
+        self._demand = Demand(pace)
         self._askers: dict[Caller, float] = {}  # when the latest few sent their last ordinary queries
 
     def __len__(self) -> int:
@@ -100,12 +100,6 @@ class Admission:
     def _waits(self) -> Waits:
         return _WAITS[self._pace.shared]
 
-    @property
-    def _supply_s(self) -> float:
-        """The cost that can be served in SUSTAINED_S, from when any debt has been paid."""
-        pace = self._pace
-        return min(SUSTAINED_S * pace.capacity, (SUSTAINED_S + max(pace.saved_s, 0.0)) * pace.income)
-
     def check(self, waiter: Waiter, cost_s: float = 0.0) -> None:
         """Raise Overloaded unless a query may queue. Asking first with no cost spares most refusals the planning."""
         now, pace = self._clock(), self._pace
@@ -113,8 +107,7 @@ class Admission:
             raise Overloaded("steering has used its share of step time for now", pace.resume_at - now)
         if waiter.path:  # gathers are few, and are paced elsewhere
             return
-        if self._demand.is_due(now):
-            self._demand.review(now, self._supply_s)
+        self._demand.review(now)
         if now < self._shedding_until and not self._fits(waiter.caller, cost_s, now):
             work_s, pay_s = self._foresee_s(self._queued_s, self._reserve_s(waiter.caller, cost_s, now))
             self._demand.note(waiter.caller, cost_s or self._mean_s)
@@ -127,7 +120,7 @@ class Admission:
     def _fits(self, caller: Caller, cost_s: float, now: float) -> bool:
         """A query's own cost counts against it. So that dear ones aren't starved, a part of the work is set aside."""
         used_s = caller.used_s(now)
-        modest = self._demand.is_modest(caller, cost_s or self._mean_s) and self._queued_s < self._supply_s
+        modest = self._demand.is_modest(caller, self._queued_s, cost_s or self._mean_s)
         if modest or self._is_soon(caller, used_s, self._queued_s, cost_s, now):
             self._aside_s = min(self._aside_s + _ASIDE * cost_s, 0.0)
             return True
@@ -243,7 +236,7 @@ class Admission:
         if not self._flooded(now, recovering):
             return []
         self._shedding_until, self._long_s, self._aside_s = now + _CALM_S, None, 0.0
-        self._demand.review(now, self._supply_s)
+        self._demand.review(now, at_once=True)
         return self._cut(now)
 
     def _cut(self, now: float) -> list[Flight]:
@@ -258,9 +251,8 @@ class Admission:
         ahead_s, unwanted = 0.0, set()
         for *_, cost_s, flight in sorted(claims):
             caller = flight.waiters[0].caller
-            if self._demand.is_modest(caller, 0.0) or self._is_soon(
-                caller, used_s[caller] - cost_s, ahead_s, cost_s, now
-            ):
+            modest = self._demand.is_modest(caller, ahead_s, 0.0)  # this query has been counted
+            if modest or self._is_soon(caller, used_s[caller] - cost_s, ahead_s, cost_s, now):
                 ahead_s += cost_s
             else:
                 unwanted.add(flight)
@@ -292,7 +284,7 @@ class Admission:
 
     def refusal(self, wait_s: float) -> Overloaded:
         """For a query that would have waited `wait_s`. It may come back when that is over, and after a few turns."""
-        target_s, turn_s = self._waits.target_s, SUSTAINED_S * self._mean_s / self._demand.share_s
+        target_s, turn_s = self._waits.target_s, self._demand.turn_s(self._mean_s)
         return Overloaded(_TOO_MUCH, min(max(3 * turn_s, wait_s - target_s, target_s / 3), RECENT_S))
 
     def remove_overdue(self) -> list[Flight]:

@@ -2,10 +2,10 @@
 
 The level is a max-min fair share: if nobody asked for more than that, all could be served. So one caller counts only
 up to the level however much it asks, and a crowd that asks too much together lowers the level beneath its members.
-Refusals don't move it, so they can't keep themselves going.
+Refusals don't lower it, so they can't keep themselves going.
 
-A flood is noticed long before it has asked for seconds of work. So the level is also well below what is asked by those
-who ask for most of it.
+A flood is noticed long before it has asked for seconds of work. So the level is also kept well below the demand of the
+callers who make most of it.
 """
 
 from __future__ import annotations
@@ -15,35 +15,44 @@ import math
 import numpy as np
 
 from livesteer.gateway.caller import Caller
+from livesteer.gateway.pace import Pace
 
-SUSTAINED_S = 2.0  # over which demand fades
+_SUSTAINED_S = 2.0  # over which demand fades
 _REVIEW_S = 0.1
-_FORGOTTEN_S = 1e-6
+_FORGOTTEN_S, _CALLERS_MAX = 1e-5, 16384
 _BELOW = 4
 
 
 class Demand:
-    def __init__(self) -> None:
+    def __init__(self, pace: Pace) -> None:
+        self._pace = pace
         self._asked_s: dict[Caller, float] = {}
         self._reviewed_at = -math.inf
+        self._saved_s = 0.0  # credit that has been spent fades as the demand that spent it does
+        self._supply_s = self._share_s = math.inf  # the cost that all can have in _SUSTAINED_S, and that one can
         self._level_s = 0.0
-        self.share_s = math.inf  # the cost that a caller can fairly have in SUSTAINED_S
 
     def note(self, caller: Caller, cost_s: float) -> None:
-        self._asked_s[caller] = self._asked_s.get(caller, 0.0) + cost_s
+        if caller in self._asked_s or len(self._asked_s) < _CALLERS_MAX:
+            self._asked_s[caller] = self._asked_s.get(caller, 0.0) + cost_s
 
-    def is_modest(self, caller: Caller, more_s: float) -> bool:
-        return self._asked_s.get(caller, 0.0) + more_s < self._level_s
+    def is_modest(self, caller: Caller, ahead_s: float, cost_s: float) -> bool:
+        """Whether it may queue behind `ahead_s`, which is bounded in case other gateways take part of the supply."""
+        return self._asked_s.get(caller, 0.0) + cost_s < self._level_s and ahead_s < self._supply_s
 
-    def is_due(self, now: float) -> bool:
-        return now > self._reviewed_at + _REVIEW_S
+    def turn_s(self, cost_s: float) -> float:
+        """How often a caller that has its share can spend this."""
+        return _SUSTAINED_S * cost_s / self._share_s
 
-    def review(self, now: float, supply_s: float) -> None:
-        """`supply_s` is the cost that can be served in SUSTAINED_S."""
-        fade, self._reviewed_at = math.exp((self._reviewed_at - now) / SUSTAINED_S), now
+    def review(self, now: float, at_once: bool = False) -> None:
+        if now < self._reviewed_at + _REVIEW_S and not at_once:
+            return
+        pace, fade, self._reviewed_at = self._pace, math.exp((self._reviewed_at - now) / _SUSTAINED_S), now
         self._asked_s = {it: left_s for it, was_s in self._asked_s.items() if (left_s := was_s * fade) > _FORGOTTEN_S}
+        self._saved_s = max(self._saved_s * fade, pace.saved_s)
+        self._supply_s = min(_SUSTAINED_S * pace.capacity, (_SUSTAINED_S + self._saved_s) * pace.income)
         if self._asked_s:
             asked_s = np.sort(list(self._asked_s.values()))
-            left_s = supply_s - asked_s.cumsum() + asked_s  # for each caller and those who ask for more than it does
-            self.share_s = float((left_s / np.arange(len(asked_s), 0, -1)).max())
-            self._level_s = min(self.share_s, float(asked_s @ asked_s / asked_s.sum()) / _BELOW)
+            rest_s = self._supply_s - asked_s.cumsum() + asked_s  # for each caller and those who ask for more
+            self._share_s = float((rest_s / np.arange(len(asked_s), 0, -1)).max())
+            self._level_s = min(self._share_s, float(np.average(asked_s, weights=asked_s)) / _BELOW)
