@@ -120,7 +120,7 @@ class Admission:
     def _fits(self, caller: Caller, cost_s: float, now: float) -> bool:
         """A query's own cost counts against it. So that dear ones aren't starved, a part of the work is set aside."""
         used_s = caller.used_s(now)
-        modest = self._demand.is_modest(caller, self._queued_s, cost_s or self._mean_s)
+        modest = self._demand.is_modest(caller, cost_s or self._mean_s)
         if modest or self._is_soon(caller, used_s, self._queued_s, cost_s, now):
             self._aside_s = min(self._aside_s + _ASIDE * cost_s, 0.0)
             return True
@@ -251,7 +251,7 @@ class Admission:
         ahead_s, unwanted = 0.0, set()
         for *_, cost_s, flight in sorted(claims):
             caller = flight.waiters[0].caller
-            modest = self._demand.is_modest(caller, ahead_s, 0.0)  # this query has been counted
+            modest = self._demand.is_modest(caller, 0.0)  # this query has been counted
             if modest or self._is_soon(caller, used_s[caller] - cost_s, ahead_s, cost_s, now):
                 ahead_s += cost_s
             else:

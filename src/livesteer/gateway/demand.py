@@ -2,7 +2,8 @@
 
 The level is a max-min fair share: if nobody asked for more than that, all could be served. So one caller counts only
 up to the level however much it asks, and a crowd that asks too much together lowers the level beneath its members.
-Refusals don't lower it, so they can't keep themselves going.
+A query's cost begins to fade only once it has left the queue, so a standing queue lowers the level too. That makes up
+for a supply that is smaller than it seems, as when waking or other gateways take part of the income.
 
 A flood is noticed long before it has asked for seconds of work. So the level is also kept well below the demand of the
 callers who make most of it.
@@ -29,16 +30,15 @@ class Demand:
         self._asked_s: dict[Caller, float] = {}
         self._reviewed_at = -math.inf
         self._saved_s = 0.0  # credit that has been spent fades as the demand that spent it does
-        self._supply_s = self._share_s = math.inf  # the cost that all can have in _SUSTAINED_S, and that one can
+        self._share_s = math.inf  # the cost that a caller can fairly have in _SUSTAINED_S
         self._level_s = 0.0
 
     def note(self, caller: Caller, cost_s: float) -> None:
         if caller in self._asked_s or len(self._asked_s) < _CALLERS_MAX:
             self._asked_s[caller] = self._asked_s.get(caller, 0.0) + cost_s
 
-    def is_modest(self, caller: Caller, ahead_s: float, cost_s: float) -> bool:
-        """Whether it may queue behind `ahead_s`, which is bounded in case other gateways take part of the supply."""
-        return self._asked_s.get(caller, 0.0) + cost_s < self._level_s and ahead_s < self._supply_s
+    def is_modest(self, caller: Caller, cost_s: float) -> bool:
+        return self._asked_s.get(caller, 0.0) + cost_s < self._level_s
 
     def turn_s(self, cost_s: float) -> float:
         """How often a caller that has its share can spend this."""
@@ -48,11 +48,12 @@ class Demand:
         if now < self._reviewed_at + _REVIEW_S and not at_once:
             return
         pace, fade, self._reviewed_at = self._pace, math.exp((self._reviewed_at - now) / _SUSTAINED_S), now
-        self._asked_s = {it: left_s for it, was_s in self._asked_s.items() if (left_s := was_s * fade) > _FORGOTTEN_S}
+        faded = ((it, was_s * fade + it.queued_s * (1 - fade)) for it, was_s in self._asked_s.items())
+        self._asked_s = {it: left_s for it, left_s in faded if left_s > _FORGOTTEN_S}
         self._saved_s = max(self._saved_s * fade, pace.saved_s)
-        self._supply_s = min(_SUSTAINED_S * pace.capacity, (_SUSTAINED_S + self._saved_s) * pace.income)
+        supply_s = min(_SUSTAINED_S * pace.capacity, (_SUSTAINED_S + self._saved_s) * pace.income)
         if self._asked_s:
             asked_s = np.sort(list(self._asked_s.values()))
-            rest_s = self._supply_s - asked_s.cumsum() + asked_s  # for each caller and those who ask for more
+            rest_s = supply_s - asked_s.cumsum() + asked_s  # for each caller and those who ask for more
             self._share_s = float((rest_s / np.arange(len(asked_s), 0, -1)).max())
             self._level_s = min(self._share_s, float(np.average(asked_s, weights=asked_s)) / _BELOW)
