@@ -397,3 +397,12 @@ def test_a_modest_burst_does_not_become_a_flood_by_spending_the_credit_that_a_ru
     assert not of(model.refusals, modest)
     model.run(3, flood)
     assert len(of(model.waits, modest)) == 39 and max(of(model.waits, modest)) > 1
+
+
+def test_a_crowd_that_only_seems_to_fit_the_income_is_not_left_waiting_long_beside_a_runaway():
+    model, crowd = Model(shared=True, saves_s=2.0), callers(400)
+    model.speed = 0.7 * SHARE  # the rest goes on waking
+    loads = (callers(1), 1000, 6e-4), (crowd, 0.9 * SHARE / 2.3e-4, 2e-4)
+    model.run(3, loads[0])
+    model.run(15, *loads)
+    assert of(model.refusals, crowd) and max(of(model.waits, crowd)) < 1

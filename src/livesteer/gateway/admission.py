@@ -6,9 +6,9 @@ lets later ones pass for a bounded time. A caller that has lately spent much of 
 So a caller that asks little waits neither behind a flood nor for its debts, from the first moment and at any gateway.
 
 A burst, a pause or a failover leaves a backlog that then drains, and only delays queries. One that doesn't drain is a
-flood, and starts shedding. Callers whose sustained demand is under a fair level are still queued. The others' queries
-are cut back, and then let in only if their wait is short. Those who have had less may wait a little longer, which evens
-out their shares. Work is scarce then, and none is spent on a frame that is going stale.
+flood, and starts shedding. Modest callers, whose sustained demand is under a fair share, are still queued. The others'
+queries are cut back, and then let in only if their wait is short. Those who have had less may wait a little longer,
+which evens out their shares. Work is scarce then, and none is spent on a frame that is going stale.
 
 A query can't be split, so a very costly one holds everybody up. While others are asking, such queries are booked
 for turns that leave each of them as much time.
@@ -120,8 +120,7 @@ class Admission:
     def _fits(self, caller: Caller, cost_s: float, now: float) -> bool:
         """A query's own cost counts against it. So that dear ones aren't starved, a part of the work is set aside."""
         used_s = caller.used_s(now)
-        modest = self._demand.is_modest(caller, cost_s or self._mean_s)
-        if modest or self._is_soon(caller, used_s, self._queued_s, cost_s, now):
+        if self._is_soon(caller, used_s, self._queued_s, cost_s, now):
             self._aside_s = min(self._aside_s + _ASIDE * cost_s, 0.0)
             return True
         if self._aside_s < 0 or used_s > self._mean_s or not self._is_soon(caller, used_s, self._queued_s, 0.0, now):
@@ -130,7 +129,9 @@ class Admission:
         return True
 
     def _is_soon(self, caller: Caller, used_s: float, ahead_s: float, cost_s: float, now: float) -> bool:
-        """Whether a wait is short enough, while shedding, for a caller that has had `used_s`."""
+        """Whether a wait is short enough in a flood, for a caller that has had `used_s`. Any is, if it's modest."""
+        if self._demand.is_modest(caller, used_s, max(cost_s, self._mean_s)):
+            return True
         patience = self._usual_s / max(used_s + cost_s, 1e-9)
         limit_s = min(max(patience, 1.0) * self._waits.target_s, self._waits.patient_s)
         return max(self._foresee_s(ahead_s, self._reserve_s(caller, cost_s, now))) <= limit_s
@@ -251,8 +252,7 @@ class Admission:
         ahead_s, unwanted = 0.0, set()
         for *_, cost_s, flight in sorted(claims):
             caller = flight.waiters[0].caller
-            modest = self._demand.is_modest(caller, 0.0)  # this query has been counted
-            if modest or self._is_soon(caller, used_s[caller] - cost_s, ahead_s, cost_s, now):
+            if self._is_soon(caller, used_s[caller] - cost_s, ahead_s, cost_s, now):
                 ahead_s += cost_s
             else:
                 unwanted.add(flight)

@@ -1,12 +1,12 @@
-"""What each caller has lately asked for, served or not, and the level below which a caller is no part of a flood.
+"""What each caller has lately asked for, served or not, and so which callers are no part of a flood.
 
-The level is a max-min fair share: if nobody asked for more than that, all could be served. So one caller counts only
-up to the level however much it asks, and a crowd that asks too much together lowers the level beneath its members.
-A query's cost begins to fade only once it has left the queue, so a standing queue lowers the level too. That makes up
-for a supply that is smaller than it seems, as when waking or other gateways take part of the income.
+A caller is modest if it asks for less than a max-min fair share: the most that each could have, were the supply divided
+among all. One caller counts only up to that share however much it asks, while a crowd that asks too much together
+lowers it beneath its members. A query's cost begins to fade only once it has left the queue, so a standing queue lowers
+the share too. That makes up for a supply that is less than it seems, as when waking takes part of the income.
 
-A flood is noticed long before it has asked for seconds of work. So the level is also kept well below the demand of the
-callers who make most of it.
+A flood is noticed long before it has asked for seconds of work, and until then everybody is under the share. So a
+modest caller must also have had far less than those who ask for most.
 """
 
 from __future__ import annotations
@@ -31,14 +31,14 @@ class Demand:
         self._reviewed_at = -math.inf
         self._saved_s = 0.0  # credit that has been spent fades as the demand that spent it does
         self._share_s = math.inf  # the cost that a caller can fairly have in _SUSTAINED_S
-        self._level_s = 0.0
+        self._flood_s = 0.0  # what those who ask for most have had; it outlasts a runaway's change of connection
 
     def note(self, caller: Caller, cost_s: float) -> None:
         if caller in self._asked_s or len(self._asked_s) < _CALLERS_MAX:
             self._asked_s[caller] = self._asked_s.get(caller, 0.0) + cost_s
 
-    def is_modest(self, caller: Caller, cost_s: float) -> bool:
-        return self._asked_s.get(caller, 0.0) + cost_s < self._level_s
+    def is_modest(self, caller: Caller, used_s: float, cost_s: float) -> bool:
+        return self._asked_s.get(caller, 0.0) + cost_s < self._share_s and _BELOW * (used_s + cost_s) < self._flood_s
 
     def turn_s(self, cost_s: float) -> float:
         """How often a caller that has its share can spend this."""
@@ -53,7 +53,9 @@ class Demand:
         self._saved_s = max(self._saved_s * fade, pace.saved_s)
         supply_s = min(_SUSTAINED_S * pace.capacity, (_SUSTAINED_S + self._saved_s) * pace.income)
         if self._asked_s:
-            asked_s = np.sort(list(self._asked_s.values()))
+            asked_s = np.array(list(self._asked_s.values()))
+            used_s = np.average([it.used_s(now) for it in self._asked_s], weights=asked_s**2)
+            self._flood_s = max(self._flood_s * fade, float(used_s))
+            asked_s.sort()
             rest_s = supply_s - asked_s.cumsum() + asked_s  # for each caller and those who ask for more
             self._share_s = float((rest_s / np.arange(len(asked_s), 0, -1)).max())
-            self._level_s = min(self._share_s, float(np.average(asked_s, weights=asked_s)) / _BELOW)
