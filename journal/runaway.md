@@ -40,7 +40,7 @@ Queries that are cut when a flood is recognised are still refused up to 0.2 s la
 
 ## A shorter limit for crowds, which lost
 
-A crowd that floods beside a runaway stands at a wait of 2 s. eee1c49 and f3b856a cut that to 0.2 s, by going back to the short limit once
+A crowd that flooded beside a runaway stood at a wait of 2 s. eee1c49 and f3b856a cut that to 0.2 s, by going back to the short limit once
 a modest caller had been refused. But its own refusals renewed it, and it could begin with no crowd at all, probably when a runaway
 came back as a new caller. The 39 probes were then refused again, in 2 runs of 112. Starving modest clients is worse than delaying a
-crowd, so both commits were undone, with the test of the crowd's wait. A cure must tell a crowd by its sustained rate.
+crowd, so both commits were undone, with the test of the crowd's wait. A crowd is now [told by its sustained demand](crowds.md).

@@ -40,9 +40,28 @@ With no limit on the link and a spare core, a tenfold flood got 2,065, 2,015 and
 after. On shared cores it got 185, 175, 76 and 123 before, and 79, 146, 170 and 30 with the limit on bytes. That is too noisy to
 show that the limit is harmless there, so shared cores don't have it.
 
+## Longer stalls, and a flood's start
+
+`python -m experiments.slow_links 2000 48` repeats the floods on other seeds than the tests', and with stalls. Traces showed three faults.
+
+| Cause | Change |
+|---|---|
+| Once a stalled link had been silent for 0.7 s no child was expected, and flights gave up their places after all. The whole queue became second tries, which are never shed | They keep their places then too |
+| Every flood began with 4 MB in flight for 0.15 s. Reports of new steps waited behind them, and some replies were three steps old | The floor falls to 1 MB at the first sample of a full link, and stays there |
+| The time to retry came from a caller's use over 5 s, which is low early in a flood. All eight clients held off at once, and the link stood idle | It comes from the fair share |
+
+| At 50 MB/s, from seed 2000 | Before | After |
+|---|---|---|
+| Seeds outside the limits of `test_each_flood_over_a_slow_link_is_served_fresh_or_refused`, of 48 | 27 | 0 |
+| Served in its two floods | 769 to 984 | 1,294 to 1,336 |
+| The longest wait with a stall of 0.5 s, in 24 seeds | 3.7 s | 1.05 s |
+| With a stall of 1 s; queries that failed | 4.7 s; 7,159 | 1.6 s; 0 |
+
 ## What is left
 
 - At 8 MB/s the 4 MB take half a second, and in the simulator a third to a half of a flood's replies are stale.
+- A flood that begins in a stall is cut only after it, so those refusals are as late as the stall is long. Replies just after a
+  stall can be up to four steps old.
 - Nothing slows admission when only the way out to clients is slow. The front's limit of 48 MB unsent bounds that.
 - One stalled station among several still frees its flights' places, as a frozen one must.
 - The agent's 169 MB on the 32 machines was not reproduced.
