@@ -1,9 +1,12 @@
 """No value that a client sends or the code assigns may end a run, or make its resume or its replay differ from it."""
 
 import json
+import os
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import ClassVar
 
 import numpy as np
 import pytest
@@ -15,7 +18,7 @@ from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import Opening, Source
 from livesteer.wire import codec
-from tests.examples.support import finish, simulation
+from tests.examples.support import ROOT, finish, simulation
 from tests.examples.test_misuse import MESH, keep_stepping, on_three_ranks
 from tests.support import wait_until
 
@@ -146,8 +149,9 @@ def test_a_handlers_mistake_is_named_and_the_run_goes_on(caplog, work, cause):
 
 
 @pytest.fixture
-def steered(tmp_path):
+def steered(tmp_path, monkeypatch):
     """A simulation in this process, and a way to step it while a client does something."""
+    monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=os.pathsep)
     with LocalCluster(tmp_path, nodes=1, saltmarsh=None) as cluster, ThreadPoolExecutor(1) as pool:
         steering = livesteer.attach(folder=cluster.folder, node="node0")
 
@@ -161,6 +165,28 @@ def steered(tmp_path):
             return done.result()
 
         yield steering, step_during
+
+
+class Odd(livesteer.View):
+    params: ClassVar = {"how": Param("")}
+
+    def evaluate(self, pieces, args):
+        if args["how"] == "exit":
+            sys.exit("no such tide")
+        if args["how"] == "raise":
+            raise OSError("no caf\udce9")
+        return np.ma.masked_all(3).max()
+
+    def merge(self, partials, args):
+        return max(partials)
+
+
+def test_a_views_odd_ending_is_an_error_that_names_it(steered):
+    steering, step_during = steered
+    steering.parameters("knobs").view("odd", "tests.examples.test_values:Odd")
+    for how, cause in {"mask": "masked values", "exit": "no such tide", "raise": "no caf"}.items():
+        with pytest.raises(BadRequest, match=cause):
+            step_during(lambda run, how=how: run["knobs"].odd(how, timeout=20))
 
 
 def test_a_huge_array_hides_no_other_parameter(steered):

@@ -66,9 +66,10 @@ class Answerer:
             part.lost = True
         except LeftOut as field:
             part.error, part.left_out = str(field), True
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             logger.debug("a view raised", exc_info=True)
-            part.error = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]
+            text = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]
+            part.error = text.encode(errors="replace").decode()
         return part
 
     def take_parts(self) -> list[tree.Part]:

@@ -353,9 +353,7 @@ class Parameters(Steerable):
         if param.type == "region":
             return Region.parse(value)
         if param.type == "array":
-            if type(value) is not np.ndarray and np.ma.is_masked(value):
-                raise ValueError("its mask would be lost; fill it first, with .filled(...)")
-            dtype = codec.dtype_sent(array := np.asarray(value))
+            dtype, array = codec.dtype_sent(np.asanyarray(value)), np.asarray(value)
             if param.default is not None and param.default.dtype.kind == "f":
                 dtype = np.result_type(dtype, param.default.dtype)  # in JSON, [1, 2] is how 1.0 and 2.0 are written
             return array if array.dtype == dtype and array.flags.writeable else array.astype(dtype)

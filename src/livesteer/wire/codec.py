@@ -26,6 +26,8 @@ def dtype_sent(array: np.ndarray) -> np.dtype:
     dtype: np.dtype = array.dtype if array.dtype.isnative else array.dtype.newbyteorder()
     if dtype not in _CODES or array.ndim >= len(_HEADS):
         raise TypeError(f"cannot send a {array.ndim}-dimensional array of {array.dtype}")
+    if type(array) is not np.ndarray and np.ma.is_masked(array):
+        raise TypeError("cannot send masked values; fill them first, with .filled(...)")
     return dtype
 
 
