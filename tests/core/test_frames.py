@@ -108,6 +108,26 @@ def test_edits_of_a_static_field_reach_only_later_frames(tmp_path, ghosts):
         assert np.array_equal(field(frame, "bed"), expected)
 
 
+@pytest.mark.parametrize("lent", [True, False])
+def test_an_edit_reaches_another_objects_field_in_the_same_memory(tmp_path, lent):
+    scene = Scene(tmp_path)
+    if not lent:
+        scene.water["bed"] = scene.water["bed"].copy()
+    wells = scene.steering.points("wells", domain=(0, 0, 6, 1), fields={"bed": livesteer.Field(static=True)})
+    wells.set_rows(range(6), np.zeros((6, 2)))
+    wells["bed"] = scene.water["bed"][:, 0, 0]
+    expected = [-1.0] * 6
+    for value in range(12):
+        scene.advance()
+        scene.water.edit("bed", [1])[1] = expected[1] = value
+        if value % 2:
+            wells.edit("bed", [4])[4] = expected[4] = -value
+        for _ in range(3):
+            frame = scene.advance()
+            assert wells["bed"].tolist() == frame.pieces("wells#0")["bed"].tolist() == expected
+            assert field(frame, "bed")[:, 0, 0].tolist() == expected
+
+
 def test_buffers_are_reused(tmp_path):
     scene = Scene(tmp_path)
     (path,) = tmp_path.glob("*/rank-1-0")

@@ -26,6 +26,7 @@ class Spare(NamedTuple):
 class Editor:
     def __init__(self, pool: Pool, empty: Callable[[tuple[int, ...], np.dtype], np.ndarray]) -> None:
         self._pool, self._empty = pool, empty
+        self.owners: dict[str, Fielded] = {}  # by key; fields of several may lie in one array
         self.spent_s = 0.0  # on copies, apart from those that start a lineage's spares
         self._lineages: dict[tuple[str, str], tuple[np.ndarray, list[Spare]]] = {}  # the current array, and its spares
 
@@ -34,15 +35,17 @@ class Editor:
         array, pool = owner.arrays[field], self._pool
         buffer = pool.find(array) if isinstance(array, np.ndarray) else None
         current, spares = self._lineages.pop((owner.key, field), (None, []))
+        self._tell_sharers(array, buffer)
         by_rows = bool(buffer and array is buffer.lent) and rows is not None
         by_rows = by_rows and owner.stored[field].static and not owner.spec.ghosts
         if current is not array or not by_rows:
             self._drop(spares, 0)
         if buffer and buffer.lent is not None and buffer.exposed:
             fresh = self._copy(buffer.lent, spares, counted=not by_rows)
-            for name, view in owner.arrays.items():
-                if isinstance(view, np.ndarray) and pool.find(view) is buffer:
-                    owner.arrays[name] = pool.same_view(buffer, view, fresh)
+            for arrays in [it.arrays for it in {owner, *self.owners.values()}]:
+                for name, view in arrays.items():
+                    if isinstance(view, np.ndarray) and pool.find(view) is buffer:
+                        arrays[name] = pool.same_view(buffer, view, fresh)
             if by_rows:
                 buffer.holds += 1
                 spares.append(Spare(buffer, np.zeros(len(array), bool)))
@@ -57,6 +60,16 @@ class Editor:
         """Let go of the spares of one field, or of all the object's."""
         for name in [name for name in self._lineages if name[0] == key and field in (None, name[1])]:
             self._drop(self._lineages.pop(name)[1], 0)
+
+    def _tell_sharers(self, array: Any, buffer: Buffer | None) -> None:
+        """Other fields in the same memory change too, so their spares and copies no longer stand."""
+        if buffer:
+            for name in [name for name, (current, _) in self._lineages.items() if current is buffer.lent]:
+                self._drop(self._lineages.pop(name)[1], 0)
+            return
+        for it in self.owners.values():
+            if it.unchanged:
+                it.unchanged -= {name for name in it.unchanged if _overlap(it.arrays[name], array)}
 
     def _copy(self, array: np.ndarray, spares: list[Spare], counted: bool) -> np.ndarray:
         started = thread_time()
@@ -75,3 +88,8 @@ class Editor:
     def _drop(self, spares: list[Spare], kept: int) -> None:
         while len(spares) > kept:
             self._pool.drop(spares.pop(0).buffer)
+
+
+def _overlap(one: Any, other: Any) -> bool:
+    arrays = isinstance(one, np.ndarray) and isinstance(other, np.ndarray)
+    return np.may_share_memory(one, other) if arrays else one is other

@@ -118,6 +118,7 @@ class Fielded(Steerable):
         self.on_edit: Callable[[str, Any], object] | None = None  # is given the arguments of each `edit`
         self._dtypes = {name: np.dtype(field.dtype) for name, field in self.stored.items()}
         self._samples: dict[str, tuple[np.ndarray, Any, bytes]] = {}  # of those static fields: array, where, what
+        publisher.enrol(self)
 
     def __getitem__(self, field: str) -> Any:
         return self.arrays[field]

@@ -52,6 +52,10 @@ class Publisher:
                 self._warn(error)
         return np.empty(shape, dtype)
 
+    def enrol(self, owner: Fielded) -> None:
+        if self._editor:
+            self._editor.owners[owner.key] = owner
+
     def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
         if self._editor:
             self._editor.withdraw(owner, field, rows)
@@ -69,6 +73,7 @@ class Publisher:
     def forget(self, key: str) -> None:
         if self._editor:
             self._editor.forget(key)
+            self._editor.owners.pop(key, None)
         for name in [name for name in self._copies if name[0] in (key, "")]:
             self._forget(name)
 
