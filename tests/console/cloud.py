@@ -34,9 +34,22 @@ def declare_air(steering):
         """<b>Seeds</b> a cloud."""
 
 
+def declare_twins(steering):
+    """Two meshes with one field name, in map coordinates. One has blown up."""
+    for name, heat in (("calm", [1.0, 2.0]), ("wild {1}", [-1.5e308, 1.5e308])):
+        mesh = steering.mesh(name, domain=(5e6, 5e6, 5e6 + 0.2, 5e6 + 0.1), cells=(2, 1), fields={"heat": "K"})
+        mesh.set_layout(0, (0, 0), (2, 1))
+        mesh["heat"] = np.array([heat])
+
+    @mesh.command
+    def mark(target, at: Point, label: str = "new"): ...
+
+
 def main():
     steering = livesteer.attach(None)
-    if "--no-mesh" not in sys.argv:
+    if "--twins" in sys.argv:
+        declare_twins(steering)
+    elif "--no-mesh" not in sys.argv:
         declare_air(steering)
     drifters = steering.points("drifters", domain=(0, 0, 16, 8), fields={"mass": Field(MARKUP), "velocity": "m/s"})
     drifters.set_rows([1, 2, LARGE_ID], [(2, 2), (8, 4), (14, 7)])

@@ -80,3 +80,38 @@ def test_points_need_no_mesh_and_keep_their_ids(start_cluster, page):
     console.shows("#health", "Holding up the step: node0")
     cluster.cont("simulation")
     console.shows("#state", "running")
+
+
+@pytest.fixture
+def twins(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, command=[sys.executable, cloud.__file__, "--twins"])
+    return cluster, Console(page, (0.2, 0.1)).open(cluster)
+
+
+def test_each_place_of_each_mesh_has_its_own_plot(twins, page):
+    _, console = twins
+    console.click((0.05, 0.05))
+    console.click((0.15, 0.05))
+    page.select_option("#object", "wild {1}")
+    console.hover((0.15, 0.05))
+    console.shows("#readout", "1.5e+308")
+    console.click((0.15, 0.05))
+    expect(page.locator("figure output")).to_have_text(["1 K", "2 K", "1.5e+308 K"])
+    console.shows("figure:last-of-type b", "wild {1} heat at 5000000.1")
+
+
+def test_the_largest_numbers_have_colours(twins, page):
+    _, console = twins
+    page.select_option("#object", "wild {1}")
+    console.hover((0.15, 0.05))
+    console.shows("#readout", "1.5e+308")
+    assert console.colours((0.05, 0.05)) == {(0x44, 0x01, 0x54)}
+    assert console.colours((0.15, 0.05)) == {(0xFD, 0xE7, 0x25)}
+
+
+def test_a_form_sends_what_it_shows(twins):
+    cluster, console = twins
+    console.form("wild {1}", "mark", at=".5, +2.", label="")
+    console.send("#1 applied")
+    with cluster.connect() as run:
+        assert run.history()[0].command.args == {"at": [0.5, 2], "label": ""}

@@ -185,3 +185,9 @@ async def test_a_malformed_request_puts_no_token_in_the_log(served, caplog):
     assert b"400" in await reader.readline()
     writer.close()
     assert served.token[3:20] not in caplog.text
+
+
+@pytest.mark.parametrize("path", ["views/{1}", "commands/{1}"])
+async def test_names_may_hold_braces(served, web, path):
+    await ask(web, "POST", f"/api/objects/T{{1}}/{path}")
+    assert [request.object for request in served.gateway.requests] == ["T{1}"]

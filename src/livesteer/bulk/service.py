@@ -16,6 +16,7 @@ from livesteer.bulk.pipe import relay
 from livesteer.bulk.port import Caller, Crew, Work, dismiss, give_way
 from livesteer.bulk.tar import TarRoute
 from livesteer.bulk.vault import Vault
+from livesteer.front.http import OBJECT
 from livesteer.front.server import Front
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import codec
@@ -41,7 +42,7 @@ class Service:
         self._addresses: dict[str, str] = {}
         self._swarms: defaultdict[str, list[str]] = defaultdict(list)  # by digest: nodes, as they asked for it
         front.magics[wire.MAGIC] = partial(Caller, self._crew, self._admit)
-        front.app.router.add_get("/api/objects/{object}/gather", TarRoute(self).handle, allow_head=False)
+        front.app.router.add_get(OBJECT + "/gather", TarRoute(self).handle, allow_head=False)
         self.gateway.commands.vouch = self._vault.vouch
         self.gateway.on_bulk = self._admit_inner
 

@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     from livesteer.front.server import Front
 
 STATIC = Path(__file__).parent.parent / "console" / "static"
+OBJECT = "/api/objects/{object:[^/]+}"  # by default, a name with a brace would not match
 BINARY = "application/octet-stream"
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
@@ -90,7 +91,7 @@ def make_app(front: Front) -> web.Application:
     app = web.Application(middlewares=[_guard], client_max_size=front.limits.request_bytes_max)
     app[FRONT] = front
     app.on_response_prepare.append(_add_headers)
-    view = "/api/objects/{object}/views/{name}"
+    view = OBJECT + "/views/{name:[^/]+}"
     app.add_routes(
         [
             web.get("/api/session", _session),
@@ -99,7 +100,7 @@ def make_app(front: Front) -> web.Application:
             web.get("/api/history", _history),
             web.get(view, _view),
             web.post(view, _view),
-            web.post("/api/objects/{object}/commands/{name}", _command),
+            web.post(OBJECT + "/commands/{name:[^/]+}", _command),
             web.get("/api/commands/{index:[0-9]{1,18}}", _outcome),
             web.put("/api/budget", _budget),
             web.get("/api/ws", _websocket),

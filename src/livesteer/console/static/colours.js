@@ -44,9 +44,8 @@ export class Scale {
 
   rgb(value) {
     if (!Number.isFinite(value)) return NOT_FINITE;
-    return this.shades[
-      Math.max(0, Math.min(255, Math.floor((256 * (value - this.low)) / (this.high - this.low)) || 0))
-    ];
+    const share = (value / 2 - this.low / 2) / (this.high / 2 - this.low / 2); // A blow-up's differences overflow.
+    return this.shades[Math.max(0, Math.min(255, Math.floor(256 * share) || 0))];
   }
 
   /** A window as a picture, top row first, clear where samples are missing. */

@@ -43,7 +43,8 @@ export function limits(values, mask = null) {
   if (low > high) return [0, 1];
   if (high - low <= 1e-13 * Math.abs(high)) return [low - (Math.abs(low) / 10 || 1), high + (Math.abs(low) / 10 || 1)];
   const step = roundStep(high / 12 - low / 12);
-  return [Math.floor(low / step) * step, Math.ceil(high / step) * step];
+  const rounded = [Math.floor(low / step) * step, Math.ceil(high / step) * step];
+  return rounded.every(Number.isFinite) ? rounded : [low, high];
 }
 
 /** [0, 1, 2, 7] as "ranks 0–2, 7". */

@@ -27,7 +27,8 @@ export function inputFor(name, param, context) {
   const control = make("input", { required: param.required, autocomplete: "off", spellcheck: false });
   if (param.default !== null && !keeps)
     control.value = typeof param.default === "object" ? encode(param.default) : param.default;
-  if (param.type === "str") return { control, read: () => control.value || undefined };
+  // Text that has been cleared is sent empty, since leaving it out would bring its default back.
+  if (param.type === "str") return { control, read: () => control.value || (param.default && !keeps ? "" : undefined) };
   if (param.type === "float" || param.type === "int") return numeric(control, param);
   control.placeholder = param.type === "region" && param.nullable ? "" : ARRAY_HINTS[param.type];
   if (param.type === "point" && dimOf(spec) === 3) control.placeholder += ", z";
@@ -58,6 +59,8 @@ function structured(name, text, regions) {
   try {
     return parse(/^[[{]/.test(text) ? text : `[${text}]`);
   } catch {
+    const numbers = text.split(",").map((part) => Number(part.trim() || NaN)); // such as .5 and +3, which JSON lacks
+    if (numbers.every((each) => Math.abs(each) <= Number.MAX_SAFE_INTEGER)) return numbers;
     const names = Object.keys(regions).length ? `, or one of ${Object.keys(regions).join(", ")}` : "";
     throw new Error(`${name} must be numbers with commas between, or JSON${names}; not ${brief(text)}`);
   }

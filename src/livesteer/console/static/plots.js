@@ -58,7 +58,7 @@ const fieldOf = ({ spec, field }) => field || (keepsSeries(spec) ? null : Object
 
 function nameOf(source) {
   const { spec, id, at } = source;
-  if (at) return `${source.field} at ${at.map((value) => number(value, 6)).join(", ")}`;
+  if (at) return `${spec.name} ${source.field} at ${at.map((value) => number(value, 12)).join(", ")}`;
   return fieldOf(source) === undefined ? null : `${spec.name} ${id} ${fieldOf(source) ?? ""}`.trim();
 }
 
