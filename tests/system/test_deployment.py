@@ -68,6 +68,8 @@ def test_roles_run_from_copies_of_the_folder_under_supervision_and_tls(tmp_path,
         second = subprocess.run([*LIVESTEER, "station"], env=env, capture_output=True, text=True, timeout=TIMEOUT_S)
         assert second.returncode == 1 and "already in use" in second.stderr and "Traceback" not in second.stderr
         assert ps(copy)["station0"]["pid"] == started["station"].pid
+        second = subprocess.run([*LIVESTEER, "agent"], env=env, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert second.returncode == 2 and f"already running, as process {started['agent'].pid}" in second.stderr
 
         for name, process in started.items():
             process.terminate()

@@ -154,6 +154,9 @@ def _which(kind: str, cluster: Cluster, index: int | None) -> int:
 
 def _run(kind: str, index: int, folder: Path, supervise: bool, **given: Any) -> None:
     role = roles.Role(kind, index, str(folder), **{name: str(value) for name, value in given.items() if value})
+    # The others fail on their ports. Two agents would take the node's link from each other without end.
+    if kind in ("agent", "log") and (pid := roster.live_pid(folder, role.name)):
+        raise UsageError(f"{role.name} is already running, as process {pid}; end that first")
     system.prepare()
     roles.log_as(f"{role.name} supervisor")
     roles.preload(kind)

@@ -45,6 +45,13 @@ def enrol(folder: Path, process: Process) -> None:
             write_json(path, _Record(process, socket.gethostname(), started_at(process.pid) or -1))
 
 
+def live_pid(folder: Path, name: str) -> int | None:
+    with suppress(OSError):
+        if record := _read_if_live(folder / FOLDER / f"{name}.process"):
+            return record.process.pid
+    return None
+
+
 def clear(folder: Path) -> None:
     """Only the roster's own files: the user may have given a folder that has `processes` in it already."""
     for path in [*(folder / FOLDER).glob("*.process"), folder / FOLDER / RANKS]:
