@@ -37,6 +37,7 @@ def main(folder: str) -> None:
     steering = livesteer.Steering(Alone(), Opening(Script("run"), None, 1, cluster), Source(None, None), "n")
     fields = {"inflow": livesteer.Field("mm/h", static=True, low=-1e6, high=1e6)}
     water = steering.mesh("water", domain=(0, 0, 88, 88), cells=(88 * CELLS, 88 * CELLS), fields=fields)
+    knobs = steering.parameters("knobs", gain=livesteer.Param(0.0))
     lo = np.indices((SIDE, SIDE)).reshape(2, -1).T * CELLS
     water.set_layout(np.zeros(len(lo)), lo, lo + CELLS)
     water["inflow"] = steering.empty((len(lo), CELLS, CELLS))
@@ -52,11 +53,13 @@ def main(folder: str) -> None:
         entries = []
         for index, (name, region, value) in enumerate(map(astuple, orders), stager.last + 1):
             args = {"field": "inflow", "value": value, "region": list(map(float, region))}
-            body = codec.encode(Command(water.key, name, args, "user", "client", index, time.time(), stock=True))
+            key, name, args = (knobs.key, "set", {"gain": value}) if name == "knob" else (water.key, name, args)
+            body = codec.encode(Command(key, name, args, "user", "client", index, time.time(), stock=True))
             entries.append(Entry(index, body, digest := chain(digest, body)))
         stager.stage(entries, "--runs" in sys.argv)
         step += 1
         other += 1
+        steering._voter._called = True  # so that this step's reduction carries a ballot
         started = time.thread_time()
         steering.agree(1.0)
         steering.apply(step)
@@ -67,6 +70,8 @@ def main(folder: str) -> None:
         return spent_s * 1e6
 
     idle = np.median([cost_us([]) for _ in range(30)])
+    spent = np.median([cost_us(alike("knob", BOXES["25"], 200)) for _ in range(25)]) - idle
+    print(f"parameter sets, 200 a step: {spent / 200:.1f} us")
     for name in ("add", "set"):
         for label, box in BOXES.items():
             cold, storm = (np.median([cost_us(alike(name, box, n)) for _ in range(15)]) - idle for n in (1, 50))
