@@ -2,13 +2,17 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import livesteer
+from livesteer.frames.control import OUTCOME_RING
+from livesteer.frames.writer import FrameWriter
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.applier import Applier
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import Opening, Source
+from livesteer.rank.writes import record_applied
 from livesteer.wire import codec, runs
 
 STEPS, EACH = 6, 40
@@ -86,10 +90,21 @@ def test_handlers_reactions_and_outcomes_see_no_difference(tmp_path, monkeypatch
 
 def test_runs_of_writes_end_as_their_handlers_would_have_them(tmp_path, monkeypatch):
     (apart := tmp_path / "apart").mkdir()
+    monkeypatch.setattr("livesteer.rank.applier._FEW_RECORDS", 2)
     together = replay(tmp_path)
-    assert max(len(run.bodies) for run in runs.runs_of(script().entries, genesis("run"))) > 5
+    assert max(len(run.bodies) for run in runs.runs_of(script().entries, genesis("run")) if run.kind) > 5
     monkeypatch.setattr(runs, "_as_write", lambda body: (None, b""))
     assert replay(apart) == together
+
+
+def test_a_runs_outcomes_wrap_round_the_ring(tmp_path):
+    run = max(runs.runs_of(script().entries, genesis("run")), key=lambda it: len(it.bodies))
+    run = replace(run, first=OUTCOME_RING - 1, last=OUTCOME_RING - 2 + len(run.bodies))
+    together, apart = (FrameWriter(tmp_path, 1, rank, 2) for rank in range(2))
+    record_applied(together.control.outcomes, [run], 7, list(range(len(run.bodies))))
+    for pieces, index in enumerate(range(run.first, run.last + 1)):
+        apart.record(run.entry(index), 7, "applied", pieces, "")
+    assert run.last >= OUTCOME_RING and together.control.outcomes.tobytes() == apart.control.outcomes.tobytes()
 
 
 def test_a_solver_may_count_its_steps_in_floats(tmp_path, monkeypatch):

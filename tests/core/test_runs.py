@@ -96,7 +96,8 @@ def test_an_agent_may_change_its_way_between_two_reads(box):
 def test_a_run_can_be_applied_and_forgotten_in_parts():
     for applied, kept in product(range(1, 4), range(3, COUNT + 1)):
         ledger = ledger_with(log())
-        assert ledger.pop(applied).bodies == [it.body for it in log()[:applied]]
+        ledger.advance(applied)
+        assert held(ledger) == log()[applied:]
         ledger.forget_after(kept)
         assert held(ledger) == log()[applied:kept] and ledger.applied_hash == log()[applied - 1].hash
         assert ledger.take(log(kept + 1)) and held(ledger) == log(kept + 1)[applied:]
@@ -131,7 +132,9 @@ def test_large_entries_still_fit_a_read(box):
     assert held(ledger) == entries
 
 
-def test_a_write_with_an_upload_waits_for_it(box):
-    entries = chained([write(1.0), write(1.0, blob=Blob("ids", "0" * 64, "i8", (1 << 20,))), write(1.0)])
+@pytest.mark.parametrize("command", [write(1.0), Command("water#0", "scatter", {})])
+def test_an_entry_with_an_upload_waits_for_it(box, command):
+    blob = Blob("ids", "0" * 64, "i8", (1 << 20,))
+    entries = chained([command, replace(command, blob=blob), command])
     ledger = ledger_with(hold_blob=lambda blob: False)
     assert not ledger.take(through(box, entries)) and held(ledger) == entries[:1]

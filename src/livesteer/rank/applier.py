@@ -22,7 +22,9 @@ from livesteer.rank.ledger import Ledger, decode_command
 from livesteer.rank.objects import Parameters, Steerable
 from livesteer.rank.payloads import Payloads
 from livesteer.rank.writes import Writes, record_applied
+from livesteer.wire.runs import Kind, Run
 
+_FEW_RECORDS = 32  # for so few, a call each is quicker than NumPy's from cold
 logger = logging.getLogger(__name__)
 
 
@@ -69,24 +71,22 @@ class Applier:
         effects: dict[str, None] = {}
         ledger, stop = self.ledger, False
         while not stop and (self.is_due(step) if self.due else ledger.applied < last):
-            caused = self._take_writes(step, last, reactions)
+            run = ledger.pending[0]
+            caused = self._take_writes(run, run.kind, step, last, reactions) if run.kind else ()
             if not caused:
-                entry = ledger.pop(ledger.applied + 1).entry(ledger.applied)
-                command = decode_command(entry.body)
-                caused, stop = self._begin(step, entry, command), command.checked
+                ledger.advance(index := ledger.applied + 1)
+                command = decode_command(body := run.bodies[index - run.first])
+                caused, stop = self._begin(step, Entry(index, body, ledger.applied_hash), command), command.checked
             for effect in caused:
                 effects[effect] = None
                 stop |= effect in reactions
         self._finish_writes(step)
         return tuple(effects)
 
-    def _take_writes(self, step: int, last: int, reactions: Collection[str]) -> tuple[str, ...]:
-        """Set aside the writes that come next, from one run, and return their effects. Empty if there are none."""
-        run = self.ledger.pending[0]
-        if not run.kind:
-            return ()
-        key, field, declared = run.kind
-        effects, first = ("applied", *declared), run.first
+    def _take_writes(self, run: Run, kind: Kind, step: int, last: int, reactions: Collection[str]) -> tuple[str, ...]:
+        """Set aside the writes that come next in a run, and return their effects. Empty if there are none."""
+        key, field, declared = kind
+        effects, first = ("applied", *declared), self.ledger.applied + 1
         if any(effect in reactions for effect in effects):
             last = first
         elif self.due:
@@ -94,10 +94,10 @@ class Applier:
         last = min(last, run.last)
         if self._skip:
             last = min(self._skip.intersection(range(first, last + 1)), default=last + 1) - 1
-        count = self._writes.take(self.targets.get(key), field, run, last)
+        count = self._writes.take(self.targets.get(key), field, run, first, last)
         if not count:
             return ()
-        self.ledger.pop(first + count - 1)
+        self.ledger.advance(first + count - 1)
         self.recent += map(Outcome, range(first, first + count), repeat(step))
         for _ in range(count if self.due else 0):
             self.due.popleft()
@@ -131,11 +131,17 @@ class Applier:
     def _finish_writes(self, step: int) -> None:
         writer = self._writer
         for runs, result in self._writes.finish():
-            if writer and isinstance(result, list):
-                record_applied(writer.control.outcomes, runs, step, result)
-            elif writer and isinstance(result, Exception):
-                for entry in [run.entry(index) for run in runs for index in range(run.first, run.last + 1)]:
+            if not writer:
+                continue
+            entries = (run.entry(index) for run in runs for index in range(run.first, run.last + 1))
+            if isinstance(result, Exception):
+                for entry in entries:
                     writer.record(entry, step, "failed", 0, _describe(result))
+            elif len(result) <= _FEW_RECORDS:
+                for entry, pieces in zip(entries, result, strict=True):
+                    writer.record(entry, step, "applied", pieces, "")
+            else:
+                record_applied(writer.control.outcomes, runs, step, result)
 
     def settle_fates(self, needed: int) -> None:
         """Take in what has been compared, waiting for other ranks only for the entries up to `needed`."""

@@ -12,16 +12,15 @@ from typing import Any
 from livesteer.frames.control import short_hash
 from livesteer.model.entries import BACKLOG_MAX, Blob, Command, Entry
 from livesteer.wire import codec
-from livesteer.wire.runs import Run, runs_of
+from livesteer.wire.runs import BLOB_KEY, Run, runs_of
 
 HELD_BYTES_MAX = 32 << 20
 decode_command = codec.decoder(Command).decode
-_BLOB_KEY = codec.encode("blob")
 _LAST = attrgetter("last")
 
 
 class Ledger:
-    """`pending` goes from `applied + 1` to `have` with no gap, and each run has been found to continue the one before.
+    """`pending` covers `applied + 1` to `have` with no gap, and each run has been found to continue the one before.
 
     Bodies are decoded as they are applied. Decoded a step sooner, they would have left the cache by then.
     """
@@ -56,7 +55,7 @@ class Ledger:
             if run.first != self.have + 1 or not run.continues(self._have_hash):
                 return False
             body = run.bodies[0]
-            if _BLOB_KEY in body and (blob := decode_command(body).blob) and not self._hold_blob(blob):
+            if BLOB_KEY in body and (blob := decode_command(body).blob) and not self._hold_blob(blob):
                 return False
             self.pending.append(run)
             self._bytes += _size(run)
@@ -81,20 +80,18 @@ class Ledger:
                 bytes_max -= len(entry.body)
         return entries
 
-    def pop(self, last: int) -> Run:
-        """The first run up to `last`, which then counts as applied."""
-        run = self.pending.popleft()
-        if last < run.last:
-            self.pending.appendleft(run.part(last + 1, run.last))
-            run = run.part(run.first, last)
-        self._bytes -= _size(run)
-        self.applied, self.applied_hash = run.last, run.hash_at(run.last)
-        return run
+    def advance(self, index: int) -> None:
+        """Count the first run as applied up to here."""
+        run = self.pending[0]
+        self.applied, self.applied_hash = index, run.hash_at(index)
+        if index == run.last:
+            self._bytes -= _size(self.pending.popleft())
 
     def forget_after(self, index: int) -> None:
         self.have, self._have_hash = index, self._hash_at(index)
         self.have_short = short_hash(self._have_hash)
-        self.pending = deque(run.part(run.first, min(run.last, index)) for run in self.pending if run.first <= index)
+        parts = ((run, max(run.first, self.applied + 1), min(run.last, index)) for run in self.pending)
+        self.pending = deque(run.part(first, last) for run, first, last in parts if first <= last)
         self._bytes = sum(map(_size, self.pending))
 
 

@@ -10,7 +10,7 @@ from livesteer.commands import handlers
 from livesteer.commands.batch import Batch, compile_if_numba_is_loaded
 from livesteer.frames.control import FATES, OUTCOME_RING
 from livesteer.rank.objects import Handler, Mesh, Steerable
-from livesteer.wire.runs import HASH_BYTES, WRITE, Run
+from livesteer.wire.runs import HASH_BYTES, Run
 
 _STOCK = {"set": Handler(handlers.set_cells), "add": Handler(handlers.add_to_cells)}
 _SHORT_HASH = (1 << 48) - 1
@@ -27,18 +27,17 @@ class Writes:
         compile_if_numba_is_loaded()
         self._groups: dict[tuple[Mesh, str], tuple[Batch, list[Run]]] = {}
 
-    def take(self, target: Steerable | None, field: str, run: Run, last: int) -> int:
-        """Take a run's writes up to `last`, or until one that must go to its handler. Returns how many that is."""
+    def take(self, target: Steerable | None, field: str, run: Run, first: int, last: int) -> int:
+        """Take these writes of a run, or those before one that must go to its handler. Returns how many."""
         if not isinstance(target, Mesh) or not _STOCK.items() <= target.handlers.items():
             return 0
-        name, count = (target, field), last + 1 - run.first
+        name = (target, field)
         batch, runs = self._groups.get(name) or self._groups.setdefault(name, (Batch(*name), []))
         if not batch.possible:
-            hits = (place for place, it in enumerate(WRITE.iter_unpack(run.writes)) if not batch.misses(it[:6]))
-            count = min(next(hits, count), count)
-        if count:
-            runs.append(run if count == len(run.bodies) else run.part(run.first, run.first + count - 1))
-        return count
+            last = next((at - 1 for at in range(first, last + 1) if not batch.misses(run.box_at(at))), last)
+        if first <= last:
+            runs.append(run.part(first, last))
+        return last + 1 - first
 
     def finish(self) -> list[Done]:
         groups, self._groups = self._groups, {}

@@ -19,14 +19,16 @@ from livesteer.wire import codec
 HASH_BYTES = 16
 WRITE = struct.Struct("8d")  # a box's low corner and high corner in 3-D, the value, and whether it is added
 RUN_BYTES = ENTRY_BYTES_MAX // 4  # of bodies. A run ends with the entry that passes this
+BLOB_KEY, _REGION_KEY = codec.encode("blob"), codec.encode("region")  # looking for one is quicker than decoding
 
 Kind = tuple[str, str, tuple[str, ...]]  # the target's key, the field and the effects
 
 
 class Run(Struct, frozen=True, gc=False):
-    """Stock writes of one kind to boxes, or else one entry with no kind. It is never stored, and never leaves its node.
+    """Stock writes of one kind to boxes, or else other entries. It is never stored, and never leaves its node.
 
     Each hash after the first has been checked against the one before it. So has the first, if `follows` isn't empty.
+    Only the first entry can have a blob.
     """
 
     first: int
@@ -46,6 +48,9 @@ class Run(Struct, frozen=True, gc=False):
 
     def entry(self, index: int) -> Entry:
         return Entry(index, self.bodies[index - self.first], self.hash_at(index))
+
+    def box_at(self, index: int) -> tuple[float, ...]:
+        return WRITE.unpack_from(self.writes, (index - self.first) * WRITE.size)[:6]
 
     def part(self, first: int, last: int) -> Run:
         start, end = first - self.first, last + 1 - self.first
@@ -68,7 +73,6 @@ class _Write(Struct, gc=False):
     args: _Arguments
     stock: bool
     effects: tuple[str, ...] = ()
-    blob: None = None
 
 
 _decode_write = codec.decoder(_Write).decode
@@ -83,16 +87,17 @@ def pack_write(bounds: Sequence[float], adds: bool, value: float) -> bytes:
 def runs_of(entries: Iterable[Entry], previous: bytes) -> list[Run]:
     """`previous` is a guess at the hash before the first. An entry that breaks the chain starts a run."""
     drafts: list[tuple[bytes, Kind | None, list[Entry], list[bytes]]] = []
-    open_kind, index, size = None, 0, 0
+    open_kind, index, size = None, 0, RUN_BYTES
     for entry in entries:
-        kind, write = _as_write(entry.body)
-        follows = previous if chain(previous, entry.body) == entry.hash else b""
-        if not (kind and kind == open_kind and follows and entry.index == index + 1 and size < RUN_BYTES):
+        body = entry.body
+        kind, write = _as_write(body) if _REGION_KEY in body else (None, b"")
+        follows = previous if chain(previous, body) == entry.hash else b""
+        if kind != open_kind or not follows or entry.index != index + 1 or size >= RUN_BYTES or BLOB_KEY in body:
             drafts.append((follows, kind, [], []))
             open_kind, size, (_, _, members, writes) = kind, 0, drafts[-1]
         members.append(entry)
         writes.append(write)
-        previous, index, size = entry.hash, entry.index, size + len(entry.body)
+        previous, index, size = entry.hash, entry.index, size + len(body)
     return [_finish(*draft) for draft in drafts]
 
 
