@@ -75,4 +75,4 @@ was 210, 48 and 34 ms before, and 59, 68 and 54 after. A flood of 4,000 a second
 |---|---|
 | A period of 60 ms from the start | It would save about 0.4 points at 25 ms steps with credit to spare, and leave a hiccup 40 ms, not 60, before replies are stale |
 | Catching up the older frame's copy of a static field, not a spare | Copy on write is now the largest item, at 80 to 120 µs a step. This would halve it, but a rank that hangs before publishing would lose the last whole frame's field |
-| Leaving fields that nobody has asked for out of frames | The first query of each would wait two periods, and a hung run could not be inspected |
+| Leaving fields that nobody has asked for out of frames | The first query of each would wait two periods, and a hung run could not be inspected. It was [built later](frames-thrift.md), for when the budget is short |

@@ -1,0 +1,50 @@
+# Frames that cost less
+
+## The problem
+
+At 8 to 12 ms steps a tenth to a quarter of the standard load's replies were stale, and with copied frames about half. A log of the accounts at
+each frame showed that frames earned 1.0% of the time and cost 1.3 to 1.6 ms, so they came every 90 or 180 ms. Timers in the ranks
+put half of that in copy on write: 350 µs a frame for each of Saltmarsh's two static fields, whose rows change at every regrid.
+Nobody was reading one of the two. A real code with twenty fields has the same waste many times over.
+
+## Options
+
+| Way | Result |
+|---|---|
+| **Leave out costly fields that nobody has read** | A frame fell to 0.9 ms |
+| **Copy with stores that go past the caches** | 13 MB in 0.53 to 0.96 ms, against 0.85 to 2.1. Copy on write fell from 368 and 291 µs to 268 and 222 |
+| Catch up the older frame's copy once the newer is proved | Not built. It halves the rows, but one regrid in four comes before the proof, and must then use a spare that is far behind. We reckoned a gain of a sixth |
+| The same without waiting for the proof | Not built. Where ranks drift apart, the field could be lost from every frame before that frame was whole |
+| An undo log of rows, with the solver writing in place | Not built. It copies half as much, and every reader would need an overlay |
+| Give frames some of the budget's slack | Not built. Copied frames already add more than they are charged |
+
+One node of three ranks with a spare core, 200 queries a second, in turn on a busy machine. The variants `lavish` and `cached` turn the two changes off.
+
+| | Neither | Unread fields left out | Both |
+|---|---|---|---|
+| Lent, 8 to 12 ms steps: stale, % | 23, 12, 15 | 0.7, 0, 0; in other runs 1.7, 8.7, 2.5, 0 | 0, 0 |
+| Copied, 41 to 45 ms steps: stale, % | 42, 58 | 40, 45 | 28, 16 |
+| 25 copied fields of 0.5 MB, one watched, no Numba (`experiments.speed.many_fields`): ms between frames | 113, 111, 118 | 46, 45, 43 | |
+| Shared cores at a fixed price of 0.5: served of 400 | 75, 76, 83 | | 74, 58, 73 |
+
+The standard load reads four of Saltmarsh's five fields, so copied frames gain little from the first change there.
+
+**Shared cores gained nothing**, though we expected a third more. A frame there costs 1 ms either way: much of it is the agent's report, and the frames' account
+spends any saving on shorter periods. The p99 of those served fell from 300-340 ms to 210-230.
+
+## What it costs
+
+We had turned this down before, because the first query of a field would wait and a hung run could not be inspected. Both are true, so it happens only
+where the alternative is already stale replies or refusals: an account has been short, and frames take over a tenth of the budget. The first read of another
+field then took 44 to 50 ms, against 1 to 2. The last frame of a run that closes is whole.
+
+It stays on until nobody is watching. Turning it off when credit returned would bring back the dear frames, and with them the stale replies, every few seconds.
+
+## How a missing field is met
+
+The agent raises at once and marks the field as wanted. The gateway parks the query until the next frame, as it does one that asks for a later step. Treating it
+as a lost frame would have used up its six tries before a slow frame came. Handing the view zeros would find all of its fields in one go, but a
+mistake there gives a wrong answer, so a view that reads several unread fields waits for each.
+
+Streaming stores keep no order with ordinary ones, even on x86. The kernel therefore has a fence at each end: without the first, an agent could see new
+cells under an old generation.
