@@ -6,9 +6,11 @@ import sys
 import numpy as np
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 import livesteer
 from livesteer.cli import main
+from livesteer.client.blocking import Run
 from livesteer.launch import LocalCluster
 from livesteer.wire import api
 from tests.front.fake import serving_in_thread
@@ -181,3 +183,10 @@ def test_python_refuses_a_timeout_that_may_be_meant_for_the_simulation(folder):
             run["solver"].set(timeout=9, sweeps=2)
         run["solver"].set("timeout", 11, timeout=60).wait()
         assert run.history()[-1].command.args == {"timeout": 11}
+
+
+def test_a_command_returns_only_once_a_new_client_would_see_it(solver, monkeypatch):
+    status, lags = Run.status, [10**6] * 2 + [0] * 1000
+    monkeypatch.setattr(Run, "status", lambda run: replace(found := status(run), step=found.step - lags.pop(0)))
+    solver("set sweeps=5")
+    assert not any(lags)

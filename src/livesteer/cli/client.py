@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -18,7 +20,7 @@ from livesteer.cli.client_options import (
     parse_arguments,
 )
 from livesteer.cli.client_tokens import token
-from livesteer.model.errors import BadRequest, Incomplete, Unavailable, UsageError
+from livesteer.model.errors import BadRequest, Incomplete, SteeringError, Unavailable, UsageError
 
 if TYPE_CHECKING:
     from livesteer.client import Object, Run
@@ -150,6 +152,8 @@ def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, 
         click.echo(output.tame(f"Command {ticket.index}: {output.fate(outcome) if wait else 'logged'}"))
     if outcome is not None and outcome.status != "applied":
         raise click.exceptions.Exit(1)
+    if outcome is not None:
+        _wait_until_shown(run, outcome.step or 0)
 
 
 @click.command()
@@ -203,6 +207,14 @@ def _command_arguments(target: Object, command: str, words: tuple[str, ...]) -> 
         return as_call(parse_arguments(words, params), params)
     args = parse_arguments(("=".join(words),) if len(words) == 2 and words[0] in params else words, params)
     return ["timeout", args.pop("timeout")] if "timeout" in args else [], args  # `as_call` would set the others too
+
+
+def _wait_until_shown(run: Run, step: int) -> None:
+    """The shell's next query is a new client's, and would otherwise get a step from before the command."""
+    deadline = time.monotonic() + run.timeout
+    with suppress(SteeringError):  # the command has applied, whatever happens here
+        while (run.status().step or 0) < step and time.monotonic() < deadline:
+            time.sleep(0.02)
 
 
 def _check_whole(reply: Any, allow_partial: bool) -> None:
