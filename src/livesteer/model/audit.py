@@ -111,8 +111,9 @@ class Price:
         known, recent, guess = self._all, self._recent, self.guess
         believed = max(known.time_s / known.work_s, self.value) if known.work_s > 0 else self.value
         rise_s, chance_s = recent.time_s - believed * recent.work_s, math.sqrt(recent.noise)
-        if rise_s > _CHANGED * chance_s:
-            known = self._all = replace(recent)  # the price has risen, so older trials would mislead
+        # After a rise, older trials would mislead. Recent ones with very little work could name any price by chance.
+        if rise_s > _CHANGED * chance_s and chance_s < _CHANGED * max(believed, guess) * recent.work_s:
+            known = self._all = replace(recent)
         if known.work_s <= 0 or known.trials <= _TRIALS_MIN:
             self.value, self.deviation, self.bound = guess, guess, max(guess, 1.0)
             return
