@@ -24,7 +24,7 @@ tree, but the gateway would have gone on sending into the pile.
 
 A rest delays queries by a step, so trials run only while queries are rationed anyway, or while the price in doubt could
 break the budget. A standard load with a spare core never meets one. Bulk data is always on trial, since a gather doesn't
-mind.
+mind. `budget-price.md` has the rule that now turns trials into a price.
 
 ## Wrong turns, in the model of `tests/core/test_budget.py`
 
@@ -32,7 +32,7 @@ mind.
   evidence is clearly above it, and the cut follows the scatter.
 - Widening it at one standard error, not two, let noise raise the price, which shrank the work, which raised the error.
   Prices of 6 and 11 appeared for true ones of 2 and 3.
-- Starting from 0.5 with half a deviation of caution gave spells of 6 to 7%. The price is now a whole deviation high.
+- Starting from 0.5 with half a deviation of caution gave spells of 6 to 7%. So the price was made a whole deviation high.
 - **With several kinds of work wrong at once it stays blunt.** Each then takes under 1% of a step, which is below what
   a thousand trials resolve. The model ends at 4.0 to 4.6% with true prices of 2 and 3.
 

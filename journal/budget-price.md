@@ -1,0 +1,77 @@
+# Keeping the price from dipping
+
+## The problem
+
+On shared cores, trials sometimes put the price at 0.13 where 0.3 to 0.5 is true, and steps grew by over 5% (`quiet-steps.md`).
+
+We logged every period of such runs. Periods of 60 to 80 ms scatter by 3.4 ms, and a rationed trial's signal is 1 to 2 ms. But a pause, such as
+a checkpoint or a bare turn, counted as 43 ms. A few of those in rests outweighed all other trials, and a prior about 0 did the rest.
+Nothing that a ballot carries explains much of the ordinary scatter: commands and batches correlate with it at 0.1 to 0.3.
+
+`python -m experiments.prices` replays a bare run's steps under the real budget, with work at a known price. It showed two more faults.
+The prior held a true price of 4 near 2.7. And a low price that stopped being true was never tried again.
+
+## The rule
+
+- Outliers are cut at three times the mean scatter, and noise is summed over whole trials.
+- The price falls below the guess only as far as √(measured² + 4 errors²), and rises above it on a prior about the guess.
+- Trials become rare at half the doubt that they did. While only a low price keeps queries within the budget, one period in 64 starts one.
+- The last 16 trials replace the rest when they clearly show a rise.
+
+Runs of 60 s, on 200 seeds and a log that we did not tune to. Each cell is the percentage of 5 s windows over the 5%, and of work served.
+Every window includes a point that nothing measures. Guesses are 0.5 on shared cores and 1 with a spare one, where 1 is a tenth of the agent's time.
+
+| True price | Told the truth | Before | After |
+|---|---|---|---|
+| Shared, 0.5 | 0, 21 | 0.7, 18 | 0.2, 18 |
+| The same, with a pause every 3 s | 0, 25 | 10.5, 26 | 0.7, 20 |
+| The same, with thrice the scatter and no pauses | 0, 21 | 5.5, 22 | 0, 17 |
+| Shared, 0.3 | 0, 52 | 0.8, 28 | 0, 29 |
+| Shared, 1 | 8, 10 | 41, 14 | 20, 11 |
+| Spare, 0.2 | 0, 98 | 0, 90 | 0, 88 |
+| Spare, 0.6 | 0, 80 | 0.3, 58 | 0.2, 68 |
+| Spare, 1.5 | 0, 29 | 9, 29 | 9, 28 |
+| Spare, 4 | 0.1, 7 | 59, 17 | 21, 13 |
+| Spare, 3 for both queries and gathers | 3, 3 | 89, 7 | 27, 5 |
+| Over 300 s, 100 seeds: shared, 0.3 | | 0.6, 28 | 0, 40 |
+| Over 300 s: spare, 4 | | 39, 12 | 4.5, 7 |
+| Over 300 s: shared, 0.15 and then 0.6 | | 39, 63 | 15, 55 |
+
+**A guess that is far too low still passes the 5% for 10 to 20 s, and a fourfold rise in a low price for about 45 s.** A price can also still be twice too high
+after a minute: on shared cores the worst twentieth of runs serve 11%, against 13 before.
+
+## Options that lost
+
+All are in `experiments/price_rules.py`.
+
+| Option | What it gave |
+|---|---|
+| The old rule with the tighter cut | 2.4% of windows over with pauses, but 87% with two prices wrong |
+| The new rule with the old cut | As safe, and served 25 and 65 where the real one serves 29 and 68 |
+| Three errors added, as a bound that holds at every look | Hardly a window over when the guess is high enough, but served 19 and 46 |
+| A prior about the guess, plus one error | Served 17 for 20 when the guess is right |
+| No caution above the guess | 49% over with two prices wrong |
+| Trials as rare as before | Served 21 and 64, with about half the rests |
+| Weighting trials by their work | No gain. In the tests' model, the first few trials then held a true price of 20 at about 14 |
+| No watch on a low price, or no replacing of old trials | 48 and 45% over when it rises: nearly all of the second half |
+
+Replacing old trials at first let a chance run, with very little work, name a price of over ten times the truth. It now needs enough work.
+
+## Real runs
+
+`bench turns` on one node, with ten turns, old and new in turn. The machine was busy, and the gateway, the station and the clients shared one core.
+Added time was good to only 2 to 5 points on shared cores, and 5 to 21 with a spare one, so it shows nothing. The runs came before the fix just above.
+
+| | Before | After |
+|---|---|---|
+| Shared cores, 400 a second: the lowest price in the run | 0.44, 0.35, **0.10**, 0.37 | 0.50, 0.50, 0.50, 0.50 |
+| The highest | 0.81, 0.68, 0.76, 0.77 | 0.92, 0.87, 1.19, 1.12 |
+| Served a second | 66, 88, 233, 74 | 70, 71, 79, 77 |
+| Added, % | 1.7, 2.0, 5.7, 4.6 | 4.0, 0.6, 4.0, 5.8 |
+| A spare core, 2,500 a second: served | 1,155, 684, 944 | 926, 1,034, 899 |
+| A spare core, gathers, six turns, with that fix: MB/s | 100, 63, 52 | 54, 56, 59 |
+
+In so short and noisy a run the new rule hardly leaves its guess, so **only the replay shows it finding a cheap price**.
+
+About a third as much work leaks into a rest as is done in other periods, when nothing is rationed. A rest lasts one mean period, so we think that it
+often ends early. Closing that leak could give up to four times the evidence. It was not tried.
