@@ -329,7 +329,9 @@ class Parameters(Steerable):
     def __setitem__(self, name: str, value: Any) -> None:
         if name not in self.values:
             raise UsageError(f"{self.spec.name} has no parameter {name!r}; it has {', '.join(self.values)}")
-        if type(value) is not float or type(self.values[name]) is not float:
+        if isinstance(value, float) and type(self.values[name]) is float:  # as a code may do at every step
+            value = float(value)
+        else:
             try:
                 value = None if value is None else self._held(name, value)
             except codec.ENCODE_ERRORS as error:
