@@ -125,7 +125,7 @@ def test_an_upload_is_checked_and_can_do_no_harm_unchecked():
     upload = np.array([[np.nan, 99, 5]], "f4")
     for bad, cause in [(upload, "finite"), (upload[:, 1:], "at most 10")]:
         with pytest.raises(BadRequest, match=cause):
-            commands.check_blob(declared(spec), "scatter", {"field": "f"}, bad)
+            commands.check_blob(declared(spec), "scatter", {"field": "f"}, "values", bad)
     apply(spec, parts, "scatter", upload, field="f")
     assert cells.tolist() == [1, 10, 5]
 

@@ -81,7 +81,7 @@ class Vault:
             raise Unavailable(f"this gateway has lost its copy of {blob.param}") from error
         if stored != size:
             raise BadRequest(f"the upload has {stored} bytes, which don't make {blob.dtype} of shape {blob.shape}")
-        commands.check_blob(spec, name, args, extremes)
+        commands.check_blob(spec, name, args, blob.param, extremes)
 
     def verdict(self, blob: Blob) -> asyncio.Task[np.ndarray]:
         """Ends when the array is on a majority of gateways and has been read through. Gives its extreme values."""

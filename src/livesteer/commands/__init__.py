@@ -86,12 +86,10 @@ def prepare(
     return checked, tuple(dict.fromkeys((*command.effects, *field.effects)))
 
 
-def check_blob(spec: ObjectSpec, name: str, args: dict[str, Any], array: np.ndarray) -> None:
+def check_blob(spec: ObjectSpec, name: str, args: dict[str, Any], param: str, array: np.ndarray) -> None:
     """Check the array that `prepare` knew only as a blob, given the arguments that it returned."""
     command = spec.commands[name]
-    for key, param in command.params.items():
-        if param.type == "array" and key not in args:
-            params.check_array(spec, key, param, array)
+    params.check_array(spec, param, command.params[param], array)
     if command.stock and name == "scatter":
         _check_values(name, args["field"], spec.fields[args["field"]], array)
 

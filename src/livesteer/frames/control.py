@@ -103,7 +103,8 @@ class Control:
 
     def write_error(self, index: int, text: str) -> None:
         start = index % ERROR_RING * ERROR_BYTES
-        self._errors[start : start + ERROR_BYTES] = f"{index} {text}".encode()[:ERROR_BYTES].ljust(ERROR_BYTES)
+        data = f"{index} {text}".encode(errors="replace")
+        self._errors[start : start + ERROR_BYTES] = data[:ERROR_BYTES].ljust(ERROR_BYTES)
 
     def read_error(self, index: int) -> str:
         start = index % ERROR_RING * ERROR_BYTES

@@ -339,7 +339,7 @@ class Steering:
     def _apply_batch(self, last: int, closing: bool) -> frozenset[str]:
         applier, ledger, costs, comm = self._applier, self._ledger, self._costs, self._commands_comm
         effects: set[str] = set()
-        left = dict(self._reactions_max)
+        left: dict[str, int] = {}
         first, spent_s, comm.reductions = ledger.applied, 0.0, 0
         editing_s, started = self._publisher.take_editing_s(), thread_time()
         while applier.is_due(self.step) or (not applier.due and ledger.applied < last):
@@ -355,7 +355,7 @@ class Steering:
                 if effect in self._reactions:
                     spent_s += thread_time() - started
                     self._reactions[effect]()
-                    left[effect] -= 1
+                    left[effect] = left.get(effect, self._reactions_max[effect]) - 1
                     last, started = last if closing or left[effect] > 0 else 0, thread_time()
         spent_s += thread_time() - started
         self._publisher.take_editing_s()  # what commands copied is in their own time

@@ -30,7 +30,7 @@ _DECLARED, _BLOCKED, _COSTS = range(5, 8)
 _OWN = _COSTS + Costs.WIDTH
 _ALWAYS, _REST = struct.Struct(f"{_DECLARED}d"), struct.Struct(f"{_OWN + Ballot.WIDTH - _DECLARED}d")
 _FOR_NEWS, _FOR_ACCOUNTS = -2, -1  # why a rank calls for a ballot
-_HABITS = 1 << 16
+_HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _RELAY_SHARE, _RELAY_SHORT_SHARE = 0.4, 0.25  # of the budget, and of the commands' income while their credit is low
 # A ballot of the library's own is given more steps while any rank is blocked for over this share of the budget.
 _BLOCKED_SHARE, _DRIFT_STEPS_MAX = 0.5, 64.0

@@ -1,0 +1,51 @@
+"""Unusual calls that are no mistake, and so must neither end the run nor be refused."""
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer import BadRequest, Param
+from livesteer.model.entries import Command, Entry, Script, chain, genesis
+from livesteer.rank.comm import Alone
+from livesteer.rank.opening import Opening, Source
+from livesteer.wire import codec
+from tests.examples.test_values import steered  # noqa: F401
+
+
+@pytest.mark.parametrize("step", [np.int32(32768), np.uint64(1), np.int16(1)])
+def test_steps_may_be_numpy_integers(step):
+    steering = livesteer.attach()
+    steering.apply(step)
+    assert steering.agree(2.0) == 2.0
+
+
+def test_a_handler_may_add_a_reaction_to_its_own_effect():
+    body = codec.encode(Command("knobs#0", "watch", {}, effects=("watched",)))
+    script = Script("run", [Entry(1, body, chain(genesis("run"), body))], [0])
+    steering, steps = livesteer.Steering(Alone(), Opening(script), Source(None, None), "node"), []
+
+    @steering.parameters("knobs").command(effects=("watched",))
+    def watch(target):
+        steering.react("watched", lambda: steps.append(steering.step))
+
+    assert steering.apply(0) == {"applied", "watched"} and steps == [0]
+
+
+def test_an_error_may_name_a_file_that_is_not_utf8(steered, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("livesteer.rank.applier.logger.disabled", True)  # xdist can't carry such text
+    steering, step_during = steered
+
+    @steering.parameters("knobs").command
+    def load(target):
+        raise ValueError("no caf\udce9")
+
+    assert step_during(lambda run: run["knobs"].load().wait()).error == "ValueError: no caf?"
+
+
+def test_an_upload_is_held_to_its_own_range_alone(steered):  # noqa: F811
+    steering, step_during = steered
+    steering.parameters("knobs", depths=Param(type="array"), shares=Param(type="array", high=1))
+    large = np.full(100_000, 5.0)
+    assert step_during(lambda run: run["knobs"].set(depths=large).wait()).status == "applied"
+    with pytest.raises(BadRequest, match="shares must be at most 1"):
+        step_during(lambda run: run["knobs"].set(shares=large).wait())
