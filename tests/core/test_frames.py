@@ -10,8 +10,8 @@ import pytest
 import livesteer
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import arena, control, pool
-from livesteer.frames.demand import Demand, LeftOut
 from livesteer.frames.folder import NodeFolder, sweep
+from livesteer.frames.wanted import LeftOut, Wanted
 from livesteer.model import budget
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
@@ -233,7 +233,7 @@ def test_a_static_field_is_scanned_again_only_after_it_changes(tmp_path, monkeyp
 def test_a_thrifty_frame_spares_the_copy_on_write_of_an_unread_static_field(tmp_path, monkeypatch):
     monkeypatch.setattr("livesteer.rank.publisher._SMALL_BYTES", 0)
     scene = Scene(tmp_path)
-    scene.frames = NodeFrames(scene.steering._writer.folder.path, Demand(scene.steering._writer.mailbox).note)
+    scene.frames = NodeFrames(scene.steering._writer.folder.path, Wanted(scene.steering._writer.mailbox).note)
     scene.advance()
     scene.steering._costs.budget.thrifty = True
     monkeypatch.setattr(budget.Budget, "settle", lambda *_: None)

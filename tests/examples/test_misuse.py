@@ -254,3 +254,12 @@ def test_the_references_examples_run_steered(tmp_path):
     (tmp_path / "model.py").write_text(f"{blocks('instrumenting.md', 'python')}\n{use}")
     done = subprocess.run(["livesteer", "run", "python", "model.py"], cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("ids", [[1, 2.5], [1, float("nan")], np.array([1, 2**63], np.uint64)])
+def test_ids_that_would_change_are_refused(ids):
+    points = livesteer.attach().points("wells", domain=(0, 0, 1, 1), fields={})
+    with pytest.raises(livesteer.UsageError, match="whole numbers below"):
+        points.set_rows(ids, np.zeros((2, 2)))
+    points.set_rows([1.0, 2.0], np.zeros((2, 2)))
+    assert points.rows.ids.tolist() == [1, 2]

@@ -175,16 +175,19 @@ class Odd(livesteer.View):
             sys.exit("no such tide")
         if args["how"] == "raise":
             raise OSError("no caf\udce9")
-        return np.ma.masked_all(3).max()
+        return np.ma.masked_all(3).max() if args["how"] == "mask" else 1
 
     def merge(self, partials, args):
+        if args["how"].startswith("merge "):
+            self.evaluate(None, {"how": args["how"].removeprefix("merge ")})
         return max(partials)
 
 
 def test_a_views_odd_ending_is_an_error_that_names_it(steered):
     steering, step_during = steered
     steering.parameters("knobs").view("odd", "tests.examples.test_values:Odd")
-    for how, cause in {"mask": "masked values", "exit": "no such tide", "raise": "no caf"}.items():
+    causes = {"exit": "no such tide", "raise": "no caf"}
+    for how, cause in ({"mask": "masked values"} | causes | {f"merge {it}": causes[it] for it in causes}).items():
         with pytest.raises(BadRequest, match=cause):
             step_during(lambda run, how=how: run["knobs"].odd(how, timeout=20))
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from livesteer.frames import demand
+from livesteer.frames import wanted
 from livesteer.gateway.flights import Flights
 from livesteer.model.budget import Budget
 from tests.races.support import answered, restart_ranks
@@ -17,7 +17,7 @@ def misses(monkeypatch):
     """Every frame is thrifty, and a field is wanted for a second. The frames that were found to lack it are listed."""
     monkeypatch.setattr(Budget, "thrifty", property(lambda _: True, lambda *_: None), raising=False)
     monkeypatch.setattr("livesteer.rank.publisher._SMALL_BYTES", 0)
-    monkeypatch.setattr(demand, "WANTED_S", 1.0)
+    monkeypatch.setattr(wanted, "WANTED_S", 1.0)
     found = []
     with watch(Flights, "_news", lambda _, flight, tally: found.append(flight.mark.serial) if tally.left_out else 0):
         yield found

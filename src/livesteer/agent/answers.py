@@ -9,9 +9,9 @@ from typing import Any
 from msgspec import Raw
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
-from livesteer.frames.demand import LeftOut
 from livesteer.frames.reader import FrameLost
-from livesteer.model.view import load_view
+from livesteer.frames.wanted import LeftOut
+from livesteer.model.view import VIEW_ERRORS, blame, load_view
 from livesteer.wire import codec, tree
 
 PARTIAL_BYTES_MAX = 24 << 20
@@ -66,10 +66,9 @@ class Answerer:
             part.lost = True
         except LeftOut as field:
             part.error, part.left_out = str(field), True
-        except (Exception, SystemExit) as error:
+        except VIEW_ERRORS as error:
             logger.debug("a view raised", exc_info=True)
-            text = f"the view raised on {self._node}: {type(error).__name__}: {error}"[:500]
-            part.error = text.encode(errors="replace").decode()
+            part.error = blame(f"the view raised on {self._node}", error)
         return part
 
     def take_parts(self) -> list[tree.Part]:

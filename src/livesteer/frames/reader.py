@@ -19,8 +19,8 @@ from msgspec import Raw, Struct
 from livesteer.frames import control
 from livesteer.frames.arena import Arena
 from livesteer.frames.control import Control, Ref, Share
-from livesteer.frames.demand import LeftOut
 from livesteer.frames.fence import fence
+from livesteer.frames.wanted import LeftOut
 from livesteer.model.parts import Layout, Packed, Rows, Storage
 from livesteer.wire import codec
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.model.errors import BadRequest, SteeringError
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import Plan
+from livesteer.model.view import Plan, blame
 from livesteer.tree.tally import Tally
 from livesteer.wire import api, tree
 
@@ -69,10 +69,10 @@ def kind_of(spec: ObjectSpec, path: str, plan: Plan) -> str:
     return f"{path} {derive}" if derive else path
 
 
-def fail(waiters: list[Waiter], error: Exception, counters: Counter[str]) -> None:
+def fail(waiters: list[Waiter], error: BaseException, counters: Counter[str]) -> None:
     if not isinstance(error, SteeringError):
         logger.warning("a view raised in the gateway", exc_info=error)
-        error = BadRequest(f"the view raised in the gateway: {type(error).__name__}: {error}"[:500])
+        error = BadRequest(blame("the view raised in the gateway", error))
     counters[f"queries_{error.code}"] += len(waiters)
     for waiter in waiters:
         waiter.respond(api.Failure.of(waiter.query.id, error))

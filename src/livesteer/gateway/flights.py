@@ -22,7 +22,7 @@ from livesteer.gateway.pace import WINDOW_S, Pace
 from livesteer.gateway.picture import Picture
 from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
-from livesteer.model.view import Again, load_view
+from livesteer.model.view import VIEW_ERRORS, Again, load_view
 from livesteer.tree.fanout import Fanout
 from livesteer.tree.tally import Tally
 from livesteer.wire import api, codec, tree
@@ -238,7 +238,7 @@ class Flights:
                 if flight.rounds == _ROUNDS_MAX:
                     raise BadRequest(f"the view asked for more than {_ROUNDS_MAX} further rounds")
                 return self._ask_again(flight, result)
-        except Exception as error:
+        except VIEW_ERRORS as error:
             return self._fail(flight, error)
         size = sum(map(len, tally.partials)) + sum(getattr(value, "nbytes", 0) for value in result.values())
         if self._joinable.get(flight.key) is flight and size <= _REMEMBERED_BYTES_MAX:
@@ -263,7 +263,7 @@ class Flights:
                     return self._ask_again(flight, result)
                 result = {"value": None}
             self._reply(flight, result, self._picture.gaps(answered, flight.spec, flight.mark.serial), waiters)
-        except Exception as error:
+        except VIEW_ERRORS as error:
             fail(waiters, error, self._counters)
         flight.waiters = [waiter for waiter in flight.waiters if waiter not in waiters]
         if not flight.waiters:
@@ -292,7 +292,7 @@ class Flights:
             self._fanout.close(flight.tally)
         flight.tally, flight.held_bytes = None, 0
 
-    def _fail(self, flight: Flight, error: Exception) -> None:
+    def _fail(self, flight: Flight, error: BaseException) -> None:
         self.land(flight)
         fail(flight.waiters, error, self._counters)
 

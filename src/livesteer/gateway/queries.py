@@ -15,7 +15,7 @@ from livesteer.gateway.picture import Picture
 from livesteer.gateway.waking import Waking
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
-from livesteer.model.view import load_view
+from livesteer.model.view import VIEW_ERRORS, load_view
 from livesteer.tree.fanout import Fanout
 from livesteer.wire import api, codec, tree
 
@@ -98,7 +98,7 @@ class Queries:
             queue.check(waiter, cost_s)
             if self._booked(flight, cost_s):
                 return
-        except Exception as error:
+        except VIEW_ERRORS as error:
             return fail([waiter], error, self._counters)
         queue.put(flight, cost_s)
         self._pump()

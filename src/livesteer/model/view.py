@@ -11,6 +11,8 @@ from msgspec import Struct
 from livesteer.model.params import bind, check
 from livesteer.model.spec import ObjectSpec, Param
 
+VIEW_ERRORS = (Exception, SystemExit)  # a view is the simulation's own code, and must not end the role that runs it
+
 
 class Plan(Struct, frozen=True):
     """A checked query, as a gateway sends it down."""
@@ -67,3 +69,8 @@ def load_view(path: str) -> View:
     if not isinstance(view, View):
         raise TypeError(f"{path} is not a subclass of livesteer.View")
     return view
+
+
+def blame(what: str, error: BaseException) -> str:
+    """Short text that can be sent, whatever the error's own is."""
+    return f"{what}: {type(error).__name__}: {error}"[:500].encode(errors="replace").decode()

@@ -276,7 +276,13 @@ class Points(Fielded):
 
     def set_rows(self, ids: Any, positions: Any, ghost: Any = None) -> None:
         """Say which points this rank holds now. `ghost` marks copies of points that other ranks own."""
-        ids = np.array(ids, np.int64).reshape(-1)
+        given = np.asarray(ids).reshape(-1)
+        with np.errstate(invalid="ignore"):
+            ids = given.astype(np.int64)
+        if given.dtype.kind != "i" and (ids != given).any():
+            raise UsageError(
+                f"the ids of {self.spec.name} must be whole numbers below 2^63, not {given[ids != given][0]}"
+            )
         try:
             positions = _in_rows(positions, np.float64, len(ids), self.spec.dim)
             ghost = np.zeros(len(ids), bool) if ghost is None else np.array(ghost, bool).reshape(len(ids))

@@ -13,8 +13,8 @@ import numpy as np
 from msgspec import Raw
 
 from livesteer.frames.control import Head, Ref, Share
-from livesteer.frames.demand import Demand
 from livesteer.frames.pool import Buffer
+from livesteer.frames.wanted import Wanted
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
 from livesteer.rank.editor import Editor
@@ -41,7 +41,7 @@ class Publisher:
         self._copies: dict[tuple[str, str], Copy] = {}
         self._sentinel: tuple[str, str, Buffer, int, np.ndarray, bytes] | None = None
         self._editor = Editor(writer.pool, self.empty) if writer else None
-        self._demand = Demand(writer.mailbox) if writer else None
+        self._wanted = Wanted(writer.mailbox) if writer else None
         self._warned = False
 
     def empty(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
@@ -114,7 +114,7 @@ class Publisher:
         return self._use(self._copies[name], buffers)
 
     def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer], thrifty: bool) -> dict[str, tuple[Ref, ...]]:
-        assert self._writer and self._editor and self._demand
+        assert self._writer and self._editor and self._wanted
         pool, small = self._writer.pool, {}
         fields: dict[str, tuple[Ref, ...]] = {}
         if not len(owner.columns()[0]):
@@ -131,7 +131,7 @@ class Publisher:
             stacked = isinstance(array, np.ndarray)
             buffer, slight = pool.find(array) if stacked else None, stacked and array.nbytes < _SMALL_BYTES
             free = slight or (buffer and (buffer.exposed or not declared.static))
-            if thrifty and not free and not self._demand.wants(*name):
+            if thrifty and not free and not self._wanted.holds(*name):
                 self._forget(name)
                 self._editor.forget(*name)
                 fields[field] = ()

@@ -14,7 +14,7 @@ from functools import partial
 from msgspec import Raw
 
 from livesteer.model import bits
-from livesteer.model.view import load_view
+from livesteer.model.view import VIEW_ERRORS, blame, load_view
 from livesteer.tree.children import Child
 from livesteer.tree.credit import Credit
 from livesteer.tree.fanout import Fanout
@@ -75,8 +75,8 @@ class Relay:
                     list(map(codec.decode, partials)), codec.decode(tally.ask.args)
                 )
                 partials = [Raw(codec.encode(merged))]
-            except Exception as error:
-                tally.error = f"the view's merge raised: {type(error).__name__}: {error}"[:500]
+            except VIEW_ERRORS as error:
+                tally.error = blame("the view's merge raised", error)
         more = tally.more
         errand.stranded = more == More.EXPECTED and tally.stranded
         part = tree.Part(

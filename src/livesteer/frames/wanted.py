@@ -21,7 +21,7 @@ class LeftOut(BaseException):
         super().__init__(f"{key.rpartition('#')[0]}[{field!r}]")
 
 
-class Demand:
+class Wanted:
     """Fields that share a word are wanted together, which costs only time."""
 
     def __init__(self, box: mailbox.Mailbox) -> None:
@@ -30,7 +30,7 @@ class Demand:
     def note(self, key: str, field: str) -> None:
         self._until[_word(key, field)] = monotonic() + WANTED_S
 
-    def wants(self, key: str, field: str) -> bool:
+    def holds(self, key: str, field: str) -> bool:
         return self._until[_word(key, field)] > monotonic()
 
 
