@@ -36,6 +36,38 @@ The gateway in use is hit, five times for each fault. One 32-core EPYC machine, 
 
 With every gateway's bytes delayed by 0.39 s each way, the client dials each gateway once at most (`tests/client/test_failover.py`).
 
+## Leaving sooner
+
+At peak load a freeze of 1.5 s held queries for up to 1.3 s. The slowest were all sent about 0.95 s into it, too late for
+0.55 s of silence. They presumably met the thawed gateway's pile of queries that others had already answered.
+
+So after 0.2 s a client asks the other gateways, and moves if one says that it is fit while the first is still quiet. That
+repeats 16 queries at most, and 5% in the long run. The rest follow at 0.55 s, which is why the longest wait is still about that.
+A gateway that its clients have left is fit, so they come back.
+
+On 7 cores, which served 5,000 queries a second with 2% refused, the busiest gateway was frozen 24 times on each side, at 2,500 a
+second with the budget lifted. There were six seeds, in turn, and no query failed.
+
+| In ms, least to most | Before | After |
+|---|---|---|
+| Longest query wait | 662 to 1,027 | 322 to 660 |
+| Longest ack | 85 to 726 | 29 to 334 |
+| Queries that waited over 250 ms | 435 to 691 | 222 to 412 |
+
+The simpler rule, calling 0.2 s silence, lost. `python -m experiments.doubts CASE SEED`, seeds 7 to 9, gives the cost of false alarms:
+
+| Queries received for each one asked | Move at 0.55 s | At 0.2 s | Ask first |
+|---|---|---|---|
+| `slow`: uneven round trips of 0.3 s | 1.03 to 1.06 | 2.06 to 2.13 | 1.03 to 1.05 |
+| `slowed`: the same, from after the login | 1.00 | 1.80 to 1.93 | 1.03 to 1.06 |
+| `hiccups`: a gateway is held up for 0.35 s in each second | 1.00 | 1.09 to 1.11 | 1.08 to 1.10 |
+| `flood`, with those hiccups: thousands served, of 54 | 21, 29, 26 | 28, 21, 20 | 27, 31, 24 |
+| The busiest gateway's share there | 0.42 to 0.48 | 0.38 to 0.42 | 0.40 to 0.46 |
+
+The hiccups last 6 s, so their figure is mostly each client's first 16 repeats. Asking alone was not enough: on an uneven link
+another gateway's answer often overtakes, which repeated 11 to 14%. So the answer must come within 0.1 s, and a client whose own
+gateway never answered a login that quickly doesn't ask. Nor does one that was just refused, since a gateway that sheds can seem fit.
+
 ## Subscriptions are polls
 
 A subscription is a query with `step_min`, sent again when the subscriber asks for more. So it has no state in a gateway, fails

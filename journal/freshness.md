@@ -68,7 +68,7 @@ One cut station gave 25 stale replies, which were skipped frames as above. Nothi
 While nobody asks, a frame is kept only every 500 times its cost, and every 5 s at most. Counting a connected client as watching
 would not help a command line, which asks as it connects, and an idle notebook would cost frames for days. So the query itself
 sends a question ahead and waits for the next frame, for half a second or four steps at most. That happens only if this gateway has
-asked nothing for a minute, the newest frame is overdue, and no node reports a stall. Idle runs cost what they did.
+asked this attempt nothing for a minute, the newest frame is overdue, and no node reports a stall. Idle runs cost what they did.
 
 | `python -m experiments.first_query lent 5.6`, five runs each, 25 to 38 ms steps | Age of the step when asked, ms | Wait, ms |
 |---|---|---|
@@ -77,7 +77,8 @@ asked nothing for a minute, the newest frame is overdue, and no node reports a s
 | Copied frames, before | 2,411 to 3,187 | 3 to 9 |
 | After | 0 | 84 to 124 |
 
-A query whose timeout is too short for the wait still gets the old step.
+A query whose timeout is too short for the wait still gets the old step. The minute is counted for each attempt, because new
+machines don't know that the old ones were asked.
 
 Waiting for any later step was not enough. With an agent lost, the next frame proved only the one before it, which was as old as
 ever. So the wait is for a frame that no node had kept when the question went.

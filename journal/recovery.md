@@ -62,6 +62,37 @@ with no view timed.
 cost. Later, with three clusters on the same cores, one run refused 14,618 of 80,000, and in reruns the credit stood near 0.
 Nine single faults then cost 1,482 and 2,066 failed queries at c5bbe94, and 1,638 and 1,856 with these changes.
 
+## Why the campaign refuses queries
+
+It is the budget, and not the faults. `python -m experiments.refusals TRIAL 5003 [BUDGET]` on busy cores:
+
+| Refused of about 22,000 | Default budget | Lifted |
+|---|---|---|
+| `quiet`, with no fault | 20% | 0 |
+| `storm`, with 140 faults | 29% | 0 |
+
+Upkeep takes 1.5% of these 17 ms steps, so the accounts have their least, 1.8%. The writers' commands take 0.8 and frames 0.6. That
+leaves queries 0.38, where 400 a second cost 0.68, or about 0.43 in the largest batches. Savings cover the gap for 10 to 30 s, and
+refusals then go on to the end. Nearly all say that more is asked than can be served; 40% are the client's repeats of that.
+
+A shortfall of a tenth refuses half of the queries, because most of an agent's cost doesn't depend on their number: 80 answers a second
+were charged 0.38, and 190 were charged 0.43. Rests of 40 ms in place of 20 only put the refusals off, in one run.
+
+## A station's kill, when credit is low
+
+Agents are at the next station within about 20 ms, so a link held ready would save little. A trace of a 970 ms wait showed 42
+second tries in the backlog 22 ms after their launch. With under 0.3 s of credit there is no slack, so they left one for every three
+new queries. Of 66 kills at 400 queries a second, 10 held a query from their first 0.1 s for 280 to 760 ms, all in runs that were short of credit.
+
+Letting the first 128 go before the queue held none for over 211 ms in 66 kills, but those runs had more credit. Choosing them by age
+failed two tests of the backlog.
+
+## A frozen station
+
+Its agents moved after 0.7 s, but a gateway checks for silence only every 0.1 s, and waited for that. It now checks when a node turns
+up at another station. At 2,500 queries a second on 7 cores, in 15 freezes on each side, the longest wait had a median of 871 ms and a
+worst of 936 before, and 836 and 920 after. On busier cores it had reached 1,047 before, so the margin is still thin.
+
 ## Long waits behind a deaf or cut station
 
 The records of the 2.0 and 2.8 s waits are gone, and 48 faults of stations, two thirds of them beside busy loops, gave 1.4 s at
