@@ -41,3 +41,5 @@ lets one go 1 ms into debt. At 30 to 36 ms steps, with seeds 21 to 23 on a quiet
 | None (kept) | 1,392 to 1,543 | 104 to 144; 207 |
 | 0.5 ms | 1,543 to 1,769 | 119 to 171; 285 |
 | 1 ms | 1,858 to 1,977 | 192 to 230; 363 |
+
+`commands-runs.md` goes on from here.
