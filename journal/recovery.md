@@ -89,9 +89,11 @@ failed two tests of the backlog.
 
 ## A frozen station
 
-Its agents moved after 0.7 s, but a gateway checks for silence only every 0.1 s, and waited for that. It now checks when a node turns
-up at another station. At 2,500 queries a second on 7 cores, in 15 freezes on each side, the longest wait had a median of 871 ms and a
-worst of 936 before, and 836 and 920 after. On busier cores it had reached 1,047 before, so the margin is still thin.
+Its agents move after 0.7 s, but a gateway checks for silence only every 0.1 s, and waits for that. At 2,500 queries a second on 7
+cores the longest wait is 744 to 1,047 ms, so the target is sometimes missed.
+
+Checking also when a node turns up at another station (3096db1) took the median of 15 freezes from 871 ms to 836. But 2 of 30 faults
+of a deaf station then gave a stale reply, against none of 30 without it. That was not traced, and the change was undone.
 
 ## Long waits behind a deaf or cut station
 

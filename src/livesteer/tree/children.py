@@ -235,11 +235,6 @@ class Children:
     def _sort(self, changed: Child) -> None:
         self.current = [it for it in self.by_name.values() if it.ranks and it.roster.attempt == self.attempt]
         self._owner.roster_changed(changed)
-        # Nodes that have moved here found their station silent, which the next tick may be too late to see.
-        for left in [it for it in self.current if it.heard & changed.heard and it is not changed]:
-            if self._pulse.silence_s(left.link.heard_at) > self._cluster.silence_s - self._cluster.heartbeat_s:
-                left.silent = True
-                self._owner.roster_changed(left)
 
     def _tick(self) -> None:
         now, cluster, orphaned = self._loop.time(), self._cluster, self._orphaned()
