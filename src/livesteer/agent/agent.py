@@ -217,7 +217,7 @@ class Agent:
 
     def _take_entries(self, message: tree.Entries) -> None:
         self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S  # whoever steers will want to look
-        self._stager.stage(message.entries)
+        self._stager.stage(message.entries, not self.meter.shared)
         if self._bulk:
             self._bulk.staged(message.entries)
         if message.more and message.after == self._wanted:
