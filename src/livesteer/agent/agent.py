@@ -210,7 +210,7 @@ class Agent:
             self._take_asks(message.asks, link.bytes_behind > 0)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
-            self.meter.charge(mailbox.UPKEEP_S)
+            self.meter.charge(mailbox.ENTRIES_S)
         elif isinstance(message, tree.Settings):
             self._box.floats[mailbox.BUDGET] = message.budget or 0.0
             self.frames.outlive(message.attempt)

@@ -30,7 +30,7 @@ EPOCH, END, STAGED, ARMED = range(4)
 WATCHED_UNTIL, BUDGET, CORES, CROWDING, GUESS, RATIONED_UNTIL = range(8, 14)
 # Running totals. The agent's are its CPU time, weighted by the most of it that a step is expected to feel. Crowded
 # ranks' costs add up, so they sum them here; an addition lost in a race does no harm.
-QUERIES_S, BULK_S, REPORTS_S, UPKEEP_S, RANKS_COMMANDS_S, RANKS_FRAMES_S = range(16, 22)
+QUERIES_S, BULK_S, REPORTS_S, UPKEEP_S, ENTRIES_S, RANKS_COMMANDS_S, RANKS_FRAMES_S = range(16, 23)
 TOTALS = slice(QUERIES_S, RANKS_FRAMES_S + 1)
 WANTED_UNTIL = slice(256, 512)  # see `wanted`
 

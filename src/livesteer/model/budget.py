@@ -4,8 +4,8 @@ Every input comes from a ballot, so all ranks keep the same accounts and make th
 its slowest rank, so the cost that counts is the greatest anywhere. Accounts are settled once a period: a step, or as
 many as fill PERIOD_S. A period costs a frame and a settlement, so periods lengthen while credit is low.
 
-Upkeep can't be put off: the calls of every step, and what agents do for anything but queries, frames and bulk data.
-What it leaves of the budget is shared by weight among the accounts that aren't full. So no kind of
+Upkeep can't be put off: the calls of every step, and what agents do for anything but queries, frames, entries and
+bulk data. What it leaves of the budget is shared by weight among the accounts that aren't full. So no kind of
 work can starve another, and each gets what the others don't use. An account may go into debt for work that can't be
 split; nothing more is then spent from it until steps have paid that back.
 

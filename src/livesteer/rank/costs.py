@@ -139,7 +139,7 @@ class Costs:
     def _end_period(self, now: float, step_s: float) -> None:
         floats, budget = self._floats, self.budget
         totals = floats[mailbox.TOTALS].tolist()
-        _, bulk_s, reports_s, upkeep_s, commands_s, frames_s = map(operator.sub, totals, self._seen)
+        _, bulk_s, reports_s, upkeep_s, entries_s, commands_s, frames_s = map(operator.sub, totals, self._seen)
         crowding, cores = floats[mailbox.CROWDING] or 1.0, floats[mailbox.CORES] or 1.0
         price, frames = budget.queries.price.value, budget.frames.unsettled[-1]
         self._unframed_s += max(self._own_frames_s, frames_s / cores) + reports_s * price
@@ -153,7 +153,7 @@ class Costs:
             -(floats[mailbox.WATCHED_UNTIL] > now) - (floats[mailbox.RATIONED_UNTIL] > self._began_at),
             -(floats[mailbox.GUESS] or _GUESS_LEAST),
             -self._upkeep.take(self._calls_s * crowding + upkeep_s * price),
-            -max(self._own_commands_s, commands_s / cores),
+            -max(self._own_commands_s, commands_s / cores) - entries_s * price,
             -self._frame.value * frames,
             -bulk_s,
         ]
