@@ -48,6 +48,8 @@ agent, and that is upkeep. On shared cores, one run each, the whole charge was:
 | 1,100 | 4.0% | 5.4% | 3.3%, and 788 applied |
 | 2,000 | 3.6% | 3.7% | 3.3%, and 679 applied |
 
+We took the last column, since the 5% comes before the rate. On shared cores it gives back most of the gain in the table above.
+
 `python -m experiments.speed.phases --placement shared --patches-per-rank 975 --load standard --load storm` found no cost
 in the ranks that only a storm leaves uncharged. Its timed phases came to 4.5 ± 0.4% with 3.6 charged, and the standard
 load's to 4.4 ± 0.6 with 3.1. Both include the timers' own cost.

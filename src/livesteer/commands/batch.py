@@ -3,17 +3,14 @@
 Each cell ends exactly as if the writes had been made one by one. They share the search for their cells, the copy on
 write and the check of the field's limits, and a write to a patch is left out if a later one sets all of that patch.
 
-Numba would cost a rank 45 MB and half a second. Where the simulation has paid that already, `kernels` does the work.
+Where the simulation has loaded Numba, `kernels` does the work.
 """
 
 from __future__ import annotations
 
-import logging
 import math
-import sys
 from collections.abc import Sequence
 from functools import cached_property
-from importlib import import_module
 from typing import Any, ClassVar
 
 import numpy as np
@@ -21,6 +18,7 @@ from msgspec import Struct
 
 from livesteer.commands.boxes import Centres, Cut, centres_of
 from livesteer.commands.values import Target, added, limits, replaced
+from livesteer.model.compiled import if_numba_is_loaded
 from livesteer.model.grid import grid_of
 from livesteer.model.spec import Field
 from livesteer.wire.runs import WRITE
@@ -28,7 +26,6 @@ from livesteer.wire.runs import WRITE
 CHUNK_BYTES = 1 << 17  # stays in a core's cache, and is small enough that malloc keeps its pages
 _PAIRS_MAX = 1 << 16  # of a box and a patch, in one search
 _FEW_ROWS = 3  # for so few, a call each is quicker than indexing by an array
-logger = logging.getLogger(__name__)
 
 
 class _Write(Struct, frozen=True, gc=False):
@@ -117,12 +114,8 @@ class Batch:
 
 def compile_if_numba_is_loaded() -> None:
     # On some processors NumPy's minimum orders 0 and -0, which the kernels don't, and replays must match to the bit.
-    if Batch.kernels is None and "numba" in sys.modules and not np.signbit(np.minimum(-0.0, 0.0)):
-        try:
-            Batch.kernels = import_module("livesteer.commands.kernels")
-        except Exception as error:  # as with no folder for its cache
-            Batch.kernels = False
-            logger.info("writes to meshes are not compiled: %r", error)
+    if not np.signbit(np.minimum(-0.0, 0.0)):
+        Batch.kernels = if_numba_is_loaded("livesteer.commands.kernels")
 
 
 class _Cells:
