@@ -25,6 +25,7 @@ from livesteer.wire.runs import WRITE
 
 CHUNK_BYTES = 1 << 17  # stays in a core's cache, and is small enough that malloc keeps its pages
 _PAIRS_MAX = 1 << 16  # of a box and a patch, in one search
+_OVERLAP_WORK: Any = 1000  # tells interleaved fields apart, and gives up on odd strides
 _FEW_ROWS = 3  # for so few, a call each is quicker than indexing by an array
 
 
@@ -52,6 +53,10 @@ class Batch:
     def misses(self, bounds: Sequence[float]) -> bool:
         """True only if no cell is in the box."""
         return self._centres.misses(bounds)
+
+    def overlaps(self, other: Batch) -> bool:
+        """False only if the two can be written in either order."""
+        return self.possible and other.possible and np.may_share_memory(self._storage, other._storage, _OVERLAP_WORK)
 
     def write(self, packed: bytes) -> list[int]:
         """Returns how many patches each write has a cell in. Unless the batch is `possible`, all must miss."""

@@ -32,7 +32,12 @@ class Writes:
         if not isinstance(target, Mesh) or not _STOCK.items() <= target.handlers.items():
             return 0
         name = (target, field)
-        batch, runs = self._groups.get(name) or self._groups.setdefault(name, (Batch(*name), []))
+        if name not in self._groups:
+            batch = Batch(target, field)
+            if any(batch.overlaps(other) for other, _ in self._groups.values()):
+                return 0  # the other field's writes must come first
+            self._groups[name] = (batch, [])
+        batch, runs = self._groups[name]
         if not batch.possible:
             last = next((at - 1 for at in range(first, last + 1) if not batch.misses(run.box_at(at))), last)
         if first <= last:
