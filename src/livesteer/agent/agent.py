@@ -210,21 +210,25 @@ class Agent:
             self._take_asks(message.asks, link.bytes_behind > 0)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
-            self.meter.charge(mailbox.ENTRIES_S)
         elif isinstance(message, tree.Settings):
             self._box.floats[mailbox.BUDGET] = message.budget or 0.0
             self.frames.outlive(message.attempt)
 
     def _take_entries(self, message: tree.Entries) -> None:
         self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S  # whoever steers will want to look
-        self._stager.stage(message.entries, not self.meter.shared)
+        staged = self._stager.stage(message.entries, not self.meter.shared)
         if self._bulk:
             self._bulk.staged(message.entries)
+        if not staged:  # asking again before the next look would spin, and no command should pay for these tries
+            self._wanted = None
+            self.meter.charge(mailbox.UPKEEP_S)
+            return
         if message.more and message.after == self._wanted:
             self._wanted = message.entries[-1].index
         elif not message.more and message.after >= self._asked:
             self._wanted = None
         self._want()
+        self.meter.charge(mailbox.ENTRIES_S)
 
     def _take_asks(self, asks: list[tree.Ask], more: bool) -> None:
         """Batches that were read together are answered together, since each reply costs a send."""

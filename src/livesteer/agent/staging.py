@@ -33,19 +33,20 @@ class Stager:
         while self._staged and self._staged[0].index <= have:
             self._bytes -= len(self._staged.popleft().body)
 
-    def stage(self, entries: list[Entry], in_runs: bool = False) -> None:
-        """Making runs saves the ranks' time. On their cores it would only move it to upkeep, which nothing rations."""
+    def stage(self, entries: list[Entry], in_runs: bool = False) -> bool:
+        """False if shared memory is full. Making runs saves the ranks' time only if the agent is not on their cores."""
         entries = [entry for entry in entries if entry.index > self.last]
         if not entries or entries[0].index != self.last + 1:
-            return
+            return True
         box = self._box
         spent = box.ints[mailbox.END] > _RESTART_BYTES and not self._staged
         if spent or not box.append(entries, in_runs):
             box.restart()
             if not box.append([*self._staged, *entries], in_runs):
-                self._staged.clear()  # shared memory is full: start again from what the ranks hold
+                self._staged.clear()  # start again from what the ranks hold
                 self.last = self._bytes = 0
-                return
+                return False
         self._staged.extend(entries)
         self._bytes += sum(len(entry.body) for entry in entries)
         self.last = entries[-1].index
+        return True
