@@ -256,7 +256,13 @@ def test_the_references_examples_run_steered(tmp_path):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("ids", [[1, 2.5], [1, float("nan")], np.array([1, 2**63], np.uint64)])
+def test_large_ids_in_a_list_of_mixed_types_are_not_rounded():
+    points = livesteer.attach().points("wells", domain=(0, 0, 1, 1), fields={})
+    points.set_rows([np.uint64(2**60 + 1), 3], np.zeros((2, 2)))
+    assert points.rows.ids.tolist() == [2**60 + 1, 3]
+
+
+@pytest.mark.parametrize("ids", [[1, 2.5], [1, float("nan")], np.array([1, 2**63], np.uint64), [1, 2**63], [1, 2**64]])
 def test_ids_that_would_change_are_refused(ids):
     points = livesteer.attach().points("wells", domain=(0, 0, 1, 1), fields={})
     with pytest.raises(livesteer.UsageError, match="whole numbers below"):

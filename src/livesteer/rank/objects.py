@@ -35,6 +35,18 @@ def _in_rows(given: Any, dtype: type, count: int, dim: int) -> np.ndarray:
     return array.reshape(count, dim)
 
 
+def _as_ids(given: Any) -> np.ndarray:
+    """A flat copy as int64. It is made from `given` itself, since NumPy may read a list of mixed integers as floats."""
+    read = np.asarray(given)
+    if read.dtype.kind == "i":
+        return read.astype(np.int64).reshape(-1)
+    with np.errstate(invalid="ignore"):
+        ids: np.ndarray = np.array(given, np.int64)
+    if (ids != read).any():
+        raise ValueError(f"{read[ids != read][0]} is not")
+    return ids.reshape(-1)
+
+
 class Handler(NamedTuple):
     apply: Callable[..., int | None]
     check: Callable[..., Any] | None = None
@@ -276,13 +288,10 @@ class Points(Fielded):
 
     def set_rows(self, ids: Any, positions: Any, ghost: Any = None) -> None:
         """Say which points this rank holds now. `ghost` marks copies of points that other ranks own."""
-        given = np.asarray(ids).reshape(-1)
-        with np.errstate(invalid="ignore"):
-            ids = given.astype(np.int64)
-        if given.dtype.kind != "i" and (ids != given).any():
-            raise UsageError(
-                f"the ids of {self.spec.name} must be whole numbers below 2^63, not {given[ids != given][0]}"
-            )
+        try:
+            ids = _as_ids(ids)
+        except (ValueError, OverflowError) as error:
+            raise UsageError(f"the ids of {self.spec.name} must be whole numbers below 2^63: {error}") from error
         try:
             positions = _in_rows(positions, np.float64, len(ids), self.spec.dim)
             ghost = np.zeros(len(ids), bool) if ghost is None else np.array(ghost, bool).reshape(len(ids))
