@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 from itertools import cycle
+from random import Random
 from unittest.mock import Mock
+
+import pytest
 
 from livesteer.client.gateways import SILENCE_S
 from livesteer.client.session import COPIES_MAX, COPIES_SHARE
@@ -111,3 +114,22 @@ def test_the_refusal_of_a_copy_does_not_end_a_query_that_its_first_gateway_then_
         world.roles[name].queries.submit = refusing
     hold_up(world, home, 0.45)
     assert answered(world, user.ask()).reply.complete and refusing.call_count == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_commands_and_steps_keep_their_order_while_gateways_and_clients_hiccup(boot, seed):
+    world, random = boot(gateways=3), Random(seed)
+    users = [world.user(name).ready() for name in ("ann", "bo")]
+    for _ in range(8):
+        hold_up(world, in_use(world, random.choice(users)), seconds := random.uniform(0.2, 0.54))
+        hold_up(world, random.choice(users).name, random.uniform(0, 0.4))
+        for _ in range(int(seconds / 0.04) + 5):
+            for user in users:
+                user.send(), user.ask()
+            world.run(0.04)
+    world.run(5)
+    assert sum(user.run.session.gateways.moves - 1 for user in users) > 6  # the first of each is its login
+    for user in users:
+        assert not [it.error for it in (*user.sent, *user.asked) if it.error]
+        indices = [it.index for it in user.sent]
+        assert indices == sorted(set(indices)) and {it.outcome.status for it in user.sent} == {"applied"}
