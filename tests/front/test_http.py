@@ -8,7 +8,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from livesteer import Overloaded
-from livesteer.front import http, text, tokens
+from livesteer.front import http, repeats, text, tokens
 from livesteer.wire import api
 
 WINDOW, ECHO = "/api/objects/water/views/window", "/api/objects/water/views/echo"
@@ -122,6 +122,23 @@ async def test_a_command_is_the_same_in_any_order_of_its_keys(served, web):
         again = {"client": "me", "born": 0, "seq": 1, "object": "water", "command": "add", "args": turned}
         await socket.send_json({"type": "Submit", "id": 1, **again})
         assert await socket.receive_json() == {"type": "Ack", "id": 1, "index": 1}
+
+
+async def test_a_command_that_an_earlier_release_logged_unsorted_can_be_repeated(served, web, monkeypatch):
+    args = {"value": 1, "field": "level"}
+    with monkeypatch.context() as earlier:
+        earlier.setattr(repeats, "in_order", dict)
+        first = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args)
+    assert first[0] == 200 and await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args) == first
+    status, body = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args | {"value": 2})
+    assert status == 400 and body["final"] and "never reuse" in body["message"]
+    async with web.ws_connect("/api/ws") as socket:
+        await socket.send_json({"type": "Login", "id": 0, "token": served.token})
+        await socket.receive_json()
+        again = {"client": "me", "born": 0, "seq": 1, "object": "water", "command": "add", "args": args}
+        await socket.send_json({"type": "Submit", "id": 1, **again})
+        assert await socket.receive_json() == {"type": "Ack", "id": 1, "index": 1}
+    assert served.gateway.log.head == 1
 
 
 async def test_an_unnumbered_command_in_doubt_says_how_to_repeat_it(served, web):

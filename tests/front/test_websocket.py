@@ -110,3 +110,8 @@ async def test_a_misplaced_argument_is_refused_and_not_left_out(served, socket):
     answer = await ask(socket, "Submit", 3, **command, args={"field": "level", "value": 1}, region=[0, 0, 1, 1])
     assert (answer["id"], answer.get("code"), served.gateway.log.head) == (3, "bad_request", 0)
     assert "no field 'region'" in answer["message"] and "args" in answer["message"]
+
+
+@pytest.mark.parametrize(("kind", "answer"), [("Describe", "Catalogue"), ("History", "Records"), ("Inspect", "Status")])
+async def test_a_request_may_have_the_options_of_its_route(socket, kind, answer):
+    assert (await ask(socket, kind, 3, timeout=5))["type"] == answer

@@ -12,6 +12,7 @@ import math
 import mimetypes
 import secrets
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
@@ -21,7 +22,7 @@ from msgspec import Meta, Struct
 
 from livesteer.client import arguments
 from livesteer.client.reply import shortfall
-from livesteer.front import text, websocket
+from livesteer.front import repeats, text, websocket
 from livesteer.model.errors import BadRequest, Incomplete, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api
 
@@ -216,7 +217,7 @@ async def _command(request: web.Request) -> web.Response:
     born = options.born or (0 if options.client else front.gateway.log.position)
     client, seq = options.client or secrets.token_hex(12), options.seq or 1
     again: dict[str, Any] = {"client": client, "seq": seq, "born": born}
-    submit = api.Submit(0, client, born, seq, match["object"], match["name"], text.in_order(args), options.incarnation)
+    submit = api.Submit(0, client, born, seq, match["object"], match["name"], args, options.incarnation)
     submit.void = options.void
     ack = await _ask(request, submit, options)
     if isinstance(ack, api.Failure):
@@ -293,7 +294,7 @@ def _missing(example: str) -> Any:
 
 async def _ask(request: web.Request, message: Any, options: Options) -> Any:
     answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
-    request.app[FRONT].gateway.handle(caller_of(request), message, websocket.resolver(answer))
+    repeats.pass_on(partial(request.app[FRONT].gateway.handle, caller_of(request)), message, websocket.resolver(answer))
     try:
         async with asyncio.timeout(options.timeout + GRACE_S):
             return await answer

@@ -117,8 +117,3 @@ def _slices(array: np.ndarray) -> Iterator[bytes]:
         else:
             yield from _slices(array[start])
     yield b"]"
-
-
-def in_order(args: dict[str, Any]) -> dict[str, Any]:
-    """The log knows a repeated command by its bytes, and the keys of a JSON object may come in any order."""
-    return msgspec.to_builtins(args, order="sorted")

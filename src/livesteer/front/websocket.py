@@ -13,7 +13,7 @@ from aiohttp import WSMsgType, web
 
 from livesteer.client import arguments
 from livesteer.client.follow import Follower
-from livesteer.front import text
+from livesteer.front import repeats, text
 from livesteer.front.conversation import Conversation
 from livesteer.front.doors import Door
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
@@ -89,11 +89,9 @@ class Browser(Conversation):
             return
         try:
             request = _DECODER.decode(data)
-            if self.caller is not None:
+            if self.caller is not None and isinstance(request, api.Query | api.Submit | Subscribe):
                 _check_fields(request, data)
-                arguments.encoded(getattr(request, "args", {}))
-                if isinstance(request, api.Submit):
-                    request.args = text.in_order(request.args)
+                arguments.encoded(request.args)
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             self.send(api.Failure.of(_id_of(data), BadRequest(f"the message is not a valid request: {error}")))
             return self.hang_up() if self.caller is None else None
@@ -103,6 +101,9 @@ class Browser(Conversation):
             old.cancel()
         if isinstance(request, Subscribe):
             self._subscribe(request)
+
+    def ask(self, request: Any, respond: Callable[[Any], None]) -> None:
+        repeats.pass_on(super().ask, request, respond)
 
     def send(self, response: Any, float32: bool = False) -> None:
         if self.closing:

@@ -21,6 +21,7 @@ from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavai
 
 MESSAGE_CHARS_MAX = 2000
 CLIENT_CHARS_MAX = 256
+REUSED = "this client used seq {} for another command; never reuse a number"
 
 
 class Refused(SteeringError):
@@ -105,7 +106,7 @@ class Draft:
             raise Forgotten(f"command {seq} is too far behind this client's newest, {last}; look in the history")
         logged_digest, answer = receipt
         if logged_digest != digest:
-            raise Refused(BadRequest.code, f"this client used seq {seq} for another command; never reuse a number")
+            raise Refused(BadRequest.code, REUSED.format(seq))
         if isinstance(answer, Refusal):
             raise Refused(answer.code, answer.message, answer.retry_after_s)
         return answer
