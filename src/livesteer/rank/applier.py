@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import logging
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable, Collection
-from itertools import islice, repeat, takewhile
+from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -39,7 +40,7 @@ class Applier:
         self.recent = deque((Outcome(at, step, known.get(at, "applied")) for at, step in progress.recent), BACKLOG_MAX)
         self.skipped = set(progress.skipped)
         self.due: deque[int] = deque()  # the saved steps of the first pending entries
-        self._skip: set[int] = set()
+        self._skip: list[int] = []  # in order
         self.fates = fates
         self._writes = Writes()
         self._comm, self._writer = comm, writer
@@ -52,7 +53,7 @@ class Applier:
         if not self.ledger.take(script.entries):
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
         self.due = deque(script.steps)
-        self._skip = set(script.skipped)
+        self._skip = sorted(script.skipped)
 
     def is_due(self, step: int) -> bool:
         """Whether the next entry's saved step is this one."""
@@ -90,10 +91,10 @@ class Applier:
         if any(effect in reactions for effect in effects):
             last = first
         elif self.due:
-            last = first + sum(1 for _ in takewhile(lambda at: at == step, islice(self.due, len(run.bodies)))) - 1
+            last = first + bisect_right(self.due, step, 0, min(len(self.due), len(run.bodies))) - 1
         last = min(last, run.last)
-        if self._skip:
-            last = min(self._skip.intersection(range(first, last + 1)), default=last + 1) - 1
+        if skipped := self._next_skipped(first):
+            last = min(last, skipped - 1)
         count = self._writes.take(self.targets.get(key), field, run, first, last)
         if not count:
             return ()
@@ -103,6 +104,10 @@ class Applier:
             self.due.popleft()
         return effects
 
+    def _next_skipped(self, index: int) -> int | None:
+        at = bisect_left(self._skip, index)
+        return self._skip[at] if at < len(self._skip) else None
+
     def _begin(self, step: int, entry: Entry, command: Command) -> tuple[str, ...]:
         if self.due:
             self.due.popleft()
@@ -111,7 +116,7 @@ class Applier:
             self._finish_writes(step)
         payload = {command.blob.param: self.payloads.take(command.blob)} if command.blob else {}
         fate: Fate
-        if entry.index in self._skip:
+        if self._skip and self._next_skipped(entry.index) == entry.index:
             self.skipped.add(entry.index)
             fate, pieces, error = "skipped", 0, ""
         else:
