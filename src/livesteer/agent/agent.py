@@ -33,6 +33,7 @@ from livesteer.wire.link import Link, set_apart
 _RATIONED_S = 1.0
 _SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
 _WAITING_MAX = 4096
+_MANY_ENTRIES = 16  # a wake for fewer is upkeep: a trickle's wakes would take all that commands earn
 _SCAN_S = 10.0  # new ranks ring, so the folder is listed only to tidy it
 _STALL_S, _STALL_STEPS = 1.0, 3
 
@@ -228,7 +229,7 @@ class Agent:
         elif not message.more and message.after >= self._asked:
             self._wanted = None
         self._want()
-        self.meter.charge(mailbox.ENTRIES_S)
+        self.meter.charge(mailbox.ENTRIES_S if len(message.entries) >= _MANY_ENTRIES else mailbox.UPKEEP_S)
 
     def _take_asks(self, asks: list[tree.Ask], more: bool) -> None:
         """Batches that were read together are answered together, since each reply costs a send."""
