@@ -406,3 +406,17 @@ def test_a_crowd_that_only_seems_to_fit_the_income_is_not_left_waiting_long_besi
     model.run(3, loads[0])
     model.run(15, *loads)
     assert of(model.refusals, crowd) and max(of(model.waits, crowd)) < 1
+
+
+def test_more_callers_than_can_be_remembered_do_not_all_count_as_modest(monkeypatch):
+    """Each asks once, as over HTTP."""
+    monkeypatch.setattr("livesteer.gateway.demand._CALLERS_MAX", 4096)
+    model, runaway = Model(), (callers(1), 3 / COST_S, COST_S)
+    model.run(3, runaway)
+    waits = []
+    for _ in range(round(10 / TICK_S)):
+        for caller in callers(5):
+            model.ask(caller, COST_S)
+        model.run(TICK_S, runaway)
+        waits += of(model.waits, list(model.waits))
+    assert len(waits) > 0.9 * 10 / COST_S and max(waits) < 1

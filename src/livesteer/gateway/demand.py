@@ -50,6 +50,9 @@ class Demand:
         pace, fade, self._reviewed_at = self._pace, math.exp((self._reviewed_at - now) / _SUSTAINED_S), now
         faded = ((it, was_s * fade + it.queued_s * (1 - fade)) for it, was_s in self._asked_s.items())
         self._asked_s = {it: left_s for it, left_s in faded if left_s > _FORGOTTEN_S}
+        if len(self._asked_s) > _CALLERS_MAX // 2:  # leave room, since callers that aren't counted all seem modest
+            least_s = sorted(self._asked_s.values())[-_CALLERS_MAX // 2]
+            self._asked_s = {it: left_s for it, left_s in self._asked_s.items() if left_s > least_s}
         self._saved_s = max(self._saved_s * fade, pace.saved_s)
         supply_s = min(_SUSTAINED_S * pace.capacity, (_SUSTAINED_S + self._saved_s) * pace.income)
         if self._asked_s:
