@@ -8,13 +8,13 @@ from livesteer.model.audit import Baseline, Price
 from livesteer.model.budget import Budget
 
 
-class Loose(Baseline):
-    """A pause counts as half a period, or more."""
+class Tight(Baseline):
+    """Outliers are cut at three scatters, and so is a cost that comes in stalls."""
 
     def surprise_s(self, elapsed_s, charged_s, steps, regrids):
         plain = steps - regrids
         expected_s = plain * self._plain_s + regrids * self._regrid_s
-        limit_s = 0.5 * expected_s + 4 * self._scatter_s
+        limit_s = 0.02 * expected_s + 3 * self._scatter_s
         error_s = min(max(elapsed_s - charged_s - expected_s, -limit_s), limit_s)
         self._scatter_s += (abs(error_s) - self._scatter_s) / 8
         change_s = error_s / 8 / max(plain * plain + regrids * regrids, 1)
@@ -114,10 +114,10 @@ class Fixed(Price):
 
 RULES = {
     "truth": (Budget, Baseline, Fixed),
-    "old": (Rarer, Loose, Old),
+    "old": (Rarer, Baseline, Old),
     "real": (Budget, Baseline, Price),
-    "old, cut": (Rarer, Baseline, Old),
-    "loose": (Budget, Loose, Price),
+    "old, cut": (Rarer, Tight, Old),
+    "tight": (Budget, Tight, Price),
     "rarer": (Rarer, Baseline, Price),
 } | {
     it.__name__.lower(): (Budget, Baseline, it) for it in (Unwatched, Weighted, Steadfast, Centred, Anytime, Likeliest)

@@ -39,6 +39,7 @@ class Case:
     pause_every_s: float = 0.0  # as at a checkpoint, or a bare turn
     noise: float = 1.0  # multiplies the steps' scatter
     first_price: float = 0.0  # if given, the price for the first half
+    stall_s: float = 0.0  # if given, work costs as much on average, but in stalls of this length
 
 
 SPARE = Case(1.0, guess=1.0, queries=0.035, shared=False)
@@ -46,6 +47,7 @@ CASES = {
     "shared 0.5": Case(0.5),
     "shared 0.5, pauses": Case(0.5, pause_every_s=3),
     "shared 0.5, noisy": Case(0.5, noise=3),
+    "shared 0.5, stalls": Case(0.5, queries=0.5, stall_s=0.04),
     "shared 0.3": Case(0.3),
     "shared 0.3 flood": Case(0.3, queries=0.5, pause_every_s=3),
     "shared 1": Case(1.0),
@@ -107,7 +109,10 @@ def replay(path: Path, rule: str, case: Case, seconds: float, seed: int) -> list
         loaded, guess = now_s > 2, price if rule == "truth" else case.guess
         queries_s, bulk_s = (flow.serve(bare_s) if loaded else 0.0 for flow in (queries, bulk))
         fixed_s = bare_s + frames * 0.09  # a frame costs as much as this long a time's upkeep
-        added_s = fixed_s * ranks_share + (fixed_s * agent_share + queries_s + bulk_s) * price
+        cost_s = (queries_s + bulk_s) * price
+        if case.stall_s:
+            cost_s = case.stall_s * int(cost_s / case.stall_s + random.random())
+        added_s = fixed_s * (ranks_share + agent_share * price) + cost_s
         charge = ranks_share + agent_share * budget.queries.price.value
         budget.age_s = elapsed_s = bare_s + added_s
         now_s, rests = now_s + elapsed_s, rests + budget.queries.price.resting

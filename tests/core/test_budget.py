@@ -27,6 +27,7 @@ class Run:
     guess: float = 1.0
     refusing: bool = False
     file_odds: float = 0.002
+    stall_s: float = 0.0  # if given, queries cost as much on average, but in stalls of this length
     seed: int = 0
 
     def __post_init__(self) -> None:
@@ -59,7 +60,10 @@ class Run:
         queries_s, bulk_s = self._allowed(budget.queries, self.queries), self._allowed(budget.bulk, self.bulk)
         timed_s = (1e-4, commands * 5e-5, frames * self.frame_s)
         demand = 1 + self.refusing
-        added_s = sum(timed_s) + queries_s * self.query_price + bulk_s * self.bulk_price
+        cost_s = queries_s * self.query_price
+        if self.stall_s:
+            cost_s = self.stall_s * int(cost_s / self.stall_s + random.random())
+        added_s = sum(timed_s) + cost_s + bulk_s * self.bulk_price
         self._unsettled.append(Period(bare_s + added_s, 1, regrids, demand, self.guess, *timed_s, bulk_s, queries_s))
         rests = budget.queries.price.resting
         done = (bare_s, added_s, queries_s, bulk_s, commands, frames, rests)
@@ -112,6 +116,13 @@ def test_a_flood_that_a_link_holds_back_before_the_budget_does_is_priced_too(see
     """At the first guess it seems to take 1.5% of a step, and it takes 9."""
     run = Run(queries=0.015, query_price=6, refusing=True, seed=seed)
     run.steps(400)
+    assert run.steps(2000)["added"] < BUDGET
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_cost_that_comes_in_rare_stalls_is_not_cut_off_as_an_outlier(seed):
+    run = Run(queries=0.5, query_price=0.5, guess=0.5, stall_s=0.8 * STEP_S, seed=seed)
+    run.steps(1200)
     assert run.steps(2000)["added"] < BUDGET
 
 

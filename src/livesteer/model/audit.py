@@ -18,7 +18,7 @@ from random import Random
 _PRICE_MIN, _PRICE_MAX = 0.1, 100.0
 _TRIALS_MIN, _TRIALS_RECENT, _TRIALS_KEPT, _FORGET_S = 3, 16, 500, 900.0
 _BASELINE_GAIN, _REVIEW_S = 1 / 8, 5.0
-_OUTLIER, _OUTLIER_SCATTERS, _FIRST_SCATTER = 0.02, 3, 0.1  # the first and the last are shares of a step
+_OUTLIER, _OUTLIER_SCATTERS, _FIRST_SCATTER = 0.5, 4, 0.1  # the first and the last are shares of a step
 _MARGIN, _BOUND_MARGIN, _CLEAR, _CHANGED = 2.0, 3.0, 1.5, 2.0  # in standard errors
 
 
@@ -33,7 +33,10 @@ class Baseline:
         self._scatter_s = _FIRST_SCATTER * step_s
 
     def surprise_s(self, elapsed_s: float, charged_s: float, steps: float, regrids: float) -> float:
-        """By how much a period outlasted its usual steps and what was charged. A checkpoint or a pause is cut short."""
+        """By how much a period outlasted its usual steps and what was charged.
+
+        A checkpoint or a pause is cut short, but loosely: steering's own cost may come in rare stalls.
+        """
         plain = steps - regrids
         expected_s = plain * self._plain_s + regrids * self._regrid_s
         limit_s = _OUTLIER * expected_s + _OUTLIER_SCATTERS * self._scatter_s
