@@ -8,19 +8,27 @@ from livesteer.model.audit import Baseline, Price
 from livesteer.model.budget import Budget
 
 
-class Tight(Baseline):
-    """Outliers are cut at three scatters, and so is a cost that comes in stalls."""
+class Loose(Baseline):
+    """A pause counts as half a period, or more."""
+
+    share, scatters = 0.5, 4
 
     def surprise_s(self, elapsed_s, charged_s, steps, regrids):
         plain = steps - regrids
         expected_s = plain * self._plain_s + regrids * self._regrid_s
-        limit_s = 0.02 * expected_s + 3 * self._scatter_s
+        limit_s = self.share * expected_s + self.scatters * self._scatter_s
         error_s = min(max(elapsed_s - charged_s - expected_s, -limit_s), limit_s)
         self._scatter_s += (abs(error_s) - self._scatter_s) / 8
         change_s = error_s / 8 / max(plain * plain + regrids * regrids, 1)
         self._plain_s += change_s * plain
         self._regrid_s += 2 * change_s * regrids
         return error_s
+
+
+class Tight(Loose):
+    """Every outlier is cut as a pause is, and so is a cost that comes in stalls."""
+
+    share, scatters = 0.02, 3
 
 
 class Rarer(Budget):
@@ -114,9 +122,10 @@ class Fixed(Price):
 
 RULES = {
     "truth": (Budget, Baseline, Fixed),
-    "old": (Rarer, Baseline, Old),
+    "old": (Rarer, Loose, Old),
     "real": (Budget, Baseline, Price),
     "old, cut": (Rarer, Tight, Old),
+    "loose": (Budget, Loose, Price),
     "tight": (Budget, Tight, Price),
     "rarer": (Rarer, Baseline, Price),
 } | {

@@ -18,7 +18,8 @@ from random import Random
 _PRICE_MIN, _PRICE_MAX = 0.1, 100.0
 _TRIALS_MIN, _TRIALS_RECENT, _TRIALS_KEPT, _FORGET_S = 3, 16, 500, 900.0
 _BASELINE_GAIN, _REVIEW_S = 1 / 8, 5.0
-_OUTLIER, _OUTLIER_SCATTERS, _FIRST_SCATTER = 0.5, 4, 0.1  # the first and the last are shares of a step
+_OUTLIER, _PAUSE, _PAUSE_COUNTS = 0.5, 3.0, 0.02  # in usual periods
+_OUTLIER_SCATTERS, _FIRST_SCATTER = 3, 0.1  # the last is a share of a step
 _MARGIN, _BOUND_MARGIN, _CLEAR, _CHANGED = 2.0, 3.0, 1.5, 2.0  # in standard errors
 
 
@@ -35,12 +36,14 @@ class Baseline:
     def surprise_s(self, elapsed_s: float, charged_s: float, steps: float, regrids: float) -> float:
         """By how much a period outlasted its usual steps and what was charged.
 
-        A checkpoint or a pause is cut short, but loosely: steering's own cost may come in rare stalls.
+        A checkpoint or a pause is cut very short. A lesser outlier is not, since steering's cost may come in stalls.
         """
         plain = steps - regrids
         expected_s = plain * self._plain_s + regrids * self._regrid_s
-        limit_s = _OUTLIER * expected_s + _OUTLIER_SCATTERS * self._scatter_s
-        error_s = min(max(elapsed_s - charged_s - expected_s, -limit_s), limit_s)
+        late_s = elapsed_s - charged_s - expected_s
+        share = _PAUSE_COUNTS if late_s > _PAUSE * expected_s else _OUTLIER
+        limit_s = share * expected_s + _OUTLIER_SCATTERS * self._scatter_s
+        error_s = min(max(late_s, -limit_s), limit_s)
         self._scatter_s += _BASELINE_GAIN * (abs(error_s) - self._scatter_s)
         change_s = _BASELINE_GAIN * error_s / max(plain * plain + regrids * regrids, 1)
         self._plain_s += change_s * plain
