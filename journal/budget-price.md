@@ -13,12 +13,14 @@ The prior held a true price of 4 near 2.7. And a low price that stopped being tr
 
 ## The rule
 
-- Outliers are cut at three times the mean scatter, and noise is summed over whole trials.
+- A pause, which is a period over four times the usual, is cut at three times the mean scatter. Other outliers get half a period more.
+- Noise is summed over whole trials.
 - The price falls below the guess only as far as √(measured² + 4 errors²), and rises above it on a prior about the guess.
 - Trials become rare at half the doubt that they did. While only a low price keeps queries within the budget, one period in 64 starts one.
 - The last 16 trials replace the rest when they clearly show a rise.
 
 Runs of 60 s, on 200 seeds and a log that we did not tune to. Each cell is the percentage of 5 s windows over the 5%, and of work served.
+"After" cut every outlier as a pause; [a later section](#a-cost-that-comes-in-stalls) has what changed.
 Every window includes a point that nothing measures. Guesses are 0.5 on shared cores and 1 with a spare one, where 1 is a tenth of the agent's time.
 
 | True price | Told the truth | Before | After |
@@ -56,6 +58,25 @@ All are in `experiments/price_rules.py`.
 | No watch on a low price, or no replacing of old trials | 48 and 45% over when it rises: nearly all of the second half |
 
 Replacing old trials at first let a chance run, with very little work, name a price of over ten times the truth. It now needs enough work.
+
+## A cost that comes in stalls
+
+The replay's cost was smooth, but a displaced rank may lose much time rarely. Cutting every outlier tightly (`tight`) hid such a cost. In the tests'
+model, with stalls of 0.8 of a step, a flood then added 6.6 to 6.9%. The old cut (`loose`) finds it, but lets pauses drown a cheap price. So only pauses are cut tightly.
+
+`python -m experiments.prices steps --rules old tight loose real --seeds 500 700`, on another log, with cells as above:
+
+| True price | Old rule | Tight | Loose | Only pauses tight |
+|---|---|---|---|---|
+| Shared, 0.5, a flood in stalls of 40 ms | 14, 3.1 | 19, 3.2 | 10, 2.6 | 10, 2.6 |
+| Shared, 0.5, with pauses | 10, 26 | 0.2, 19 | 0, 19 | 0, 18 |
+| Shared, 0.3 | 2.4, 29 | 0, 21 | 0, 19 | 0, 19 |
+| Shared, 1 | 44, 14 | 24, 11 | 30, 12 | 30, 12 |
+| Spare, 0.6, with pauses | 4.4, 61 | 0.1, 65 | 0, 45 | 0.2, 62 |
+| Spare, 4 | 78, 19 | 30, 14 | 34, 14 | 34, 14 |
+
+**No rule finds a cost that comes only in stalls of two periods or more.** In a model, stalls of two periods added 6 to 7% under the old rule and this one.
+Stalls of four added 16 to 20% under the old, and 25% under this. No real run is known to pay in that way.
 
 ## Real runs
 

@@ -29,6 +29,7 @@ only up to the share, so it can't lower it for others, even as a new caller. A c
 | A supply with only the credit that is left (64c79ad) | A burst of 39 spent the credit, was counted against a supply without it, and 10 were cut. Spent credit now fades as demand does |
 | Demand that fades from a query's arrival (16a5fd0) | With 30% of the income going on waking, a crowd at 0.9 of it stayed under the share, at a p99 of 2.6 s. It is 0.5 s when waiting counts |
 | Comparing a caller with the flood by demand, not use (78ce599) | 39 clients over the supply stayed modest beside a runaway that got nothing. Where a gateway gets a third of the income, their p99 was 2.7 s against 0.5 |
+| Counting no new caller once 16,384 are known (64c79ad) | 5,000 callers a second that asked once each all seemed modest, and waited up to 4.8 s. Keeping only the 8,192 largest demands makes it 0.35 |
 
 ## What it costs
 

@@ -8,6 +8,7 @@ from random import Random
 
 import pytest
 
+from livesteer.model.audit import Baseline
 from livesteer.model.budget import Budget, Period, Priced
 
 STEP_S, BUDGET = 0.1, 0.05
@@ -124,6 +125,22 @@ def test_a_cost_that_comes_in_rare_stalls_is_not_cut_off_as_an_outlier(seed):
     run = Run(queries=0.5, query_price=0.5, guess=0.5, stall_s=0.8 * STEP_S, seed=seed)
     run.steps(1200)
     assert run.steps(2000)["added"] < BUDGET
+
+
+def test_a_pause_counts_for_little_and_a_stall_in_full():
+    baseline = Baseline()
+    baseline.start(STEP_S)
+    for _ in range(100):
+        baseline.surprise_s(STEP_S, 0.0, 1, 0)
+    assert baseline.surprise_s(30 * STEP_S, 0.0, 1, 0) < 0.03 * STEP_S
+    assert baseline.surprise_s(1.4 * STEP_S, 0.0, 1, 0) == pytest.approx(0.4 * STEP_S, rel=0.01)
+
+
+def test_steps_that_have_become_far_longer_are_not_taken_for_pauses_for_good():
+    baseline = Baseline()
+    baseline.start(STEP_S)
+    surprises_s = [baseline.surprise_s(10 * STEP_S, 0.0, 1, 0) for _ in range(100)]
+    assert abs(surprises_s[-1]) < 0.001 * STEP_S
 
 
 def test_noise_and_checkpoints_never_take_a_price_far_below_a_right_guess():
