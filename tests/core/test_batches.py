@@ -107,7 +107,9 @@ def test_a_runs_outcomes_wrap_round_the_ring(tmp_path):
     assert run.last >= OUTCOME_RING and together.control.outcomes.tobytes() == apart.control.outcomes.tobytes()
 
 
-def test_a_solver_may_count_its_steps_in_floats(tmp_path, monkeypatch):
+@pytest.mark.parametrize("few", [0, STEPS * EACH])
+def test_a_solver_may_count_its_steps_in_floats(tmp_path, monkeypatch, few):
+    monkeypatch.setattr("livesteer.rank.applier._FEW_RECORDS", few)
     apply, outcomes = livesteer.Steering.apply, []
     for kind in (int, float):
         monkeypatch.setattr(livesteer.Steering, "apply", lambda it, step, kind=kind: apply(it, kind(step)))

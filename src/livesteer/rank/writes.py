@@ -54,7 +54,9 @@ class Writes:
             except Exception as failure:
                 logger.exception("writing to %s[%r] raised", target.spec.name, field)
                 target.touched()
-                done.append((runs, failure))
+                for run in runs:
+                    for at in range(run.first, run.last + 1):
+                        done.append(([run.part(at, at)], [0] if batch.misses(run.box_at(at)) else failure))
         return done
 
 

@@ -1,10 +1,11 @@
-"""Writes to fields that lie in the same memory keep the log's order."""
+"""Writes that are made together keep the log's order, and their own outcomes."""
 
 import numpy as np
 import pytest
 
 import livesteer
 from livesteer.commands.batch import Batch
+from livesteer.frames.control import FATES
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Script
 from livesteer.rank.comm import Alone
@@ -13,11 +14,12 @@ from tests.core.test_runs import chained
 from tests.simulator.seams import watch
 
 
-def scene(folder, *writes):
-    """Two meshes of one patch, whose writes are all due at step 1."""
+def scene(folder, *writes, elsewhere=()):
+    """Two meshes of one patch, whose writes are all due at step 1. Those at the places in `elsewhere` miss it."""
+    boxes = [[2.0 * (at in elsewhere), 0.0, 3.0, 1.0] for at in range(len(writes))]
     commands = [
-        Command(f"{name}#0", how, {"field": field, "value": value, "region": [0.0, 0.0, 1.0, 1.0]}, stock=True)
-        for name, how, field, value in writes
+        Command(f"{name}#0", how, {"field": field, "value": value, "region": box}, stock=True)
+        for (name, how, field, value), box in zip(writes, boxes, strict=True)
     ]
     script = Script("run", chained(commands), [1] * len(commands))
     opening = Opening(script, None, 1, Cluster("run", "", [], [], [], shm_dir=str(folder)))
@@ -56,3 +58,10 @@ def test_fields_that_are_interleaved_in_one_array_are_still_batched(tmp_path):
     with watch(Batch, "write", after=lambda _, pieces: batches.append(pieces)):
         advance(steering)
     assert batches == [[1, 1, 1]] * 2 and (cells == 3).all()
+
+
+def test_a_write_that_misses_this_rank_does_not_fail_with_its_batch(tmp_path):
+    steering, meshes = scene(tmp_path, *[("water", "add", "a", 1.0)] * 4, elsewhere=(0, 2))
+    meshes["water"]["a"].flags.writeable = False
+    advance(steering)
+    assert [FATES[it] for it in steering._writer.control.outcomes["fate"][1:5]] == ["applied", "failed"] * 2
