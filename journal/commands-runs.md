@@ -50,6 +50,19 @@ agent, and that is upkeep. On shared cores, one run each, the whole charge was:
 
 We took the last column, since the 5% comes before the rate. On shared cores it gives back most of the gain in the table above.
 
+Charging every message starved a trickle. A wake costs about 250 µs, twenty a second is most of what commands earn, and
+holding commands back doesn't lessen them. So a message of under 16 entries is upkeep, and so is one that finds shared
+memory full. With `--shared`, three or four runs each:
+
+| Charged to commands | Confirmed of 20 a second; p99 | Confirmed of 1,000 a second; whole charge |
+|---|---|---|
+| Nothing, before runs (700f844) | All; 90 to 101 ms | 592 to 636; 3.5 to 3.7% |
+| Every message | 11 to all; 102 to 1,231 ms | 401 to 523; 3.1 to 3.2% |
+| Those of 16 entries or more (chosen) | All; 95 to 104 ms | 479 to 532; 3.2 to 3.4% |
+| Nothing | Not run | 749 to 779; 3.8 to 3.9% |
+
+So on shared cores a storm still applies a fifth fewer than before runs. The last row is better, but once reached 5.4%.
+
 `python -m experiments.speed.phases --placement shared --patches-per-rank 975 --load standard --load storm` found no cost
 in the ranks that only a storm leaves uncharged. Its timed phases came to 4.5 ± 0.4% with 3.6 charged, and the standard
 load's to 4.4 ± 0.6 with 3.1. Both include the timers' own cost.
