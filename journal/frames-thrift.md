@@ -32,6 +32,18 @@ The standard load reads four of Saltmarsh's five fields, so copied frames gain l
 **Shared cores gained nothing**, though we expected a third more. A frame there costs 1 ms either way: much of it is the agent's report, and the frames' account
 spends any saving on shorter periods. The p99 of those served fell from 300-340 ms to 210-230.
 
+## On the Desk
+
+| Stale, % | Before | After |
+|---|---|---|
+| Lent, 8 ms steps | 13, 13 | 0, 0; the p99 is then 23 and 25 ms, since queries are short of credit and go in batches |
+| Copied, 43 to 50 ms steps | 83 | 83 |
+
+The second row puzzled us, as streaming had halved the copy even there (6.3 to 2.8 ms). The accounts' log showed a frame reckoned at 17 ms. One early
+frame had allocated its buffers, and the running mean took 20 s to forget it. Allocation is now left out of a frame's time, as the first three frames always were.
+Frames then came every 0.2 to 0.45 s from the start, not every 1 to 2 s, and 54% were stale. **Sixteen ranks that each copy 18 MB still can't do it every 100 ms
+within the budget.** Three ranks can: at 33 ms steps under 1% were stale, and 4.7 ± 3.1% was added.
+
 ## What it costs
 
 We had turned this down before, because the first query of a field would wait and a hung run could not be inspected. Both are true, so it happens only

@@ -248,3 +248,15 @@ def test_a_thrifty_frame_spares_the_copy_on_write_of_an_unread_static_field(tmp_
     frame = scene.advance()
     scene.water.edit("bed", [1])[1] = 9
     assert field(frame, "bed")[:, 0, 0].tolist() == [-1, 2, -1, -1, -1, -1] and frame.intact()
+
+
+def test_allocating_a_copys_buffer_is_not_taken_for_what_frames_cost(tmp_path, monkeypatch):
+    scene, commits, commit = Scene(tmp_path), [], arena.Arena.commit
+    for _ in range(5):
+        scene.advance()
+    monkeypatch.setattr(arena.Arena, "commit", lambda *args: commits.append(args) or commit(*args))
+    for module in ("frames.pool", "rank.steering"):
+        monkeypatch.setattr(f"livesteer.{module}.thread_time", lambda: float(len(commits)))
+    scene.water["level"], scene.step = np.zeros((4000, *scene.shape[1:])), scene.step + 1
+    assert field(scene.publish(), "level").shape[0] == 4000
+    assert commits and scene.steering._costs.frames_s == 0

@@ -16,7 +16,7 @@ import math
 from collections import defaultdict
 from functools import lru_cache
 from operator import attrgetter
-from time import monotonic
+from time import monotonic, thread_time
 from typing import Any
 
 import numpy as np
@@ -64,6 +64,7 @@ class Pool:
         self._lent: dict[int, Buffer] = {}
         self._unseen: list[tuple[Buffer, np.ndarray]] = []  # given back before any frame named them, and still held
         self.older: list[Buffer] = []  # the holds of the older kept frame, which a lean spell may take away
+        self.allocating_s = 0.0  # CPU time so far
         self._slots = self._frames = 0
         self._end = CONTROL_BYTES
 
@@ -73,7 +74,9 @@ class Pool:
         free = self._free[span]
         buffer = self._choose(free, size) or self._carve(span)
         if buffer.committed < size:
+            started = thread_time()
             buffer = self._grow(buffer, size)
+            self.allocating_s += thread_time() - started
         free.remove(buffer)
         self._renew(buffer)
         buffer.holds = 1

@@ -398,15 +398,19 @@ class Steering:
         self._announced, self._may_keep = applied, False
 
     def _keep_frame(self) -> None:
-        voter, started = self._voter, thread_time()
+        voter, started = self._voter, self._frame_clock_s()
         voter.published += 1
         self._shown = self._ledger.applied
         thrifty, objects = self._costs.budget.thrifty and not self._closed, self._objects.values()
         self._publisher.publish(voter.published, int(self.step), float(self._time), self._shown, objects, thrifty)
         if self._writer:
             self._writer.announce(self._shown)
-        if voter.published > 3:  # the first frames pay for their pages, once
-            self._costs.frames_s += thread_time() - started
+        if voter.published > 3:  # the first frames fault their pages in
+            self._costs.frames_s += self._frame_clock_s() - started
+
+    def _frame_clock_s(self) -> float:
+        """CPU time, less allocation: that happens once, and would be taken for the cost of the frames to come."""
+        return thread_time() - (self._pool.allocating_s if self._pool else 0.0)
 
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if spec.name in self._objects:
