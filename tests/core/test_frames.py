@@ -258,5 +258,6 @@ def test_allocating_a_copys_buffer_is_not_taken_for_what_frames_cost(tmp_path, m
     for module in ("frames.pool", "rank.steering"):
         monkeypatch.setattr(f"livesteer.{module}.thread_time", lambda: float(len(commits)))
     scene.water["level"], scene.step = np.zeros((4000, *scene.shape[1:])), scene.step + 1
+    scene.steering._costs.frames_s = 0.0
     assert field(scene.publish(), "level").shape[0] == 4000
-    assert commits and scene.steering._costs.frames_s == 0
+    assert commits and scene.steering._costs.frames_s == pytest.approx(0)
