@@ -409,3 +409,49 @@ in the model, on own cores, one query past `QUEUED_MAX` cost 52 of 200 modest ca
 
 **Repeated at 2417245, which undid eee1c49 and f3b856a, once each, with no violation.** The campaign, seed 781998544, on 20 cores, made 1,244 faults in 26 trials. It replayed 293,906 replies, no log can vouch for 1,626, and 39,185 commands were applied.
 10% of queries were refused as overloaded and 1% were unavailable; in 21 timed faults a query went unserved (`inf`). The causes were not traced. Beside it, 2,000 fresh simulator seeds from 442826052 made 11,563 faults.
+
+## The thirteenth check
+
+At ab4f01d, a model that had written none of the code ran each of these once. No answer was wrong, and no command was lost,
+repeated or reordered. None measures the 5%. Since 700f844 no checker has changed, and no fault test has been weakened.
+
+| Run | Result |
+|---|---|
+| The campaign, seed 65361, on 20 cores beside other runs | 1,249 faults in 26 trials; 287,899 replayed replies, and 1,154 that no log can vouch for; 46,602 commands applied. 10% of queries were refused as overloaded, and 1.3% were unavailable. 25,952 commands were refused as overloaded |
+| 2,000 fresh simulator seeds from 615003922 | 11,528 faults |
+| `targets` with the default budget, seed 695221, on 16 cores | 30 faults. None of 40,988 queries was refused |
+| `rush rush-resumes --shared-cores`, seed 429708 | 50 faults; 8,758 commands applied. 91% of queries were refused |
+
+The longest waits in milliseconds, as the worst of three in `targets` / the campaign's one. A dagger means that queries were refused;
+the figure is then for the others. "Down" is a kill that lasts.
+
+| Fault | Query | Ack | Applied |
+|---|---|---|---|
+| Gateway down | 165 / **412**† | 23 / 22 | 71 / 291 |
+| Gateway frozen | 619 / 629 | 308 / 261 | 325 / 805 |
+| Station down | 190 / 134 | 15 / 29 | 48 / 889 |
+| Station frozen | 797 / **1,784**† | 26 / 24 | 701 / 768 |
+| The log's leader down | 85 / 191 | 696 / 487 | 760 / 689 |
+| The log's leader frozen | 368 / 68 | 630 / 540 | 688 / 642 |
+| Another log member down or frozen | 514 / 242 | 167 / 38 | 199 / 67 |
+| Agent down or frozen, counted from its return | 1,517 / 1,696† | 64 / 31 | 180 / 706 |
+
+**`targets` met every target, and the campaign did not.** In 8 of its 69 timed faults some query went unserved: 726 were refused as overloaded,
+and 12 were stale. A station's kill held queries for 485 ms. Commands took 1.1 to 1.3 s to apply in four faults, and 2.6 s after a lone gateway's rollback.
+
+**What changed since 700f844.** The further runs used throwaway patches of the harnesses.
+
+| Change | Did the campaign reach it? | Further runs |
+|---|---|---|
+| Frames leave out unread fields | Half. Sampled frames lacked `bed` in 14 of 24 trials, but no client reads it | 500 simulator seeds from 824641411 with thrift forced and `WANTED_S` at 1 s met 1,536 misses, and **three failed**. 300 from 130995263 at 600 s met 624, and none failed. In three real storms, a first window or gather of a left-out `bed` took 0.07 to 0.9 s and matched the replay |
+| Runs of stock writes | Only those that agents make. The simulator sends no such writes | The shared-core trials above. 400 seeds from 293153791 with a second mesh applied 17,240 writes with a spare core and 20,811 without. Every rank matched plain NumPy at every step |
+| Clients leave a quiet gateway after 0.2 s | Yes: a frozen gateway held acks for only 261 ms | 400 seeds from 606897495 with gateways held up for 0.15 to 0.6 s made 554 early moves |
+
+With all three together, 300 seeds from 717632565 passed.
+
+**A field that is left out never returns if frames are further apart than `WANTED_S`.** In seeds 824641537, 824641800 and 824641839 the run
+was not stuck. Its solver had no reduction, frames came 1.6 to 3.5 s apart, and each want expired before the next frame. The queries raised
+`Unavailable`. All three pass at the real 600 s, so this needs a thrifty run that keeps under one step in ten minutes. It is not fixed.
+
+**Not covered:** the 5%; peak load; left-out fields in point sets, in subscriptions or after a want expires on real processes; views that read
+several left-out fields; and what [the guarantees](../docs/guarantees.md#checking-it-yourself) say that the harness lacks.
