@@ -92,7 +92,19 @@ Added time was good to only 2 to 5 points on shared cores, and 5 to 21 with a sp
 | A spare core, 2,500 a second: served | 1,155, 684, 944 | 926, 1,034, 899 |
 | A spare core, gathers, six turns, with that fix: MB/s | 100, 63, 52 | 54, 56, 59 |
 
-In so short and noisy a run the new rule hardly leaves its guess, so **only the replay shows it finding a cheap price**.
+Later, on the whole quiet machine, with the final rule and in turn:
+
+| | Before (700f844) | After |
+|---|---|---|
+| Desk, 4,000 a second, 12 turns: served; last price | 3,473; 0.06 | 2,952; 0.10 |
+| The same, 40 turns | 2,254; 0.18 | 3,625; 0.10, with 0.4% stale |
+| Added in those 40 turns, % | 2.4 ± 1.8 | 2.2 ± 1.5 |
+| 3 GB gathers back to back for 30 s, 210 ms steps: GB/s | 2.7, 1.6 | **1.4, 1.1** |
+
+So the old price wandered both ways, and the new one stays near its guess. **Middling gathers pay for that.** Both rules begin at 0.7 GB/s, and the old one sped up
+on fewer trials. Added time there was good to only 8 to 21 points, so we can't say whether it was right to.
+
+In the short and noisy runs of the first table the new rule hardly leaves its guess, so **only the replay shows it finding a cheap price**.
 
 About a third as much work leaks into a rest as is done in other periods, when nothing is rationed. A rest lasts one mean period, so we think that it
 often ends early. Closing that leak could give up to four times the evidence. It was not tried.

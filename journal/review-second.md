@@ -57,3 +57,16 @@ Batched writes, resumed scatters and admission were read, and no fault was found
   reader would then hold an array that the port's limits don't count.
 - **The command line** takes 150 to 170 ms with cached bytecode, of which 112 is Python importing NumPy, asyncio, click and
   msgspec. Turning the collector off during imports changed nothing (165 and 171 ms, against 168), so it was left as it is.
+
+## Using it as a newcomer
+
+Reading the code and injecting faults had stopped finding much, so three reviewers who had not written it only used the product: as a scientist, a modeller
+and an operator. They followed the docs, compared answers with NumPy, and tried odd but honest input. In an hour they found some forty bugs, which the
+changelog lists. Several lost data or ended the simulation, such as setting a region parameter, or `--dir .` beside a folder named `processes`.
+
+None was in the protocols, and the fault harness could have met none: it uses one simulation, one client and clean input. They lay where a value crosses from a
+user's form into ours, and back from a checkpoint. So a declaration is now encoded and decoded as it is made, and a parameter is held as a resumed run would get it.
+The last of the three found as many as the first, so more probably remain.
+
+Left as they are: two agents started at the same instant can both pass the check for a second one; and while an object is deleted on one node and made again on
+another, a query can briefly be told that there is none.
