@@ -9,6 +9,7 @@ from random import Random
 import pytest
 
 from livesteer.model.audit import Baseline
+from livesteer.agent.meter import _RESTS_FROM
 from livesteer.model.budget import Budget, Period, Priced
 
 STEP_S, BUDGET = 0.1, 0.05
@@ -239,3 +240,13 @@ def test_frames_turn_thrifty_only_if_they_are_dear_and_credit_is_short(load, thr
     run.budget.next_period()
     run.budget.settle(Period(STEP_S, 1, 0, False, 1, 0, 0, 0, 0, 0), 0.0)
     assert not run.budget.thrifty
+
+
+def test_periods_are_at_their_longest_before_agents_have_queries_held():
+    run, lengths_s = Run(), []
+    run.steps(50)
+    for left in (1.0, 0.9, _RESTS_FROM, 0.0):
+        run.budget.queries.credit_s = left * run.budget.queries.full_s
+        run.budget.next_period()
+        lengths_s.append(run.budget.length_s)
+    assert lengths_s == pytest.approx([0.04, 0.04, 0.065, 0.065])

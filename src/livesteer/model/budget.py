@@ -22,6 +22,9 @@ from livesteer.model.audit import Baseline, Price
 
 PERIOD_S = 0.04
 _STRETCH_S = 0.025  # for queries, and twice that for frames. Past 100 ms in all, replies would be stale
+# Periods begin to lengthen once queries have spent this much of their savings, and are at their longest at twice this.
+# Only then do agents begin to have queries held for batches, which clients feel more than an older frame.
+_STRETCHED_FROM = 0.15
 EARNING_PERIODS = 3  # a checkpoint or a pause earns no more than these, however long it is
 KINDS = ("upkeep", "commands", "frames", "bulk", "queries")
 _AIM = 0.6  # of the budget; the rest is slack for what nothing measures, such as a client's network traffic
@@ -138,7 +141,8 @@ class Budget:
         price, room = queries.price, self.budget - self.overhead
         wanted = queries.short > _RATIONED or queries.risk > room
         trusted = queries.spending * (price.guess / price.value - 1) > room  # only a low price keeps it in the budget
-        self.length_s = PERIOD_S + _STRETCH_S * max(self.frames.lack, min(queries.lack, 1.0))
+        spent = 1 - queries.credit_s / queries.full_s if queries.full_s else 0.0
+        self.length_s = PERIOD_S + _STRETCH_S * max(self.frames.lack, min(spent / _STRETCHED_FROM - 1, 1.0))
         # Work that credit holds back makes up for a rest. Work that a CPU or a link holds back can't, so it rests less.
         odds = self._odds(queries) if wanted else _ODDS_TO_WATCH * trusted
         price.draw(odds * (self.period_s < _REST_S_MAX), 2 if queries.lack else 4)
