@@ -44,6 +44,15 @@ frame had allocated its buffers, and the running mean took 20 s to forget it. Al
 Frames then came every 0.2 to 0.45 s from the start, not every 1 to 2 s, and 54% were stale. **Sixteen ranks that each copy 18 MB still can't do it every 100 ms
 within the budget.** Three ranks can: at 33 ms steps under 1% were stale, and 4.7 ± 3.1% was added.
 
+At 26 ms steps the standard load was charged 2.9 of its 3 points, and queries' credit sat just under the level at which agents ask for batches. Periods began to
+lengthen only below that. We swapped the order, since a client feels a held query and hardly an older frame. Seeds 101 to 104, in turn, with seeds 91 and 92 for 700f844:
+
+| | 700f844 | Batches first | Longer periods first |
+|---|---|---|---|
+| Desk p99, ms | 23, 17 | 19, 18, 16, 20 | 9.5, 4.4, 4.4, 20 |
+
+The Desk's other figures in the docs were taken just before that change.
+
 ## What it costs
 
 We had turned this down before, because the first query of a field would wait and a hung run could not be inspected. Both are true, so it happens only
