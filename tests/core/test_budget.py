@@ -8,8 +8,8 @@ from random import Random
 
 import pytest
 
-from livesteer.model.audit import Baseline
 from livesteer.agent.meter import _RESTS_FROM
+from livesteer.model.audit import Baseline
 from livesteer.model.budget import Budget, Period, Priced
 
 STEP_S, BUDGET = 0.1, 0.05
