@@ -455,3 +455,11 @@ was not stuck. Its solver had no reduction, frames came 1.6 to 3.5 s apart, and 
 
 **Not covered:** the 5%; peak load; left-out fields in point sets, in subscriptions or after a want expires on real processes; views that read
 several left-out fields; and what [the guarantees](../docs/guarantees.md#checking-it-yourself) say that the harness lacks.
+
+**Repeated at 213651b,** after periods were made to lengthen sooner. A model that had written none of the code ran the campaign and the
+simulator once each, side by side, and neither found a violation. The campaign, seed 702636 on 20 cores, had 1,251 faults in 26 trials,
+283,985 replayed replies, 1,977 that no log can vouch for, and 44,284 commands applied. 9.1% of queries were refused as overloaded, and 1.0%
+were unavailable; 20,748 commands were refused as overloaded. 2,000 simulator seeds from 814619208 had 11,540 faults. **The campaign missed
+recovery targets again, and more often:** in 15 of its 69 timed faults some query went unserved, with 3,028 refused and 13 stale. Commands
+took 1.0 to 2.3 s to apply in six faults. One run of each commit can't show whether the change is the cause. The new rule reads only
+accounts that ballots settle, so all ranks choose the same length. No test was weakened. `targets` was not repeated, and nothing here measures the 5%.
