@@ -463,3 +463,6 @@ were unavailable; 20,748 commands were refused as overloaded. 2,000 simulator se
 recovery targets again, and more often:** in 15 of its 69 timed faults some query went unserved, with 3,028 refused and 13 stale. Commands
 took 1.0 to 2.3 s to apply in six faults. One run of each commit can't show whether the change is the cause. The new rule reads only
 accounts that ballots settle, so all ranks choose the same length. No test was weakened. `targets` was not repeated, and nothing here measures the 5%.
+
+To see whether the longer periods caused that trial's refusals, `singly-log --seed 702636` was run twice at each commit, side by side on 6 cores each. At ab4f01d it
+refused 9,666 and 3,199 queries, and afterwards none and 646. So they probably did not. None of the four found a violation.

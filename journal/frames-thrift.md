@@ -51,7 +51,8 @@ lengthen only below that. We swapped the order, since a client feels a held quer
 |---|---|---|---|
 | Desk p99, ms | 23, 17 | 19, 18, 16, 20 | 9.5, 4.4, 4.4, 20 |
 
-The Desk's other figures in the docs were taken just before that change.
+Three fresh seeds then read 4.6, 4.1 and 5.1, and one at 8 ms steps 7.0. The Desk's other figures in the docs were taken just before that change. Its price is that
+the extra frame after a command stops sooner, so under load a command's effect can show up to a period later.
 
 ## What it costs
 
