@@ -110,18 +110,23 @@ async def test_a_numbered_command_can_be_repeated_and_is_its_users_own(served, w
     assert [record["command"]["user"] for record in body["records"]] == ["ada", "bo"]
 
 
+async def repeat_over_websocket(served, web, args):
+    """The answer to client "me"'s first command, sent again with these arguments."""
+    async with web.ws_connect("/api/ws") as socket:
+        await socket.send_json({"type": "Login", "id": 0, "token": served.token})
+        await socket.receive_json()
+        again = {"client": "me", "born": 0, "seq": 1, "object": "water", "command": "add", "args": args}
+        await socket.send_json({"type": "Submit", "id": 1, **again})
+        return await socket.receive_json()
+
+
 async def test_a_command_is_the_same_in_any_order_of_its_keys(served, web):
     ring = [[[0, 0], [1, 0], [1, 1], [0, 0]]]
     args = ONE | {"region": {"type": "Polygon", "coordinates": ring}}
     turned = {"region": {"coordinates": ring, "type": "Polygon"}} | dict(reversed(ONE.items()))
     first = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args)
     assert first[0] == 200 and await ask(web, "POST", f"{ADD}?client=me&seq=1", json=turned) == first
-    async with web.ws_connect("/api/ws") as socket:
-        await socket.send_json({"type": "Login", "id": 0, "token": served.token})
-        await socket.receive_json()
-        again = {"client": "me", "born": 0, "seq": 1, "object": "water", "command": "add", "args": turned}
-        await socket.send_json({"type": "Submit", "id": 1, **again})
-        assert await socket.receive_json() == {"type": "Ack", "id": 1, "index": 1}
+    assert await repeat_over_websocket(served, web, turned) == {"type": "Ack", "id": 1, "index": 1}
 
 
 async def test_a_command_that_an_earlier_release_logged_unsorted_can_be_repeated(served, web, monkeypatch):
@@ -132,12 +137,7 @@ async def test_a_command_that_an_earlier_release_logged_unsorted_can_be_repeated
     assert first[0] == 200 and await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args) == first
     status, body = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args | {"value": 2})
     assert status == 400 and body["final"] and "never reuse" in body["message"]
-    async with web.ws_connect("/api/ws") as socket:
-        await socket.send_json({"type": "Login", "id": 0, "token": served.token})
-        await socket.receive_json()
-        again = {"client": "me", "born": 0, "seq": 1, "object": "water", "command": "add", "args": args}
-        await socket.send_json({"type": "Submit", "id": 1, **again})
-        assert await socket.receive_json() == {"type": "Ack", "id": 1, "index": 1}
+    assert await repeat_over_websocket(served, web, args) == {"type": "Ack", "id": 1, "index": 1}
     assert served.gateway.log.head == 1
 
 
