@@ -7,6 +7,7 @@ from time import monotonic
 from zlib import crc32
 
 from livesteer.frames import mailbox
+from livesteer.model.spec import name_in
 
 WANTED_S = 600.0
 
@@ -18,7 +19,7 @@ class LeftOut(BaseException):
     """
 
     def __init__(self, key: str, field: str) -> None:
-        super().__init__(f"{key.rpartition('#')[0]}[{field!r}]")
+        super().__init__(f"{name_in(key)}[{field!r}]")
 
 
 class Wanted:

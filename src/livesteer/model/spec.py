@@ -89,6 +89,11 @@ class ObjectSpec(Struct, frozen=True):
         return len(self.domain) // 2
 
 
+def name_in(key: str) -> str:
+    """The object's name, from its `ObjectSpec.key`."""
+    return key.rpartition("#")[0]
+
+
 def as_decoded(spec: ObjectSpec) -> ObjectSpec:
     """The declaration as other processes will read it, with no NumPy values. Raises UsageError if they couldn't."""
     try:

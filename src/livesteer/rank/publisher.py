@@ -17,6 +17,7 @@ from livesteer.frames.pool import Buffer
 from livesteer.frames.wanted import Wanted
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
+from livesteer.model.spec import name_in
 from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Mesh, Parameters, Steerable
 from livesteer.wire import codec
@@ -206,7 +207,7 @@ def _encoded(shares: dict[str, Share]) -> bytes:
         if len(shares) > 1:
             for key in shares:
                 _encoded({key: shares[key]})
-        name = next(iter(shares)).rpartition("#")[0]
+        name = name_in(next(iter(shares)))
         raise UsageError(f"the bounds or values of {name} must be plain numbers or NumPy arrays: {error}") from error
 
 

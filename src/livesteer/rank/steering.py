@@ -21,7 +21,7 @@ from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
 from livesteer.model.entries import Progress, Script, genesis
 from livesteer.model.errors import SteeringError, UsageError
-from livesteer.model.spec import Field, ObjectSpec, Param
+from livesteer.model.spec import Field, ObjectSpec, Param, name_in
 from livesteer.rank.applier import Applier
 from livesteer.rank.comm import Communicator, Counting, adapt
 from livesteer.rank.costs import Costs
@@ -161,7 +161,7 @@ class Steering:
         if not isinstance(name, str):
             raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
         self._parameters_elsewhere.discard(name)
-        self._saved_values = {key: it for key, it in self._saved_values.items() if key.rpartition("#")[0] != name}
+        self._saved_values = {key: it for key, it in self._saved_values.items() if name_in(key) != name}
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
         if gone := self._objects.pop(name, None):
             del self._applier.targets[gone.key]
