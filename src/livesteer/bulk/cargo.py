@@ -92,7 +92,7 @@ class MeshCargo(Cargo):
 class PointsCargo(Cargo):
     def __init__(self, pieces: PointsPieces, args: dict[str, Any], bytes_max: int) -> None:
         self._pieces, self._ranks = pieces, pieces.ranks
-        self._rows = pieces.select(None if args["region"] is None else Region.parse(args["region"]))
+        self._rows = pieces.select(None if args["region"] is None else Region.from_wire(args["region"]))
         shape = pieces.take(args["field"], self._rows[:1]).shape[1:]
         super().__init__(pieces.spec, args["field"], [(len(self._rows), shape)], bytes_max)
 

@@ -286,8 +286,9 @@ _CHECKS: dict[Any, Callable[[ObjectSpec, str, Param, Any], Any]] = {
 }
 
 
-def _bind_region(wire: Any) -> Region:
-    return Region(tuple(wire)) if type(wire) is list else Region.parse(wire)
-
-
-_BINDS: dict[Any, Callable[[Any], Any]] = {"region": _bind_region, "point": Point, "array": np.asarray, "shape": tuple}
+_BINDS: dict[Any, Callable[[Any], Any]] = {
+    "region": Region.from_wire,
+    "point": Point,
+    "array": np.asarray,
+    "shape": tuple,
+}

@@ -97,6 +97,15 @@ class Region:
         return region
 
     @classmethod
+    def from_wire(cls, wire: Any) -> Region:
+        """From what `to_wire` gave, unchecked. This is all that agents and ranks need."""
+        if not isinstance(wire, dict):
+            return cls(tuple(wire))
+        polygons = [[np.array(ring[:-1], np.float64) for ring in polygon] for polygon in wire["coordinates"]]
+        corners = np.concatenate([ring for polygon in polygons for ring in polygon])
+        return cls((*corners.min(0).tolist(), *corners.max(0).tolist()), polygons)
+
+    @classmethod
     def load(cls, path: str | Path) -> Region:
         """From a GeoJSON file in the simulation's coordinates. Raises BadRequest."""
         try:

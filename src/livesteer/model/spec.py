@@ -78,6 +78,7 @@ class ObjectSpec(Struct, frozen=True):
     regions: dict[str, Any] = {}  # named regions, in wire form
     views: dict[str, ViewSpec] = {}
     commands: dict[str, CommandSpec] = {}
+    crs: str = ""  # the coordinate reference system of x and y, in any form that PROJ reads
 
     @property
     def key(self) -> str:

@@ -41,6 +41,7 @@ def spatial_spec(
     domain: Sequence[float],
     fields: Mapping[str, str | Field],
     regions: Mapping[str, Any] | None,
+    crs: Any = None,
     cells: Sequence[int] = (),
     **mesh: Any,
 ) -> ObjectSpec:
@@ -60,7 +61,19 @@ def spatial_spec(
     declared = {key: Field(field) if isinstance(field, str) else field for key, field in fields.items()}
     declared = {key: _checked_field(name, key, declared) for key in declared}
     named = {key: Region.parse(region).to_wire() for key, region in (regions or {}).items()}
-    return ObjectSpec(name, kind, domain=box, cells=tuple(map(int, cells)), fields=declared, regions=named, **mesh)
+    counts, system = tuple(map(int, cells)), _crs_text(crs)
+    return ObjectSpec(name, kind, domain=box, cells=counts, fields=declared, regions=named, crs=system, **mesh)
+
+
+def _crs_text(crs: Any) -> str:
+    """Only gateways and clients interpret it, so that no rank needs PROJ."""
+    if crs is None or isinstance(crs, str):
+        return crs or ""
+    if isinstance(crs, int | np.integer):
+        return f"EPSG:{crs}"
+    if not hasattr(crs, "to_wkt"):
+        raise UsageError(f"crs must be text such as 'EPSG:27700', an EPSG number or a pyproj.CRS, not {crs!r:.100}")
+    return str(crs.to_wkt())
 
 
 def _checked_field(name: str, key: str, fields: Mapping[str, Field]) -> Field:

@@ -124,11 +124,12 @@ class Steering:
         ghosts: int = 0,
         nested: bool = False,
         regions: Mapping[str, Any] | None = None,
+        crs: Any = None,
     ) -> Mesh:
         """Declare a mesh of boxes. `domain` is the low corner then the high one, and `cells` spans it at level 0."""
         shape = {"levels": levels, "ratio": ratio, "ghosts": ghosts, "nested": nested}
         with declaring(f"the mesh {name!r}"):
-            return self._declare(Mesh, spatial_spec(name, "mesh", domain, fields, regions, cells, **shape))
+            return self._declare(Mesh, spatial_spec(name, "mesh", domain, fields, regions, crs, cells, **shape))
 
     def points(
         self,
@@ -137,10 +138,11 @@ class Steering:
         domain: Sequence[float],
         fields: Mapping[str, str | Field],
         regions: Mapping[str, Any] | None = None,
+        crs: Any = None,
     ) -> Points:
         """Declare a set of points, such as gauges or the centroids of triangles."""
         with declaring(f"the points {name!r}"):
-            return self._declare(Points, spatial_spec(name, "points", domain, fields, regions))
+            return self._declare(Points, spatial_spec(name, "points", domain, fields, regions, crs))
 
     def parameters(self, name: str, /, effects: Sequence[str] = (), **declared: Param) -> Parameters:
         """Declare values that clients may set. After a resume they start from the checkpoint's."""
