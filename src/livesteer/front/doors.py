@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from livesteer.front.tokens import Grant, Keyring
 from livesteer.gateway import Caller
+from livesteer.gateway.memory import Allowance, Memory
 from livesteer.model.errors import Overloaded, Unauthorized
 from livesteer.wire.link import Link
 
@@ -48,6 +49,7 @@ class Door(asyncio.Protocol):
         self._inner: Inner | None = None
         self.grant: Grant | None = None
         self.caller: Any = None
+        self.memory = Allowance(doors.memory)
         self.on_revoked: Callable[[], None] = self.drop
         self.opened_at = self.drained_at = doors.clock()
         self.backlog = 0  # unsent bytes at the last sweep
@@ -95,6 +97,7 @@ class Door(asyncio.Protocol):
 class Doors:
     def __init__(self, folder: str | Path, limits: Limits, choose: Callable[[Door, bytes], Inner]) -> None:
         self.keyring, self.limits, self.choose = Keyring(folder), limits, choose
+        self.memory = Memory(limits.unsent_bytes_total_max)
         self.clock = asyncio.get_running_loop().time
         self.open: dict[asyncio.BaseTransport | None, Door] = {}
         self.backed_up: dict[Door, None] = {}  # those with more unsent than their transport likes
@@ -129,7 +132,7 @@ class Doors:
             self.counters["turned_away"] += 1
             raise Overloaded("this gateway has as many connections as it can hold; try again, or try another", 1.0)
         if grant != door.grant:
-            door.grant, door.caller = grant, Caller(grant.user, grant.can_steer)
+            door.grant, door.caller = grant, Caller(grant.user, grant.can_steer, door.memory)
             self._strangers.pop(door, None)
             if (stream := door.transport.get_extra_info("socket")) is not None:
                 with suppress(OSError):  # So that a laptop which vanished doesn't hold its place for good.

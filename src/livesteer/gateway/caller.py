@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Callable
 
+from livesteer.gateway.memory import Allowance, Memory
 from livesteer.wire import api
 
 Respond = Callable[[api.Response], None]
@@ -12,8 +13,10 @@ RECENT_S = 5.0
 
 
 class Caller:
-    def __init__(self, user: str, can_steer: bool) -> None:
+    def __init__(self, user: str, can_steer: bool, memory: Allowance | None = None) -> None:
         self.user, self.can_steer = user, can_steer
+        memory = memory or Allowance(Memory())
+        self.has_room, self.reserve, self.release = memory.has_room, memory.reserve, memory.release
         self.gone = False
         self.queued_s = 0.0  # the cost of its queries that wait for their turns
         self.booked_at = -math.inf  # the turn of its latest costly query

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from typing import Any
+from typing import Annotated, Any
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from livesteer.model import errors
 from livesteer.model.entries import Blob, Command, Outcome
@@ -12,6 +12,7 @@ from livesteer.model.spec import ObjectSpec
 
 TIMEOUT_S_MAX = 300.0
 PIPELINE_MAX = 256  # a client's commands that may be unanswered at once
+QUESTIONS_MAX = 64  # in one QueryAll
 
 
 class Message(Struct, tag=True, omit_defaults=True):
@@ -45,7 +46,10 @@ class Seen(Struct, frozen=True, array_like=True):
 
 
 class Query(Message):
-    """Answered by Reply. With `step_min` it waits for that step, which is how subscriptions poll."""
+    """Answered by Reply. With `step_min` it waits for that step, which is how subscriptions poll.
+
+    With `last_kept`, a hung or dead run answers from its last kept step, even if that is older than `seen`.
+    """
 
     object: str
     view: str
@@ -53,6 +57,23 @@ class Query(Message):
     timeout_s: float = 10.0
     seen: Seen = Seen()
     step_min: int = -1
+    last_kept: bool = False
+
+
+class Question(Struct, frozen=True, forbid_unknown_fields=True):
+    object: str
+    view: str
+    args: dict[str, Any] = {}
+
+
+class QueryAll(Message):
+    """Answered by Replies, all from one step, or by one Failure. The other fields are as in Query."""
+
+    questions: Annotated[list[Question], Meta(min_length=1, max_length=QUESTIONS_MAX)]
+    timeout_s: float = 10.0
+    seen: Seen = Seen()
+    step_min: int = -1
+    last_kept: bool = False
 
 
 class Gap(Struct, frozen=True):
@@ -72,6 +93,12 @@ class Reply(Message):
     result: dict[str, Any]
     missing: list[Gap] = []
     ended: bool = False  # this is the run's last step
+
+
+class Replies(Message):
+    """One for each question, in order. All have the same attempt, step and index; their own ids mean nothing."""
+
+    replies: list[Reply]
 
 
 class Submit(Message):
@@ -204,5 +231,5 @@ class Failure(Message):
         return kinds.get(self.code, errors.Unavailable)(self.message)
 
 
-Request = Login | Ping | Query | Submit | Await | Describe | History | Inspect | SetBudget
-Response = Session | Ping | Reply | Ack | Done | Catalogue | Records | Status | Failure
+Request = Login | Ping | Query | QueryAll | Submit | Await | Describe | History | Inspect | SetBudget
+Response = Session | Ping | Reply | Replies | Ack | Done | Catalogue | Records | Status | Failure
