@@ -22,6 +22,7 @@ from livesteer.frames.control import Control, Ref, Share
 from livesteer.frames.fence import fence
 from livesteer.frames.wanted import LeftOut
 from livesteer.model.parts import Layout, Packed, Rows, Storage
+from livesteer.model.view import Abort
 from livesteer.wire import codec
 
 
@@ -43,7 +44,7 @@ _decode_ref = codec.decoder(Ref).decode
 _TABLES: dict[int, Any] = {4: Layout, 3: Rows, 0: tuple}
 
 
-class FrameLost(Exception):
+class FrameLost(Abort, Exception):
     """The rank has reused a buffer of this frame."""
 
 

@@ -14,6 +14,10 @@ from livesteer.model.spec import ObjectSpec, Param
 VIEW_ERRORS = (Exception, SystemExit)  # a view is the simulation's own code, and must not end the role that runs it
 
 
+class Abort(BaseException):
+    """Raised while reading pieces, to give up a whole batch. It passes through views that catch Exception."""
+
+
 class Plan(Struct, frozen=True):
     """A checked query, as a gateway sends it down."""
 
@@ -21,6 +25,7 @@ class Plan(Struct, frozen=True):
     cover: int | None = None  # the cover tiles that can contribute; None asks every node
     needed: int | None = None  # once areas add up to this, the answer is whole whoever else is silent
     cost_s: float = 2e-4  # a rough guess at the CPU time on the busiest node
+    reply_bytes: int = 1 << 16  # an upper estimate of the reply's size, which a gateway reserves
 
 
 class Again(Struct, frozen=True):
@@ -38,6 +43,7 @@ class View:
     """
 
     params: ClassVar[dict[str, Param]] = {}
+    in_ranks: ClassVar[bool] = False  # whether ranks may answer it from their live arrays, as they may stock views
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         """Check a client's arguments against `params`, or raise BadRequest."""

@@ -11,6 +11,7 @@ from __future__ import annotations
 from typing import Any, ClassVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer.model import cover
 from livesteer.model.grid import grid_of
@@ -52,11 +53,13 @@ def _within(keys: np.ndarray, last: list[int]) -> np.ndarray:
 
 
 class Listing(View):
+    in_ranks = True
+
     def share(self, plan: Plan, nodes: int) -> Plan:
         """Give each node a quota, so that those likely to answer send a few times the limit between them."""
         limit, likely = plan.args["limit"], likely_nodes(plan.cover, nodes)
         plan.args["quota"] = min(limit, max(_QUOTA_MIN, 8 * limit // likely))
-        return plan
+        return replace(plan, reply_bytes=1024 + 64 * limit)
 
     def tiles(self, spec: ObjectSpec, args: dict[str, Any]) -> int | None:
         raise NotImplementedError

@@ -14,6 +14,8 @@ from livesteer.views.common import QUERY_S
 class Values(View):
     """The parameters' values."""
 
+    in_ranks = True
+
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         # Every rank holds the same values, so the answer of any one node is whole.
         return Plan(check(spec, self.params, args), None, 1, QUERY_S)

@@ -40,6 +40,7 @@ class Probe(View):
     """The value at a point."""
 
     params: ClassVar = {"field": FIELD, "at": _POINT}
+    in_ranks = True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid, cell = check(spec, self.params, args), grid_of(spec), [0, 0, 0]
@@ -49,7 +50,7 @@ class Probe(View):
                 raise BadRequest(f"the point {args['at']} is outside the domain of {spec.name}, {list(spec.domain)}")
         x, y, z = cell
         tiles = grid.cover((x, y, z, x + 1, y + 1, z + 1))
-        return Plan({"field": args["field"], "cell": cell}, tiles, None if spec.nested else 1, QUERY_S)
+        return Plan({"field": args["field"], "cell": cell}, tiles, None if spec.nested else 1, QUERY_S, 512)
 
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count:
@@ -116,13 +117,15 @@ class Line(View):
         "end": _POINT,
         "samples": Param(256, low=2, high=LINE_SAMPLES_MAX, type="int"),
     }
+    in_ranks = True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid = check(spec, self.params, args), grid_of(spec)
         path = _Path(grid, args["start"], args["end"], args["samples"])
         first, end = path.inside()
         tiles = path.cover(first, end, math.isqrt(nodes)) if first < end else 0
-        return Plan(args, tiles, None if spec.nested else end - first, QUERY_S + 8 * SAMPLE_S * (end - first))
+        cost_s, size = QUERY_S + 8 * SAMPLE_S * (end - first), 512 + 9 * args["samples"]
+        return Plan(args, tiles, None if spec.nested else end - first, cost_s, size)
 
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count:

@@ -23,6 +23,8 @@ def pair(terms: list[float]) -> list[float]:
 
 
 class Tally(View):
+    in_ranks = True
+
     def combine(self, bodies: list[Any]) -> Any:
         raise NotImplementedError
 

@@ -49,6 +49,7 @@ class Window(View):
         "offset": Param(type="float", nullable=True, doc="In 3-D, where it cuts; the region's middle by default."),
         "packed": Param(False, type="bool", doc="Reply with the nodes' blocks, for a client that can unpack them."),
     }
+    in_ranks = True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid = check(spec, self.params, args), grid_of(spec)
@@ -67,13 +68,13 @@ class Window(View):
         if polygon is not None:
             planned |= {"polygon": args["region"], "offset": offset}
         if depth is None or not samples:
-            return Plan(planned, 0, 0, QUERY_S)
+            return Plan(planned, 0, 0, QUERY_S, 1024 + 9 * rows * columns)
         cells = [0] * 6
         cells[u], cells[v], cells[w] = left, bottom, depth
         cells[u + 3], cells[v + 3], cells[w + 3] = right + 1, top + 1, depth + 1
         tiles, distinct = grid.cover(cells), min(samples, (right - left + 1) * (top - bottom + 1))
         cost_s = 3 * QUERY_S + SAMPLE_S * distinct / likely_nodes(tiles, nodes)
-        return Plan(planned, tiles, None if spec.nested else samples, cost_s)
+        return Plan(planned, tiles, None if spec.nested else samples, cost_s, 1024 + 9 * rows * columns)
 
     def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
         if not pieces.count or args["depth"] is None:
