@@ -85,6 +85,8 @@ class Station:
         elif isinstance(message, tree.Entries):
             self._feed.take(link, message)
         elif isinstance(message, tree.Settings) and message != self._settings:
+            if self._settings and message.attempt < self._settings.attempt:
+                return  # from a gateway that lags; agents must know of an attempt before they get its entries
             self._settings = message
             for child in self._children.by_name.values():
                 child.link.send(message)
