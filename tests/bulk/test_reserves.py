@@ -172,7 +172,7 @@ class HeldBack:
         water = Mesh(spec, 0, publisher)
         water.set_layout([0], [[0, 0]], [[1024, 1024]])
         water["age"] = np.ones((1, 1024, 1024))
-        publisher.publish(1, 1, 0.0, 0, [water])
+        publisher.publish(1, 1, 0.0, 0, [water], True)
         frames, meter = NodeFrames(folder), SimpleNamespace(shared=True)
         frames.scan()
         self.go, self.asks, self.spec, self.counters = threading.Event(), asyncio.Queue(), spec, Counter()

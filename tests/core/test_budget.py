@@ -221,27 +221,6 @@ def test_frames_make_room_for_queries_that_are_short_of_credit_and_stay_fresh():
     assert max(flood) - 0.025 < 0.07
 
 
-@pytest.mark.parametrize(
-    ("load", "thrifty"),
-    [
-        ({"frame_s": 2e-3}, False),
-        ({"queries": 1}, False),
-        ({"frame_s": 2e-2}, True),
-        ({"frame_s": 1e-3, "queries": 1}, True),
-    ],
-)
-def test_frames_turn_thrifty_only_if_they_are_dear_and_credit_is_short(load, thrifty):
-    run = Run(**load)
-    run.steps(200)
-    assert run.budget.thrifty == thrifty
-    run.frame_s = run.queries = 1e-5
-    run.steps(200)
-    assert run.budget.thrifty == thrifty
-    run.budget.next_period()
-    run.budget.settle(Period(STEP_S, 1, 0, False, 1, 0, 0, 0, 0, 0), 0.0)
-    assert not run.budget.thrifty
-
-
 def test_periods_are_at_their_longest_before_agents_have_queries_held():
     run, lengths_s = Run(), []
     run.steps(50)

@@ -11,7 +11,6 @@ import livesteer
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import arena, control, pool
 from livesteer.frames.folder import NodeFolder, sweep
-from livesteer.frames.wanted import LeftOut, Wanted
 from livesteer.model import budget
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
@@ -228,26 +227,6 @@ def test_a_static_field_is_scanned_again_only_after_it_changes(tmp_path, monkeyp
         assert view.finish(spec, [partial], args, True)["plain"] == scene.water["bed"].sum()
         assert len(frame.reads)
     assert scans == [1, 3, 6, 9, 12]
-
-
-def test_a_thrifty_frame_spares_the_copy_on_write_of_an_unread_static_field(tmp_path, monkeypatch):
-    monkeypatch.setattr("livesteer.rank.publisher._SMALL_BYTES", 0)
-    scene = Scene(tmp_path)
-    scene.frames = NodeFrames(scene.steering._writer.folder.path, Wanted(scene.steering._writer.mailbox).note)
-    scene.advance()
-    scene.steering._costs.budget.thrifty = True
-    monkeypatch.setattr(budget.Budget, "settle", lambda *_: None)
-    assert scene.advance().frames[0].share(KEY).fields["bed"]  # it has cost nothing so far
-    bed = scene.water.edit("bed", [1])
-    for value in range(3):
-        frame = scene.advance()
-        assert scene.water.edit("bed", [1]) is bed and (field(frame, "level") == scene.step).all()
-        bed[1] = value
-    with pytest.raises(LeftOut, match=r"water\['bed'\]"):
-        field(frame, "bed")
-    frame = scene.advance()
-    scene.water.edit("bed", [1])[1] = 9
-    assert field(frame, "bed")[:, 0, 0].tolist() == [-1, 2, -1, -1, -1, -1] and frame.intact()
 
 
 def test_allocating_a_copys_buffer_is_not_taken_for_what_frames_cost(tmp_path, monkeypatch):

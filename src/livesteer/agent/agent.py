@@ -22,7 +22,6 @@ from livesteer.frames.fence import full_fence
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
-from livesteer.frames.wanted import Wanted
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Entry
 from livesteer.tree import details, outcomes
@@ -70,7 +69,7 @@ class Agent:
         sweep(cluster.shm_dir, cluster.run_id)
         self.folder = NodeFolder(cluster.node_dir(self.node))
         self._box = Mailbox(self.folder.path)
-        self.frames = NodeFrames(self.folder.path, Wanted(self._box).note)
+        self.frames = NodeFrames(self.folder.path)
         self.meter = Meter(self._box, cluster.shared_cores)
         self._stager = Stager(self._box)
         self.answerer = Answerer(self.node, self.frames)

@@ -10,7 +10,6 @@ from msgspec import Raw
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
 from livesteer.frames.reader import FrameLost
-from livesteer.frames.wanted import LeftOut
 from livesteer.model.view import VIEW_ERRORS, blame, load_view
 from livesteer.wire import codec, tree
 
@@ -64,8 +63,6 @@ class Answerer:
                 part.partials = [data]
         except FrameLost:
             part.lost = True
-        except LeftOut as field:
-            part.error, part.left_out = str(field), True
         except VIEW_ERRORS as error:
             logger.debug("a view raised", exc_info=True)
             part.error = blame(f"the view raised on {self._node}", error)

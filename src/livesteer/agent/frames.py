@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import logging
 import os
-from collections.abc import Callable
 from functools import lru_cache
 from pathlib import Path
 from time import monotonic
@@ -57,6 +56,16 @@ class NodeFrame:
         self._pieces: dict[str, Any] = {}
         self._latest = latest
 
+    @property
+    def regular(self) -> bool:
+        """Whether the ranks mean to keep every step."""
+        return self.frames[0].regular
+
+    @property
+    def fleeting(self) -> bool:
+        """Whether some of it is read in place, and will be lost when the solver next writes."""
+        return any([frame.fleeting for frame in self.frames])
+
     def pieces(self, key: str) -> Any:
         """The object's pieces on this node, or None if no rank here has the object."""
         pieces = self._pieces.get(key)
@@ -70,16 +79,14 @@ class NodeFrame:
         return self.reads.intact()
 
     def refs(self, key: str, fields: list[str] | None = None) -> list[tuple[RankReader, Ref]]:
-        """Of those fields, which must not have been left out; or else of all that the frame has."""
-        for name in fields or ():
-            self.reads.want(key, name)
+        """Of those fields, or else of all the object's."""
         return [
             (frame.reader, ref)
             for frame in self.frames
             if key in frame.contents.tables
             for name, refs in frame.share(key).fields.items()
             if fields is None or name in fields
-            for ref in (refs if fields is None else frame.refs(key, name))
+            for ref in refs
         ]
 
     def pin(self, key: str, lease_s: float, fields: list[str] | None = None) -> None:
@@ -93,11 +100,11 @@ class NodeFrame:
 class NodeFrames:
     """Finds the ranks of the newest attempt. Their files stay readable here after the ranks have gone."""
 
-    def __init__(self, folder: Path, want: Callable[[str, str], None] = lambda key, field: None) -> None:
+    def __init__(self, folder: Path) -> None:
         self.attempt = 0
         self.readers: list[RankReader] = []
         self.ranks = b""
-        self._folder, self._want, self._removed = folder, want, False
+        self._folder, self._removed = folder, False
         self._frames: dict[int, NodeFrame] = {}
         self._latest: dict[str, Any] = {}
         self._routing: dict[str, tuple[list[Any], bytes, int]] = {}
@@ -132,6 +139,10 @@ class NodeFrames:
     def most(self, word: int) -> int:
         return max([reader.ints[word] for reader in self.readers], default=0)
 
+    def problem(self) -> str:
+        """What the first rank here with something to tell clients says, or nothing."""
+        return next(filter(None, [reader.problem() for reader in self.readers]), "")
+
     def frame(self, attempt: int, serial: int) -> NodeFrame | None:
         if attempt != self.attempt:
             return None
@@ -149,7 +160,7 @@ class NodeFrames:
             return None
         if contents != self._inventory.contents:
             self._inventory = Inventory(contents)
-        made = NodeFrame(serial, frames, self._inventory, self._latest, Reads(self._want))
+        made = NodeFrame(serial, frames, self._inventory, self._latest, Reads())
         if whole:
             self._frames[serial] = made
             if len(self._frames) > control.FRAME_RING:

@@ -68,7 +68,6 @@ class PublishedMesh(MeshPieces):
         where = compiled.locate(self._headers, self.table.facts, spec.ghosts, self.grid.dim, *wanted)
         if not len(where):
             return super()._find_addresses(field)
-        self._reads.want(self._key, field)
         self._reads.add(compiled.unchanged, where)
         return where
 

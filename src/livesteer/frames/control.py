@@ -9,6 +9,7 @@ from __future__ import annotations
 import mmap
 import struct
 from typing import Any, get_args
+from zlib import crc32
 
 import numpy as np
 from msgspec import Raw, Struct
@@ -23,6 +24,7 @@ LASTING_PIN_S = 1.0  # a gather's pin always has this long left, and a quick que
 FRAME_RING = 4
 OUTCOME_RING = 2 * BACKLOG_MAX
 ERROR_RING, ERROR_BYTES = 32, 256
+PROBLEM_BYTES = 1024
 FATES = (*get_args(Fate), "failed elsewhere")
 
 # Integer words.
@@ -38,8 +40,9 @@ SHARES = 30  # of step time, lately: one word for each of the budget's KINDS
 
 _OUTCOME = np.dtype([("hash", "<i8"), ("step", "<i8"), ("pieces", "<i4"), ("fate", "<i4")])
 OUTCOME_ROW = struct.Struct("<6s2xqii")  # the same, for packing: a short hash is a digest's first bytes
+_PROBLEM = struct.Struct("<II")  # its length and checksum
 _SIZES = [512, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]
-_SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8]
+_SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8, PROBLEM_BYTES]
 CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536
 
 
@@ -55,7 +58,7 @@ class Ref(Struct, frozen=True, array_like=True):
 
 
 class Share(Struct, array_like=True):
-    """One object's data in a frame. A field is one array, the flat array and starts of packed patches, or left out."""
+    """One object's data in a frame. A field is one array, or the flat array and starts of packed patches."""
 
     fields: dict[str, tuple[Ref, ...]] = {}
     bounds: dict[str, tuple[Any, Any]] = {}
@@ -68,6 +71,8 @@ class Head(Struct, array_like=True):
     step: int
     time: float
     index: int
+    regular: bool  # the ranks mean to keep every step
+    fleeting: bool  # it names arrays that the solver will write to again
     catalogue: Ref  # a list of encoded ObjectSpecs
     tables: dict[str, tuple[Ref, ...]]
     shares: Raw
@@ -77,7 +82,7 @@ class Control:
     def __init__(self, fd: int) -> None:
         memory = memoryview(mmap.mmap(fd, CONTROL_BYTES))
         ends = np.cumsum(_SIZES).tolist()
-        words, frames, generations, pins, outcomes, errors, offsets, pages, reserves = (
+        words, frames, generations, pins, outcomes, errors, offsets, pages, reserves, self._problem = (
             memory[end - size : end] for size, end in zip(_SIZES, ends, strict=True)
         )
         self.ints = words.cast("q")
@@ -100,6 +105,19 @@ class Control:
 
     def set_reserve(self, span: int, place: int, slot: int) -> None:
         self._reserves[RESERVED_SPANS.index(span) * RESERVES + place] = slot + 1
+
+    def write_problem(self, text: str) -> None:
+        data = text.encode(errors="replace")[: PROBLEM_BYTES - _PROBLEM.size]
+        self._problem[_PROBLEM.size : _PROBLEM.size + len(data)] = data
+        _PROBLEM.pack_into(self._problem, 0, len(data), crc32(data))
+
+    def read_problem(self) -> str:
+        """Nothing if there is none, or if it is being rewritten."""
+        length, checksum = _PROBLEM.unpack_from(self._problem)
+        if not length:
+            return ""
+        data = bytes(self._problem[_PROBLEM.size : _PROBLEM.size + length])
+        return data.decode(errors="ignore") if crc32(data) == checksum else ""
 
     def write_error(self, index: int, text: str) -> None:
         start = index % ERROR_RING * ERROR_BYTES

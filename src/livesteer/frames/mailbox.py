@@ -32,7 +32,6 @@ WATCHED_UNTIL, BUDGET, CORES, CROWDING, GUESS, RATIONED_UNTIL = range(8, 14)
 # ranks' costs add up, so they sum them here; an addition lost in a race does no harm.
 QUERIES_S, BULK_S, REPORTS_S, UPKEEP_S, ENTRIES_S, RANKS_COMMANDS_S, RANKS_FRAMES_S = range(16, 23)
 TOTALS = slice(QUERIES_S, RANKS_FRAMES_S + 1)
-WANTED_UNTIL = slice(256, 512)  # see `wanted`
 
 
 class Mailbox:

@@ -20,7 +20,6 @@ from livesteer.frames import control
 from livesteer.frames.arena import Arena
 from livesteer.frames.control import Control, Ref, Share
 from livesteer.frames.fence import fence
-from livesteer.frames.wanted import LeftOut
 from livesteer.model.parts import Layout, Packed, Rows, Storage
 from livesteer.model.view import Abort
 from livesteer.wire import codec
@@ -32,6 +31,8 @@ class EncodedHead(Struct, array_like=True, gc=False):
     step: int
     time: float
     index: int
+    regular: bool
+    fleeting: bool
     catalogue: Raw
     tables: Raw
     shares: Raw
@@ -67,10 +68,13 @@ class RankFrame(Struct, eq=False, gc=False):
             self.shares = _decode_shares(self.head.shares)
         return self.shares[key]
 
-    def refs(self, key: str, field: str) -> tuple[Ref, ...]:
-        if refs := self.share(key).fields[field]:
-            return refs
-        raise LeftOut(key, field)
+    @property
+    def regular(self) -> bool:
+        return self.head.regular
+
+    @property
+    def fleeting(self) -> bool:
+        return self.head.fleeting
 
 
 class RankReader:
@@ -112,6 +116,10 @@ class RankReader:
                 return None
         return RankFrame(self, head, self._contents)
 
+    def problem(self) -> str:
+        """What clients and the run's status must be told about this rank, or nothing."""
+        return self.control.read_problem()
+
     def array(self, ref: Ref) -> np.ndarray:
         return np.ndarray(ref.shape, ref.dtype, self._memory, ref.offset, ref.strides)
 
@@ -144,15 +152,11 @@ class RankReader:
 
 
 class Reads:
-    """The buffers of one frame that have been handed out. Only these have to be intact for an answer to stand.
+    """The buffers of one frame that have been handed out. Only these have to be intact for an answer to stand."""
 
-    `want` must be told of each object's key and field that is asked for, whether the frame has it or not.
-    """
+    __slots__ = ("_buffers", "_checks")
 
-    __slots__ = ("_buffers", "_checks", "want")
-
-    def __init__(self, want: Callable[[str, str], None]) -> None:
-        self.want = want
+    def __init__(self) -> None:
         self._checks: list[Callable[[Any], bool]] = []
         self._buffers: list[Any] = []
 
@@ -179,8 +183,7 @@ class LazyFields(Mapping[str, Storage]):
 
     def __getitem__(self, name: str) -> Storage:
         if name not in self._mapped:
-            self._reads.want(self._key, name)
-            refs, reader = self._frame.refs(self._key, name), self._frame.reader
+            refs, reader = self._frame.share(self._key).fields[name], self._frame.reader
             self._reads.add(reader.intact, refs)
             data = reader.array(refs[0])
             self._mapped[name] = Packed(data, reader.array(refs[1]).copy()) if len(refs) == 2 else data
@@ -194,3 +197,18 @@ class LazyFields(Mapping[str, Storage]):
 
     def __len__(self) -> int:
         return len(self._frame.share(self._key).fields)
+
+
+def storages(frames: list[RankFrame], key: str, field: str, reads: Reads) -> list[Storage]:
+    """A field in each of these frames. Its memory stays mapped for as long as the result lives."""
+    return [LazyFields(frame, key, reads)[field] for frame in frames]
+
+
+def bounds(frames: list[RankFrame], key: str, field: str, side: int) -> list[np.ndarray | None]:
+    """The solver's low (0) or high (1) bounds of a field in each of these frames, by row."""
+    return [frame.share(key).bounds.get(field, (None, None))[side] for frame in frames]
+
+
+def versions(frames: list[RankFrame], key: str, field: str) -> list[Any]:
+    """Equal for two lists of frames only if the field's values are."""
+    return [frame.share(key).fields[field] for frame in frames]

@@ -52,7 +52,7 @@ class FrameWriter:
         self._draft.rename(self._path)
         self.folder.ring(newcomer=True)
 
-    def publish(self, serial: int, head: Head | None, buffers: list[Buffer]) -> None:
+    def publish(self, serial: int, head: Head | None, buffers: list[Buffer]) -> bool:
         """Keep a frame, taking over one hold on each buffer. With no head, this rank sits the frame out."""
         if head is not None:
             try:
@@ -79,6 +79,7 @@ class FrameWriter:
                 self.pool.drop(buffer)
             self.pool.older = self._kept[0]
         self.pool.trim()
+        return head is not None
 
     def record(self, entry: Entry, step: int, fate: Fate, pieces: int, error: str, only_here: bool = False) -> None:
         at, pieces = entry.index % control.OUTCOME_RING, 0 if pieces < 0 else pieces if pieces < 2**31 else 2**31 - 1

@@ -26,7 +26,6 @@ class Waiter:
     respond: Respond
     deadline: float
     path: str | None  # of a view that isn't declared, for the gateway's own use
-    lacks: tuple[int, int, str] = (0, 0, "")  # the attempt and serial of a frame that left out this field of its query
 
 
 @dataclass(slots=True, eq=False)

@@ -36,10 +36,7 @@ _REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 20
 
 
 class Flights:
-    """`on_room` is called when there may be room for another launch, or a flight is ready for one.
-
-    `readmit` is given each query that must start again from the beginning.
-    """
+    """`on_room` is called when there may be room for another launch, or a flight is ready for one."""
 
     def __init__(
         self,
@@ -49,13 +46,12 @@ class Flights:
         counters: Counter[str],
         on_room: Callable[[], None],
         is_shedding: Callable[[], bool],
-        readmit: Callable[[Waiter], None],
     ) -> None:
         self.open: dict[Flight, None] = {}  # launched and not finished, oldest first
         self.ready: deque[Flight] = deque()  # open ones that go before the queue
         self.backlog = Backlog()  # and those that go after it
         self._picture, self._fanout, self._pace, self._counters = picture, fanout, pace, counters
-        self._on_room, self._is_shedding, self._readmit = on_room, is_shedding, readmit
+        self._on_room, self._is_shedding = on_room, is_shedding
         self._loop = asyncio.get_running_loop()
         self._joinable: dict[Key, Flight] = {}  # at the newest step
         self._remembered: dict[Key, tuple[Flight, dict[str, Any]]] = {}
@@ -149,14 +145,9 @@ class Flights:
                 self._stand_aside(flight, tally)
                 self._on_room()
             return
-        if tally.cost_s and tally.more == More.NOTHING and not (flight.rounds or tally.lost or tally.left_out):
+        if tally.cost_s and tally.more == More.NOTHING and not (flight.rounds or tally.lost):
             self._pace.learn(flight, tally.cost_s, sum(map(len, tally.partials)))
-        if tally.left_out:
-            self.land(flight)
-            for waiter in flight.waiters:
-                waiter.lacks = (flight.attempt, flight.mark.serial, tally.error)
-                self._readmit(waiter)
-        elif tally.error:
+        if tally.error:
             self._fail(flight, BadRequest(tally.error))
         elif flight.absent & tally.ranks:  # they missed an earlier round, on which this one was built
             self._retry(flight)

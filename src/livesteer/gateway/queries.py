@@ -30,9 +30,7 @@ class Queries:
         self._loop = asyncio.get_running_loop()
         self.pace = Pace(self._loop.time, lambda: picture.vitals, self._nodes, len(cluster.gateways))
         self._queue = Admission(self._loop.time, self.pace)
-        self._flights = Flights(
-            picture, fanout, self.pace, counters, self._pump, lambda: self._queue.shedding, self._admit
-        )
+        self._flights = Flights(picture, fanout, self.pace, counters, self._pump, lambda: self._queue.shedding)
         self._waking = Waking(picture, fanout, self._unpark)
         self._parked: list[Waiter] = []
         self._newest: tuple[int, tree.Mark | None] = (0, None)
@@ -73,16 +71,12 @@ class Queries:
             return True
         return mark.step >= seen.step and (mark.step >= query.step_min or picture.ends_with(mark))
 
-    def _lacks_field(self, waiter: Waiter) -> bool:
-        mark = self._picture.mark
-        return mark is not None and waiter.lacks[:2] == (self._picture.attempt, mark.serial)
-
     def _admit(self, waiter: Waiter) -> None:
         query, queue = waiter.query, self._queue
         try:
             if self._picture.cut_off:
                 raise Unavailable(CUT_OFF)
-            if self._waking.holds(waiter) or not self._fresh_enough(query) or self._lacks_field(waiter):
+            if self._waking.holds(waiter) or not self._fresh_enough(query):
                 return self._park(waiter)
             key = (query.object, query.view, codec.encode(query.args))
             if self._flights.share(key, waiter):
@@ -230,9 +224,4 @@ class Queries:
         mark = self._picture.mark
         if not mark:
             return "the simulation has not published a step yet, or this gateway can't reach it"
-        if self._lacks_field(waiter):
-            return (
-                f"step {mark.step} was kept without {waiter.lacks[2]}, since nobody had read it lately and the budget "
-                "was short; a later step did not come in time"
-            )
         return f"the newest step here is {mark.step}, with {mark.index} commands; a later one did not come in time"

@@ -33,7 +33,6 @@ _UNWATCHED_SHARE, _UNWATCHED_INTERVAL_S = 0.002, 5.0
 _SMOOTHING_S = 3.0
 _AMPLE_CREDIT = 0.6  # of an account's limit
 _SHORT_CREDIT, _RATIONED = 0.2, 0.6  # an account is rationed if it has lately been below the first for the second
-_DEAR_FRAMES, _THRIFTY_FROM = 0.1, 0.1  # of the budget, and of the recent past
 _SURE, _ODDS_WHEN_SURE, _ODDS_TO_WATCH = 0.04, 1 / 8, 1 / 64
 _REST_S_MAX = 1.5  # with longer steps, queries are never held for an audit
 
@@ -119,7 +118,6 @@ class Budget:
         self._settled = 0
         self._frame_at = float("-inf")
         self._watched = self._bulk_moves = False
-        self.thrifty = False  # frames leave out what is costly and unwanted, until nobody is watching
         self.begun = False  # a period has, and it is still open whether its first step is kept
 
     @property
@@ -169,10 +167,6 @@ class Budget:
             elapsed_s = min(elapsed_s, EARNING_PERIODS * self.period_s + sum(costs))
         self._time(elapsed_s, period.steps)
         self._pay(elapsed_s, period.upkeep_s, costs)
-        if self.thrifty:
-            self.thrifty = self._watched
-        elif self._watched and self.frames.spending > _DEAR_FRAMES * self.budget:
-            self.thrifty = max(self.frames.short, self.queries.short) > _THRIFTY_FROM
 
     def commands_affordable(self, batch_s: float = 0.0) -> int:
         """`batch_s` is what a batch costs whatever its size. One that is worth that may go into debt."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pkgutil import resolve_name
 from typing import Any, Protocol
 
@@ -13,7 +13,7 @@ import numpy as np
 
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout
-from livesteer.model.region import Region
+from livesteer.model.region import Region, brief
 from livesteer.model.spec import Field, Kind, ObjectSpec
 from livesteer.rank.comm import Communicator, from_first
 
@@ -91,6 +91,16 @@ def _checked_field(name: str, key: str, fields: Mapping[str, Field]) -> Field:
             raise UsageError(f"{what} is derived, and needs stored fields as its inputs")
         check_importable(field.derive, what)
     return msgspec.structs.replace(field, dtype=dtype.name)
+
+
+def model_time(time: Any) -> float:
+    """NumPy's dates and durations would convert too, but to counts of whatever unit they happen to have."""
+    if not isinstance(time, str | bytes) and getattr(getattr(time, "dtype", None), "kind", "") not in ("M", "m"):
+        with suppress(TypeError, ValueError, OverflowError):
+            return float(time)
+    raise UsageError(
+        f"the model time must be a number, not {brief(time)}; for a date, give the seconds since the run's start"
+    )
 
 
 def check_importable(path: str, what: str) -> None:

@@ -56,9 +56,9 @@ class Editor:
                 spare.behind[rows] = True
             self._lineages[owner.key, field] = (owner.arrays[field], spares)
 
-    def forget(self, key: str, field: str | None = None) -> None:
-        """Let go of the spares of one field, or of all the object's."""
-        for name in [name for name in self._lineages if name[0] == key and field in (None, name[1])]:
+    def forget(self, key: str) -> None:
+        """Let go of the spares of an object's fields."""
+        for name in [name for name in self._lineages if name[0] == key]:
             self._drop(self._lineages.pop(name)[1], 0)
 
     def _tell_sharers(self, array: Any, buffer: Buffer | None) -> None:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from livesteer.commands import stock_commands
 from livesteer.model import params
 from livesteer.model.errors import UsageError
-from livesteer.model.parts import Layout, MeshPart, ParametersPart, PointsPart, Rows
+from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows
 from livesteer.model.region import Region, brief
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
 from livesteer.rank.declare import check_importable, check_layout, declaring
@@ -100,6 +100,13 @@ class Steerable:
         with declaring(f"the view {name!r} of {self.spec.name}"):
             self._redeclare(views={**self.spec.views, name: describe(path)})
 
+    def part(self) -> Part:
+        raise NotImplementedError
+
+    def live_part(self) -> Part:
+        """This rank's share as it is now, by reference. Raises UsageError if what is bound can't be read."""
+        return self.part()
+
     def touched(self) -> None:
         """A command has changed something here."""
 
@@ -162,6 +169,15 @@ class Fielded(Steerable):
 
     def touched(self) -> None:
         self.bounds = {}
+
+    def live_part(self) -> Part:
+        if len(self.columns()[0]):
+            for field in self.stored:
+                if field not in self.arrays:
+                    raise self._misfit(field, "must be bound to an array before it is published")
+                if field not in self.unchanged:
+                    self.check(field)
+        return self.part()
 
     def columns(self) -> list[np.ndarray]:
         raise NotImplementedError

@@ -1,12 +1,9 @@
-"""Turns a rank's objects into a frame: lent arrays by reference, all others by copy, tables only when they change.
-
-A thrifty frame leaves out each field that would cost a copy, now or at its next edit, unless it has been read lately.
-"""
+"""Turns a rank's objects into a frame: lent arrays by reference, all others by copy, tables only when they change."""
 
 from __future__ import annotations
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,7 +11,6 @@ from msgspec import Raw
 
 from livesteer.frames.control import Head, Ref, Share
 from livesteer.frames.pool import Buffer
-from livesteer.frames.wanted import Wanted
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import name_in
@@ -23,6 +19,7 @@ from livesteer.rank.objects import Fielded, Mesh, Parameters, Steerable
 from livesteer.wire import codec
 
 _SMALL_BYTES = 1 << 16
+_FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 1e-6, 3e9  # with all of a node's ranks copying at once
 logger = logging.getLogger(__name__)
 
 
@@ -42,16 +39,53 @@ class Publisher:
         self._copies: dict[tuple[str, str], Copy] = {}
         self._sentinel: tuple[str, str, Buffer, int, np.ndarray, bytes] | None = None
         self._editor = Editor(writer.pool, self.empty) if writer else None
-        self._wanted = Wanted(writer.mailbox) if writer else None
-        self._warned = False
+        self._problems: dict[str, str] = {}  # by subject
 
-    def empty(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+    def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
         if self._writer:
+            pool = self._writer.pool
+            if type(shape) is tuple and (array := pool.lend_unseen(shape, dtype)) is not None:
+                return array
             try:
-                return self._writer.pool.lend(shape, dtype)
+                return pool.lend(tuple(np.array(shape, np.int64, ndmin=1).tolist()), np.dtype(dtype))
             except OSError as error:
-                self._warn(error)
+                self._lack_room(error)
         return np.empty(shape, dtype)
+
+    def release(self, array: np.ndarray) -> None:
+        if self._writer:
+            self._writer.pool.give_back(array)
+
+    def share(self, array: np.ndarray) -> np.ndarray:
+        return np.array(array)
+
+    def writing(self, arrays: tuple[np.ndarray, ...]) -> None:
+        pass
+
+    def report(self, subject: str, problem: str) -> None:
+        """Tell clients and the run's status of a problem, or with no text that it is over."""
+        if self._problems.get(subject, "") != problem:
+            self._problems[subject] = problem
+            if problem:
+                logger.warning("%s", problem)
+            if self._writer:
+                self._writer.control.write_problem("; ".join(filter(None, self._problems.values())))
+
+    def estimate_s(self, objects: Iterable[Steerable], regular: bool = True) -> float:
+        """About how long keeping a frame of these would take now."""
+        if not self._writer:
+            return 0.0
+        find, cost_s = self._writer.pool.find, _FRAME_S
+        for it in objects:
+            if isinstance(it, Fielded):
+                for field, array in it.arrays.items():
+                    if it.stored[field].static:
+                        continue
+                    if not isinstance(array, np.ndarray):
+                        cost_s += sum([_PATCH_S + patch.nbytes / _BYTES_PER_S for patch in array])
+                    elif not find(array):
+                        cost_s += array.nbytes / _BYTES_PER_S
+        return cost_s
 
     def enrol(self, owner: Fielded) -> None:
         if self._editor:
@@ -83,10 +117,22 @@ class Publisher:
         self._copies.clear()
 
     def publish(
-        self, serial: int, step: int, time: float, index: int, objects: Iterable[Steerable], thrifty: bool = False
-    ) -> None:
+        self,
+        serial: int,
+        step: int,
+        time: float,
+        index: int,
+        objects: Iterable[Steerable],
+        regular: bool,
+        lasting: bool = False,
+    ) -> bool:
+        """Keep a frame, and say whether there was room for it.
+
+        `regular` is whether the ranks mean to keep every step. Such a frame only names the arrays that are read in
+        place, and is lost when the solver next writes to them, unless it is `lasting`. Any other frame copies them.
+        """
         if not self._writer:
-            return
+            return False
         self._check_sentinel()
         buffers: list[Buffer] = []
         head, objects = None, list(objects)
@@ -100,13 +146,15 @@ class Publisher:
             for it in objects:
                 if isinstance(it, Fielded):
                     tables[it.key] = self._table(it, buffers)
-                    shares[it.key] = Share(self._fields(it, serial, buffers, thrifty), it.bounds)
+                    shares[it.key] = Share(self._fields(it, serial, buffers), it.bounds)
                 elif isinstance(it, Parameters):
                     tables[it.key], shares[it.key] = (), Share(values=it.shown())
-            head = Head(step, time, index, catalogue, tables, Raw(_encoded(shares)))
+            head = Head(step, time, index, regular, False, catalogue, tables, Raw(_encoded(shares)))
         except OSError as error:
-            self._warn(error)
-        self._writer.publish(serial, head, buffers)
+            self._lack_room(error)
+        if kept := self._writer.publish(serial, head, buffers):
+            self.report("room", "")
+        return kept
 
     def _table(self, owner: Fielded, buffers: list[Buffer]) -> tuple[Ref, ...]:
         name, table = (owner.key, ""), owner.table()
@@ -114,8 +162,8 @@ class Publisher:
             self._copy(name, table, owner.columns())
         return self._use(self._copies[name], buffers)
 
-    def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer], thrifty: bool) -> dict[str, tuple[Ref, ...]]:
-        assert self._writer and self._editor and self._wanted
+    def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer]) -> dict[str, tuple[Ref, ...]]:
+        assert self._writer
         pool, small = self._writer.pool, {}
         fields: dict[str, tuple[Ref, ...]] = {}
         if not len(owner.columns()[0]):
@@ -131,12 +179,6 @@ class Publisher:
             owner.check(field)
             stacked = isinstance(array, np.ndarray)
             buffer, slight = pool.find(array) if stacked else None, stacked and array.nbytes < _SMALL_BYTES
-            free = slight or (buffer and (buffer.exposed or not declared.static))
-            if thrifty and not free and not self._wanted.holds(*name):
-                self._forget(name)
-                self._editor.forget(*name)
-                fields[field] = ()
-                continue
             if buffer:
                 if name in self._copies:
                     self._forget(name)
@@ -194,10 +236,8 @@ class Publisher:
         buffers.append(copy.buffer)
         return copy.refs
 
-    def _warn(self, error: OSError) -> None:
-        if not self._warned:
-            self._warned = True
-            logger.warning("no room in shared memory (%s); the simulation goes on, but may not be visible", error)
+    def _lack_room(self, error: OSError) -> None:
+        self.report("room", f"shared memory has no room for a step ({error.strerror}); the simulation goes on")
 
 
 def _encoded(shares: dict[str, Share]) -> bytes:

@@ -25,7 +25,7 @@ from livesteer.model.spec import Field, ObjectSpec, Param, name_in
 from livesteer.rank.applier import Applier
 from livesteer.rank.comm import Communicator, Counting, adapt
 from livesteer.rank.costs import Costs
-from livesteer.rank.declare import compare, declaring, spatial_spec
+from livesteer.rank.declare import compare, declaring, model_time, spatial_spec
 from livesteer.rank.fates import Fates
 from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
 from livesteer.rank.opening import Opening, Source, open_run
@@ -120,7 +120,7 @@ class Steering:
         cells: Sequence[int],
         fields: Mapping[str, str | Field],
         levels: int = 1,
-        ratio: int = 2,
+        ratio: int | Sequence[int] = 2,
         ghosts: int = 0,
         nested: bool = False,
         regions: Mapping[str, Any] | None = None,
@@ -178,25 +178,24 @@ class Steering:
         self._reactions[effect], self._reactions_max[effect] = reaction, per_step
         self._voter.habits = crc_hqx(codec.encode(sorted(self._reactions_max.items())), 0)
 
-    def empty(self, shape: int | Sequence[int], dtype: Any = np.float64) -> np.ndarray:
-        """Borrow an array that can be published with no copy. Once it is published, its interiors must not change."""
-        started = perf_counter()
-        array = self._pool.lend_unseen(shape, dtype) if self._pool and type(shape) is tuple else None
-        if array is None:
-            try:
-                extents = tuple(map(int, shape))  # type: ignore[arg-type]
-            except TypeError:
-                extents = (int(shape),)  # type: ignore[arg-type]
-            array = self._publisher.empty(extents, np.dtype(dtype))
-        self._costs.time_call(perf_counter() - started)
-        return array
+    def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
+        """Borrow an array that can be published with no copy.
+
+        Once it is published its interiors must not change, unless it is `in_place`: see `writing`.
+        """
+        return self._publisher.empty(shape, dtype, in_place)
+
+    def share(self, array: np.ndarray) -> np.ndarray:
+        """A copy to compute in instead of `array`, which clients can read in place: see `writing`."""
+        return self._publisher.share(array)
+
+    def writing(self, *arrays: np.ndarray) -> None:
+        """Say that these arrays from `share`, or else all of them, are about to be written to. It never waits."""
+        self._publisher.writing(arrays)
 
     def release(self, array: np.ndarray) -> None:
-        """Give back a borrowed array. It is reused only when no kept frame names it."""
-        started = perf_counter()
-        if self._pool:
-            self._pool.give_back(array)
-        self._costs.time_call(perf_counter() - started)
+        """Give back an array from `empty` or `share`. It is reused only when no kept frame names it."""
+        self._publisher.release(array)
 
     def agree(self, value: float) -> float:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
@@ -259,7 +258,8 @@ class Steering:
         """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
-        self._time, regridded, ended = time, False, self._costs.budget.begun
+        self._time = time if type(time) is float else model_time(time)
+        regridded, ended = False, self._costs.budget.begun
         if not self._quiet or self._ledger.applied != self._announced:
             self._show()
         for it in self._objects.values():
@@ -403,8 +403,7 @@ class Steering:
         voter, started = self._voter, self._frame_clock_s()
         voter.published += 1
         self._shown = self._ledger.applied
-        thrifty, objects = self._costs.budget.thrifty and not self._closed, self._objects.values()
-        self._publisher.publish(voter.published, int(self.step), float(self._time), self._shown, objects, thrifty)
+        self._publisher.publish(voter.published, int(self.step), self._time, self._shown, self._objects.values(), False)
         if self._writer:
             self._writer.announce(self._shown)
         if voter.published > 3:  # the first frames fault their pages in

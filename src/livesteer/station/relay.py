@@ -90,7 +90,6 @@ class Relay:
             tally.error,
             tally.cost_s,
             errand.stranded,
-            tally.left_out,
         )
         errand.ranks_sent, errand.area_sent = tally.ranks, tally.area
         if more == More.NOTHING:

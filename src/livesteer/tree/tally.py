@@ -26,7 +26,6 @@ class Tally:
         "expires_at",
         "found",
         "late",
-        "left_out",
         "lingering",
         "lost",
         "on_news",
@@ -41,7 +40,7 @@ class Tally:
         self.lingering: tuple[Child, ...] = ()
         self.partials: list[Raw] = []
         self.ranks = self.area = 0
-        self.found = self.lost = self.left_out = False
+        self.found = self.lost = False
         self.error = ""
         self.cost_s = 0.0
 
@@ -85,5 +84,5 @@ class Tally:
         self.area += part.area
         self.found |= part.found
         if part.error and not self.error:
-            self.error, self.left_out = part.error, part.left_out
+            self.error = part.error
         self.cost_s = max(self.cost_s, part.cost_s)

@@ -143,7 +143,6 @@ class Part(Struct, array_like=True):
     error: str = ""
     cost_s: float = 0.0
     stranded: bool = False  # the rest is expected only from nodes that have gone quiet
-    left_out: bool = False  # the error only names a field that this frame lacks, and a later one will have
 
 
 class Parts(Message):
