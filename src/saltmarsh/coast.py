@@ -34,11 +34,43 @@ BREACH_DEFAULTS = {"inflow": 120.0, "width": 200.0, "tide": 1.0, "wind": 20.0}
 
 
 @njit(cache=True)
+def _coastline(y: float) -> float:
+    north = y - BREACH_Y
+    return BREACH_X - DIKE_OFFSET_M + 450 * math.sin(north / 830) + 160 * math.sin(north / 300)
+
+
+@njit(cache=True)
+def _surface(x: float, y: float, inland: float, phase: float) -> float:
+    if inland < DIKE_OFFSET_M:
+        return SEA_LEVEL_M + 0.2 * math.sin(x / 190 + y / 640 + phase)
+    return SEA_LEVEL_M if (x - BREACH_X) ** 2 + (y - BREACH_Y) ** 2 < FLOODED_RADIUS_M**2 else -np.inf
+
+
+@njit(cache=True)
+def _refill(
+    state: tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray],
+    rows: np.ndarray,
+    inside: np.ndarray,
+    x: np.ndarray,
+    y: np.ndarray,
+    phase: float,
+) -> None:
+    level, u, v, bed = state
+    for patch, row in enumerate(rows):
+        for j in range(y.shape[1]):
+            coastline = _coastline(y[patch, j])
+            for i in range(x.shape[1]):
+                if inside[patch, j, i]:
+                    surface = _surface(x[patch, i], y[patch, j], x[patch, i] - coastline, phase)
+                    level[row, j, i] = np.maximum(surface, bed[row, j, i])
+                    u[row, j, i] = v[row, j, i] = 0.0
+
+
+@njit(cache=True)
 def _terrain(x: np.ndarray, y: np.ndarray, phase: tuple[float, float, float]) -> tuple[np.ndarray, np.ndarray]:
     bed, surface = np.empty(len(x)), np.empty(len(x))
     for i in range(len(x)):
-        north = y[i] - BREACH_Y
-        inland = x[i] - (BREACH_X - DIKE_OFFSET_M + 450 * math.sin(north / 830) + 160 * math.sin(north / 300))
+        north, inland = y[i] - BREACH_Y, x[i] - _coastline(y[i])
         crest = (inland - DIKE_OFFSET_M) / 130
         dike = 3.6 / (1 + crest**4) * (1 - 1 / (1 + (north / 170) ** 4))
         if inland < 0:
@@ -47,13 +79,7 @@ def _terrain(x: np.ndarray, y: np.ndarray, phase: tuple[float, float, float]) ->
             hills = math.sin(x[i] / 410 + phase[0]) * math.sin(y[i] / 530 + phase[1])
             creek = (north - 350 * math.sin(inland / 700)) / 180
             ground = -0.5 + inland / 2400 + min(inland / 900, 1.0) * (0.45 * hills - 1.3 / (1 + creek * creek))
-        bed[i] = ground + dike
-        if inland < DIKE_OFFSET_M:
-            surface[i] = SEA_LEVEL_M + 0.2 * math.sin(x[i] / 190 + y[i] / 640 + phase[2])
-        elif (x[i] - BREACH_X) ** 2 + north**2 < FLOODED_RADIUS_M**2:
-            surface[i] = SEA_LEVEL_M
-        else:
-            surface[i] = -np.inf
+        bed[i], surface[i] = ground + dike, _surface(x[i], y[i], inland, phase[2])
     return bed, surface
 
 
@@ -73,6 +99,15 @@ class Coast:
         """The bed, and the water's surface at the start: minus infinity where there is none."""
         bed, surface = _terrain(np.array(x).ravel(), np.array(y).ravel(), self._phase)
         return bed.reshape(x.shape), surface.reshape(x.shape)
+
+    def refill(
+        self, state: tuple[np.ndarray, ...], rows: np.ndarray, inside: np.ndarray, x: np.ndarray, y: np.ndarray
+    ) -> None:
+        """Put the first water back in the cells that `inside` marks. `state` is level, u, v and bed.
+
+        `x` and `y` are the centres along each patch's sides.
+        """
+        _refill(state, rows, inside, x, y, self._phase[2])  # type: ignore[arg-type]
 
     def initial_shore(self, key: np.ndarray, level: np.ndarray) -> np.ndarray:
         """Whether each patch starts with the water's edge in it, judged from nine samples."""

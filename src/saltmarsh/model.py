@@ -15,8 +15,10 @@ from saltmarsh.options import Options
 from saltmarsh.origin import Origin, Scenario, deal
 from saltmarsh.patches import STATIC, Memory
 from saltmarsh.quadtree import FINEST, ROOT_SIDE, Grid
+from saltmarsh.turns import Timetable
 
 FOR_EVER = 2**62
+UPDATING_SHARE = 0.25  # of a step's work that follows the first write, when the state is updated in place
 WAVE_SPEED_MIN = 5.0  # bounds dt when everything is dry
 
 
@@ -44,7 +46,9 @@ class Model:
         self.step, self.time, self.dt = 0, 0.0, 0.0
         self.upheaval = (0.0, 0)  # the fraction to move, and at how many more regrids
         self.moved_fraction = 0.0  # what this step's regrid aimed to move
+        self.timetable = Timetable(options.turn or 0.0)
         self._scratch = np.zeros(stencil.SCRATCH)
+        self._work_arrays = Memory()
 
     def advance(self) -> None:
         """Take one step, and regrid if it is due. Collective."""
@@ -63,26 +67,35 @@ class Model:
 
     def _run_stencil(self) -> None:
         patches, halo, n = self.patches, self.mesh.halo, self.grid.patch_size
-        state, inflow = patches.state, patches.flat("inflow")
-        strips = halo.swap_strips(stencil.pack_strips(state, patches.full, n, halo.sent_rows, halo.sent_sides))
-        before = {name: array for name, array in patches.fields.items() if name not in STATIC}
-        patches.fields.update({name: patches.memory.take(array.shape) for name, array in before.items()})
-
+        strips = halo.swap_strips(stencil.pack_strips(patches.state, patches.full, n, halo.sent_rows, halo.sent_sides))
         stress = self.coast.wind_stress(patches.corner, patches.side, self.step, self.breach["wind"])
         tide = math.nan if self.options.closed else self.coast.tide(self.time, self.breach["tide"])
         width = float(self.breach["width"])
         forcing = (self.dt, tide, (BREACH_X - width / 2, BREACH_Y - width / 2, width, float(self.breach["inflow"])))
-        faces = (halo.first_face, halo.faces, strips)
+        memory = self._work_arrays if self.options.in_place else patches.memory
+        after = {name: memory.take(array.shape) for name, array in patches.fields.items() if name not in STATIC}
+
+        def sweep(count: int, measured: np.ndarray) -> None:
+            given = (patches.state, patches.state_in(after), patches.flat("inflow"), patches.full, n)
+            faces = (halo.first_face, halo.faces, strips)
+            for done in range(0, count, max(len(patches), 1)):
+                some = (patches.row[: count - done], patches.corner, patches.side, stress)
+                stencil.advance(*given, some, faces, forcing, measured, self._scratch)
+
         work = round(self.options.work * len(patches))
-        for done in range(0, work, max(len(patches), 1)):
-            sweep = (patches.row[: work - done], patches.corner, patches.side, stress)
-            stencil.advance(
-                state, patches.state, inflow, patches.full, n, sweep, faces, forcing, patches.measured, self._scratch
-            )
-        if "age" in before:
-            stencil.grow_older(before["age"].reshape(-1), patches.flat("age"), n, patches.row)
-        for array in before.values():
-            patches.memory.give_back(array)
+        late = min(round(work * UPDATING_SHARE), work - len(patches)) if self.options.in_place else 0
+        sweep(work - late, patches.measured)
+        if "age" in after:
+            stencil.grow_older(patches.flat("age"), after["age"].reshape(-1), n, patches.row)
+        if self.options.in_place:
+            for name, array in after.items():
+                np.copyto(patches.edit(name, None), array)
+            sweep(late, np.empty_like(patches.measured))  # only for the time that it takes
+        else:
+            for name in after:
+                patches.fields[name], after[name] = after[name], patches.fields[name]
+        for array in after.values():
+            memory.give_back(array)
 
     def stable_dt(self) -> float:
         """The longest step that this rank's water allows, were it next to cells of the finest level."""
@@ -110,12 +123,12 @@ class Model:
         self.dt = self.least(self.stable_dt())
 
     def _cells_in(self, region: Area) -> Iterator[tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]]:
-        """Blocks of the patches with a cell's centre in the region: their indices, and each cell's mask, x and y."""
+        """Blocks of the patches with a cell's centre in the region: their indices, cells' mask, and `Grid.axes`."""
         patches, bounds = self.patches, np.array(region.bounds)
         near = ((patches.corner <= bounds[2:]) & (patches.corner + patches.side[:, None] >= bounds[:2])).all(axis=1)
         for block in patches.blocks(np.flatnonzero(near)):
-            x, y = self.grid.centres(patches.key[block], patches.level[block])
-            inside = region.contains(x, y)
+            x, y = self.grid.axes(patches.key[block], patches.level[block])
+            inside = region.contains(x[:, None, :], y[:, :, None])
             hit = inside.any(axis=(1, 2))
             yield block[hit], inside[hit], x[hit], y[hit]
 
@@ -155,11 +168,15 @@ class Model:
         """Put the level and the velocity back to their initial values. It leaves dt to be refreshed."""
         patches, touched = self.patches, 0
         for block, inside, x, y in self._cells_in(region):
-            rows = patches.row[block]
-            bed, surface = self.coast.terrain(x, y)
-            initial = {"level": np.maximum(surface, patches.fields["bed"][rows] if patches.full else bed)}
-            for name in ("level", "u", "v") if patches.full else ("level",):
-                array = patches.edit(name, rows)
-                array[rows] = np.where(inside, initial.get(name, 0.0), array[rows])
+            if not len(rows := patches.row[block]):
+                continue
+            if patches.full:
+                state = (*(patches.edit(name, rows) for name in ("level", "u", "v")), patches.fields["bed"])
+                self.coast.refill(state, rows, inside, x, y)
+            else:
+                bed, surface = self.coast.terrain(*np.broadcast_arrays(x[:, None, :], y[:, :, None]))
+                level = patches.edit("level", rows)
+                level[rows] = np.where(inside, np.maximum(surface, bed), level[rows])
+            patches.note_change("level", rows)
             touched += len(block)
         return touched

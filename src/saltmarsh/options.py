@@ -68,6 +68,8 @@ class Options:
     upheaval_regrids: int = 1
     steering: bool = True
     frames: str = "lent"
+    in_place: bool = False
+    bounds: bool = True
     replay: str | Path | None = None
     skip_command: tuple[int, ...] = ()
     checkpoint_dir: str | Path | None = None
@@ -96,6 +98,7 @@ class Options:
             (self.patch_size % 2, "--patch-size must be even, so that a patch splits into four"),
             (self.placement not in ("curve", "scattered"), "--placement must be curve or scattered"),
             (self.frames not in ("lent", "copied"), "--frames must be lent or copied"),
+            (self.in_place and self.steering and self.frames == "lent", "--in-place needs --frames copied"),
             (self.resume and not self.checkpoint_dir, "--resume needs --checkpoint-dir"),
             (self.replay and not self.steering, "--replay applies logged commands: leave out --no-steering"),
             (self.alternate and not self.steering, "--alternate turns steering on and off: leave out --no-steering"),

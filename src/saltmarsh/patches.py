@@ -54,8 +54,8 @@ class Memory:
     def give_back(self, array: np.ndarray) -> None:
         self._spare.append(array)
 
-    def writable(self, name: str, array: np.ndarray, rows: np.ndarray) -> np.ndarray:
-        """The version of a field's array in which these rows may be changed."""
+    def writable(self, name: str, array: np.ndarray, rows: np.ndarray | None) -> np.ndarray:
+        """The version of a field's array in which these rows, or with None all, may be changed."""
         return array
 
 
@@ -95,6 +95,11 @@ class Patches:
     def state(self) -> stencil.State:
         return self.flat("level"), self.flat("u"), self.flat("v"), self.flat("bed")
 
+    def state_in(self, arrays: dict[str, np.ndarray]) -> stencil.State:
+        """The state, with these arrays in place of their fields."""
+        level, u, v, bed = (arrays[name].reshape(-1) if name in arrays else self.flat(name) for name in MEASURED)
+        return level, u, v, bed
+
     @property
     def shore(self) -> np.ndarray:
         """Whether each patch holds the water's edge."""
@@ -119,7 +124,7 @@ class Patches:
     def measure_changed(self) -> None:
         self.measure(self.row[self.measured[self.row, stencil.SHALLOWEST] == _CHANGED])
 
-    def edit(self, name: str, rows: np.ndarray) -> np.ndarray:
+    def edit(self, name: str, rows: np.ndarray | None) -> np.ndarray:
         self.fields[name] = self.memory.writable(name, self.fields[name], rows)
         return self.fields[name]
 

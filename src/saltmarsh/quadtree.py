@@ -131,11 +131,16 @@ class Grid:
         """Each patch's lower corner (n, 2), in cells of its own level."""
         return (corners_of(key) >> (FINEST - level)[:, None]) * self.patch_size
 
+    def axes(self, key: np.ndarray, level: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """The x of each patch's columns of cells and the y of its rows, each shaped (n, size)."""
+        width = self.root_m / self.patch_size / (1 << level)
+        along = (self.first_cells(key, level).T[:, :, None] + np.arange(self.patch_size) + 0.5) * width[:, None]
+        return along[0], along[1]
+
     def centres(self, key: np.ndarray, level: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The x and y of every cell's centre, each shaped (n, size, size)."""
-        width = self.root_m / self.patch_size / (1 << level)
-        along = (self.first_cells(key, level)[:, :, None] + np.arange(self.patch_size) + 0.5) * width[:, None, None]
-        x, y = np.broadcast_arrays(along[:, 0, None, :], along[:, 1, :, None])
+        x, y = self.axes(key, level)
+        x, y = np.broadcast_arrays(x[:, None, :], y[:, :, None])
         return x, y
 
     def locate(self, key: np.ndarray, level: np.ndarray, points: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -20,7 +20,7 @@ from saltmarsh.options import Options
 from saltmarsh.patches import Memory
 from saltmarsh.quadtree import DOMAIN
 from saltmarsh.regrid import Counts
-from saltmarsh.turns import Timetable, Turn
+from saltmarsh.turns import Turn
 
 if TYPE_CHECKING:
     from saltmarsh.steered import Steered
@@ -176,10 +176,9 @@ class Simulation:
 
     def _turn_due(self) -> Turn | None:
         """The turn that rank 0 wants next, if this one is over."""
-        options, model = self._options, self.model
-        if options.turn is None or model.comm.rank or model.step % options.regrid_every:
+        if self._options.turn is None or self.model.comm.rank:
             return None
-        turn = (self._steered.timetable if self._steered else Timetable(options.turn)).turn_at(time.time())
+        turn = self.model.timetable.turn_at(time.time())
         return None if turn is self._turn else turn
 
     def _save(self) -> None:

@@ -49,23 +49,19 @@ _BREACH = {
 }
 
 
-class _Watched(Memory):
-    """Ordinary memory that Livesteer copies from. It must hear of every write that isn't a whole new array."""
+class _Lent(Memory):
+    """Arrays from Livesteer's pool, which agents read in place. So it must hear of every write to one."""
 
     water: livesteer.Mesh
-
-    def writable(self, name: str, array: np.ndarray, rows: np.ndarray) -> np.ndarray:
-        if self.water[name] is not array:
-            self.water[name] = array
-        return self.water.edit(name, rows)
-
-
-class _Lent(_Watched):
-    """Arrays from Livesteer's pool, which agents read in place."""
 
     def __init__(self, steering: livesteer.Steering) -> None:
         super().__init__()
         self.take, self.give_back = steering.empty, steering.release  # type: ignore[method-assign]
+
+    def writable(self, name: str, array: np.ndarray, rows: np.ndarray | None) -> np.ndarray:
+        if self.water[name] is not array:
+            self.water[name] = array
+        return self.water.edit(name, rows)
 
 
 class Steered:
@@ -78,7 +74,9 @@ class Steered:
             )
         except livesteer.SteeringError as error:
             raise SaltmarshError(str(error)) from error
-        self.memory = _Lent(self._steering) if options.frames == "lent" else _Watched()
+        self.memory = _Lent(self._steering) if options.frames == "lent" else Memory()
+        self._bounded = options.bounds and not options.one_field
+        self._turns: livesteer.Parameters | None = None
         self.agree = self._steering.agree
         self.checkpoint = self._steering.checkpoint
         self._shown_patches = self._shown_gauges = 0  # the revisions that Livesteer has been given
@@ -90,9 +88,11 @@ class Steered:
         fields = {name: _WATER[name] for name in model.patches.fields} | (
             {"speed": _SPEED} if model.patches.full else {}
         )
-        self._water = self.memory.water = steering.mesh(
+        self._water = steering.mesh(
             "water", domain=DOMAIN, cells=model.grid.cells, levels=LEVELS, ghosts=0, fields=fields, regions=REGIONS
         )
+        if isinstance(self.memory, _Lent):
+            self.memory.water = self._water
         self._water.on_edit = model.patches.note_change
         if model.patches.full:
             self._water.view("volume", "saltmarsh.views:Volume")
@@ -117,11 +117,6 @@ class Steered:
             until=Param(FOR_EVER, "s", low=0.0, doc="The Unix time from which steering stays on."),
             control=Param(False, doc="Make the steered turns bare too, until then."),
         )
-
-    @property
-    def timetable(self) -> Timetable:
-        """Only with --turn."""
-        return Timetable(*(self._turns[name] for name in Timetable._fields))
 
     def _declare_water_commands(self, model: Model) -> None:
         @self._water.command(effects=("regrid", "dt"))
@@ -196,7 +191,7 @@ class Steered:
         if "dt" in effects:
             model.refresh_dt(noted=True)
         model.gauges.record(model.step)
-        if looking and model.patches.full:
+        if looking and self._bounded:
             self._water.set_bounds("speed", high=model.speed_bounds())
         self._steering.publish(model.step, model.time)
 
@@ -221,6 +216,8 @@ class Steered:
         fields = self._model.patches.fields
         fields.update({name: self._water[name] for name in fields})
         self._model.breach = {name: self._breach[name] for name in _BREACH}
+        if self._turns:
+            self._model.timetable = Timetable(*(self._turns[name] for name in Timetable._fields))
 
     def _show(self) -> None:
         """Give Livesteer whatever has changed."""

@@ -1,7 +1,7 @@
 """Turns by the wall clock, for measuring what steering adds to a step.
 
 Turn n runs from n times its length in Unix time, and even ones are steered. A load on any machine therefore knows the
-phase with no channel. Only rank 0 reads the clock, and the ranks switch at the first end of a regrid cycle in a turn.
+phase with no channel. Only rank 0 reads the clock, and the ranks switch at the first boundary in a turn.
 """
 
 from __future__ import annotations

@@ -24,6 +24,8 @@ def alone():
         {"ranks": 5, "move_fraction": 1.0},
         {"ranks": 4, "placement": "scattered"},
         {"ranks": 3, "upheaval_every": 7, "upheaval_regrids": 3, "work": 2.5},
+        {"ranks": 3, "in_place": True, "work": 2.5},
+        {"ranks": 2, "in_place": True, "steering": True, "frames": "copied", "bounds": False},
         {"ranks": 35, "placement": "scattered", "move_fraction": 0.3},
     ],
     ids=str,
@@ -63,19 +65,17 @@ def test_alternating_gives_the_same_result_and_both_means(alone):
 
 
 @pytest.mark.parametrize("steering", [True, False])
-def test_turns_switch_all_ranks_at_the_end_of_a_cycle_and_give_the_same_result(alone, steering):
+def test_turns_switch_all_ranks_together_and_give_the_same_result(alone, steering):
     seen = []
 
     def watch(boundary):
         bare = np.array([float(boundary.bare_turn)])
         boundary.comm.sum(bare)
         assert bare[0] in (0, 3)
-        if seen and seen[-1] != boundary.bare_turn:
-            assert (boundary.step - 1) % boundary.model.options.regrid_every == 0
         seen.append(boundary.bare_turn)
         assert boundary.step < 60 or len(set(seen)) == 2
 
-    clock = itertools.count()  # each rank's own, and only the one that decides reads it at the ends of cycles
+    clock = itertools.count()  # each rank's own, and only the one that decides reads it
     with mock.patch("saltmarsh.simulation.time.time", lambda: next(clock)):
         assert result(launch(small(ranks=3, steering=steering, turn=2.0), watch)) == alone
 
