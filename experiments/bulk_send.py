@@ -12,11 +12,10 @@ import time
 
 import numpy as np
 
-from livesteer.bulk import wire
-from livesteer.bulk.lending import Lender
-from livesteer.bulk.pipe import relay
 from livesteer.frames.arena import Arena
 from livesteer.frames.control import ARENA_BYTES
+from livesteer.wire import bulk
+from livesteer.wire.splice import PageSender, relay
 
 SIZE, STREAMS = 1 << 30, 4
 
@@ -34,22 +33,22 @@ def trial(way: str, control: str, fd: int, memory: memoryview) -> None:
         return stream
 
     def agent() -> None:
-        with ports[0].accept()[0] as stream, Lender(stream, wire.CHUNK_BYTES) as lender:
-            sender, at = lender if way == "vmsplice" else stream, 0
+        with ports[0].accept()[0] as stream, PageSender(stream, bulk.CHUNK_BYTES) as pages:
+            sender, at = pages if way == "vmsplice" else stream, 0
             while at < SIZE:
-                part = memory[at : at + wire.CHUNK_BYTES]
+                part = memory[at : at + bulk.CHUNK_BYTES]
                 at += os.sendfile(stream.fileno(), fd, at, len(part)) if way == "sendfile" else sender.sendmsg([part])
 
     def gateway() -> None:
         with ports[1].accept()[0] as sink, opened(ports[0]) as source:
-            sink.settimeout(wire.IDLE_S)
+            sink.settimeout(bulk.IDLE_S)
             relay(source, sink)
 
     def client() -> None:
         with opened(ports[1]) as stream:
-            buffer = memoryview(bytearray(wire.CHUNK_BYTES))
+            buffer = memoryview(bytearray(bulk.CHUNK_BYTES))
             for _ in range(SIZE // len(buffer)):
-                wire.receive_into(stream, buffer)
+                bulk.receive_into(stream, buffer)
 
     def role(work, own: list[int]) -> None:
         os.sched_setaffinity(0, own)

@@ -11,9 +11,10 @@ import numpy as np
 import pytest
 
 import livesteer
-from livesteer.bulk import open_gather, wire
-from livesteer.bulk.remote import Remote
+from livesteer.bulk import open_gather
+from livesteer.client.bulk.remote import Remote
 from livesteer.client.places import locate
+from livesteer.wire import bulk
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, descriptors, pinned, readers
 from tests.support import wait_until
 
@@ -99,7 +100,7 @@ def test_overlapping_gathers_share_steps_and_those_that_are_left_leak_nothing(st
 
 
 def test_a_reader_that_stalls_loses_its_step_and_is_told(start, monkeypatch):
-    monkeypatch.setattr("livesteer.bulk.transfer.STALL_S", 0.1)
+    monkeypatch.setattr("livesteer.client.bulk.transfer.STALL_S", 0.1)
     cluster = start()
     with connect(cluster) as run:
         stream = run["water"].stream("age", timeout=2, **SLOWLY)
@@ -123,7 +124,7 @@ def test_a_gather_ends_when_a_rank_takes_its_buffer_back(start):
 
 FROZEN = """
 import os, signal, sys, livesteer
-from livesteer.bulk.zarr_store import ZarrSink
+from livesteer.client.bulk.zarr_store import ZarrSink
 write = ZarrSink.write
 def write_and_freeze(self, *args):
     ZarrSink.write = write
@@ -173,24 +174,24 @@ def test_a_lent_chunk_is_void_if_its_buffer_is_taken_before_the_reader_has_it(st
     """The agent has sent all of the chunk by then, but only as references to the rank's pages."""
     cluster = start()
     remote = Remote(*locate(cluster.connection, None, None))
-    manifest = remote.pin(wire.Pin("water", "age", lease_s=30.0, chunk_bytes=1 << 20), TIMEOUT_S)
-    lot, control = manifest.lots[1], readers(cluster)[1].control
+    manifest = remote.pin(bulk.Pin("water", "age", lease_s=30.0, chunk_bytes=1 << 20), TIMEOUT_S)
+    portion, control = manifest.portions[1], readers(cluster)[1].control
     (slot,) = [slot for slot, until in enumerate(control.pins) if until > time.monotonic()]
 
     def receive_values(stream):
-        head = wire.expect(stream, wire.Head)
-        table, value = np.empty(head.shape[0], wire.table_dtype(manifest.spec)), np.empty(head.shape, manifest.dtype)
+        head = bulk.expect(stream, bulk.Head)
+        table, value = np.empty(head.shape[0], bulk.table_dtype(manifest.spec)), np.empty(head.shape, manifest.dtype)
         for array in (table, value):
-            wire.receive_into(stream, wire.raw(array))
+            bulk.receive_into(stream, bulk.raw(array))
         assert head.lent and (value == manifest.mark.step).all()
 
-    with remote.read(wire.Read(manifest.gather, manifest.mark.serial, lot.node, 0, 2, lend=True), 0) as stream:
+    with remote.read(bulk.Read(manifest.gather, manifest.mark.serial, portion.node, 0, 2, lend=True), 0) as stream:
         stream.settimeout(TIMEOUT_S)
         receive_values(stream)
-        stream.sendall(wire.RECEIPT)
-        wire.expect(stream, wire.Done)
+        stream.sendall(bulk.RECEIPT)
+        bulk.expect(stream, bulk.Done)
         receive_values(stream)
         control.generations[slot] += 1
-        stream.sendall(wire.RECEIPT)
+        stream.sendall(bulk.RECEIPT)
         with pytest.raises(livesteer.BadRequest, match="no longer keeps the step"):
-            wire.receive(stream)
+            bulk.receive(stream)

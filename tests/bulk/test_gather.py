@@ -18,8 +18,9 @@ import pytest
 import zarr
 
 import livesteer
-from livesteer.bulk import open_gather, wire
+from livesteer.bulk import open_gather
 from livesteer.launch import LocalCluster
+from livesteer.wire import bulk
 from tests.bulk.helpers import CHURN, TIMEOUT_S, area_share, assert_whole, corners
 
 TRIANGLE = {"type": "Polygon", "coordinates": [[[500, 500], [9000, 1000], [4000, 7000], [500, 500]]]}
@@ -60,7 +61,7 @@ async def test_the_asyncio_client_gathers_too(cluster):
 
 
 def test_a_store_holds_the_field_and_opens_in_zarr(run, tmp_path, monkeypatch):
-    monkeypatch.setattr("livesteer.bulk.zarr_store.FILE_BYTES", 7 * 2048)
+    monkeypatch.setattr("livesteer.client.bulk.zarr_store.FILE_BYTES", 7 * 2048)
     shown = []
     got = run["water"].gather("age", out=tmp_path / "age.zarr", chunk_bytes=9000, progress=lambda *it: shown.append(it))
     group = zarr.open_group(tmp_path / "age.zarr", mode="r")
@@ -106,7 +107,7 @@ def test_a_file_that_appears_during_a_gather_is_kept(run, tmp_path, name):
 
 TERMINATED = """
 import os, signal
-from livesteer.bulk.zarr_store import ZarrSink
+from livesteer.client.bulk.zarr_store import ZarrSink
 from livesteer.cli import main
 
 def write(*_):
@@ -154,10 +155,10 @@ def test_a_bad_gather_names_its_cause(run, name, field, options, message):
 
 
 def test_bulk_connections_need_a_token(cluster):
-    with wire.dial(cluster.cluster.gateways[0].public, TIMEOUT_S) as stream:
-        wire.greet(stream, "wrong", wire.Pin("water", "age"))
+    with bulk.dial(cluster.cluster.gateways[0].public, TIMEOUT_S) as stream:
+        bulk.greet(stream, "wrong", bulk.Pin("water", "age"))
         with pytest.raises(livesteer.Unauthorized):
-            wire.receive(stream)
+            bulk.receive(stream)
 
 
 def test_an_agent_listens_on_loopback_and_needs_the_secret(cluster):
@@ -165,9 +166,9 @@ def test_an_agent_listens_on_loopback_and_needs_the_secret(cluster):
     (address,) = [it.laddr for it in sockets if it.status == psutil.CONN_LISTEN]
     assert address.ip == "127.0.0.1"
     with socket.create_connection(address, TIMEOUT_S) as stream:
-        wire.greet(stream, cluster.token, wire.Read("", 1, "node0", 0, 1))
+        bulk.greet(stream, cluster.token, bulk.Read("", 1, "node0", 0, 1))
         with pytest.raises(livesteer.Unauthorized):
-            wire.receive(stream)
+            bulk.receive(stream)
 
 
 def fetch(cluster, query):

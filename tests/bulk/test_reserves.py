@@ -12,21 +12,21 @@ import msgspec
 import numpy as np
 
 import livesteer
+from livesteer.agent.bulk import single_frame
+from livesteer.agent.bulk.holds import Holds
+from livesteer.agent.bulk.reserves import Reserves
+from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrames
-from livesteer.bulk import lean, wire
-from livesteer.bulk.holds import Holds
-from livesteer.bulk.lean import Lean
-from livesteer.bulk.pin import pin as pin_step
-from livesteer.bulk.reserves import Reserves
 from livesteer.frames import arena, pool
 from livesteer.frames.control import LEAN_UNTIL, NEWEST, RESERVED_SPANS, STEP_S
 from livesteer.frames.reader import RankReader
 from livesteer.frames.writer import FrameWriter
+from livesteer.gateway.gathers import Gathers
 from livesteer.model.view import load_view
 from livesteer.rank.declare import spatial_spec
 from livesteer.rank.objects import Mesh
 from livesteer.rank.publisher import Publisher
-from livesteer.wire import api
+from livesteer.wire import api, bulk
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, readers
 from tests.system.support import wait_for_step
 
@@ -41,9 +41,8 @@ class Node:
         self.writer.appear(0, 0)
         self._path = folder / "rank-1-0"
         self.reader = RankReader(self._path, 0)
-        frames, meter = SimpleNamespace(attempt=1, readers=[self.reader]), SimpleNamespace(shared=True)
-        agent = SimpleNamespace(frames=frames, meter=meter, folder=self.writer.folder)
-        self.reserves = Reserves(agent, SimpleNamespace(allocated=lambda size: None))
+        frames = SimpleNamespace(attempt=1, readers=[self.reader])
+        self.reserves = Reserves(folder, frames, SimpleNamespace(shared=True, allocated=lambda size: None))
         self.step = 0
         self.advance(4)
 
@@ -135,7 +134,7 @@ def pin_for(node, seconds):
     return node.newest, node.step
 
 
-def test_in_a_lean_spell_a_pin_costs_no_memory_and_the_newest_frame_is_kept(tmp_path):
+def test_with_a_single_frame_a_pin_costs_no_memory_and_the_newest_frame_is_kept(tmp_path):
     node = Node(tmp_path)
     pin, node.reader.floats[LEAN_UNTIL] = pin_for(node, 1000), time.monotonic() + 1000
     for _ in range(6):
@@ -152,7 +151,7 @@ def test_in_a_lean_spell_a_pin_costs_no_memory_and_the_newest_frame_is_kept(tmp_
     assert node.holds(*older) and node.buffers == 3
 
 
-def test_a_lean_spell_never_takes_another_gathers_step(tmp_path):
+def test_a_single_frame_never_takes_another_gathers_step(tmp_path):
     node = Node(tmp_path)
     pins, node.reader.floats[LEAN_UNTIL] = [pin_for(node, 1000)], time.monotonic() + 1000
     node.advance(3)
@@ -177,10 +176,10 @@ class HeldBack:
         frames.scan()
         self.go, self.asks, self.spec, self.counters = threading.Event(), asyncio.Queue(), spec, Counter()
         self.answerer = SimpleNamespace(lost=0)
-        agent = SimpleNamespace(frames=frames, meter=meter, folder=self.writer.folder, answerer=self.answerer)
-        self.reserves, self.lean = Reserves(agent, SimpleNamespace(allocated=lambda _: self.go.wait())), Lean(agent)
-        self.holds = Holds("node", frames, meter, self.reserves, self.lean)
-        self.queries, self.picture = self, SimpleNamespace(spec=lambda _: spec, vitals=meter)
+        self.reserves = Reserves(folder, frames, SimpleNamespace(shared=True, allocated=lambda _: self.go.wait()))
+        self.single_frame = SingleFrame(frames, self.answerer)
+        self.holds = Holds("node", frames, meter, self.reserves, self.single_frame)
+        self.gathers = Gathers(None, SimpleNamespace(spec=lambda _: spec, vitals=meter), self, None, self.counters)
         self.control = frames.readers[0].control
 
     def submit(self, caller, query, answer, view):
@@ -197,7 +196,7 @@ class HeldBack:
 def test_a_gather_waits_with_nothing_pinned_until_its_reserve_is_allocated(tmp_path):
     async def gather():
         node = HeldBack(tmp_path)
-        pinning = asyncio.create_task(pin_step(node, None, wire.Pin("water", "age", timeout_s=TIMEOUT_S)))
+        pinning = asyncio.create_task(node.gathers.pin(None, bulk.Pin("water", "age", timeout_s=TIMEOUT_S)))
         pinning.add_done_callback(node.asks.put_nowait)
         try:
             for _ in range(3):
@@ -215,7 +214,7 @@ def test_a_gather_waits_with_nothing_pinned_until_its_reserve_is_allocated(tmp_p
 
 
 def test_a_large_gather_with_long_steps_allocates_only_once_queries_miss_the_older_frame(tmp_path, monkeypatch):
-    monkeypatch.setattr(lean, "_LACKING_BYTES_MIN", 1 << 20)
+    monkeypatch.setattr(single_frame, "_LACKING_BYTES_MIN", 1 << 20)
 
     async def gather():
         node = HeldBack(tmp_path)
@@ -224,11 +223,11 @@ def test_a_large_gather_with_long_steps_allocates_only_once_queries_miss_the_old
         def look(new_frames, lost):
             node.control.ints[NEWEST] += new_frames
             node.answerer.lost += lost
-            node.lean._look()
+            node.single_frame._look()
             node.holds._tick()
 
         try:
-            await asyncio.wait_for(pin_step(node, None, wire.Pin("water", "age", timeout_s=TIMEOUT_S)), TIMEOUT_S)
+            await asyncio.wait_for(node.gathers.pin(None, bulk.Pin("water", "age", timeout_s=TIMEOUT_S)), TIMEOUT_S)
             for new_frames, lost in [(0, 0), (1, 3), (0, 2), (0, 0), (0, 0)]:  # as a step ends
                 look(new_frames, lost)
             assert not node.reserves.filling and not node.reserved_bytes

@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 
 import livesteer
-from livesteer.bulk import blobs, wire
-from livesteer.bulk.remote import Remote
+from livesteer.client.bulk.remote import Remote
 from livesteer.client.places import locate
 from livesteer.front.tokens import issue
 from livesteer.model.entries import Blob
+from livesteer.wire import blobs, bulk
 from tests.bulk.helpers import TIMEOUT_S
 from tests.support import wait_until
 
@@ -89,9 +89,9 @@ def test_bad_arrays_are_refused_before_the_ack(start_cluster, monkeypatch):
         (Blob("values", "0" * 64, "|O", (4,)), "plain numbers"),
         (Blob("values", "0" * 64, "<f8", (1 << 30,)), "the limit is"),
     ):
-        with wire.dial(places[0].address, TIMEOUT_S) as stream, pytest.raises(livesteer.BadRequest, match=message):
-            wire.greet(stream, token, wire.Upload(blob))
-            wire.receive(stream)
+        with bulk.dial(places[0].address, TIMEOUT_S) as stream, pytest.raises(livesteer.BadRequest, match=message):
+            bulk.greet(stream, token, bulk.Upload(blob))
+            bulk.receive(stream)
 
 
 def test_an_acked_array_survives_the_loss_of_any_gateways_disk(start_cluster):

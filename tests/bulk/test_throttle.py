@@ -1,7 +1,7 @@
 """The number of streams follows the delay that other clients would see."""
 
 import livesteer
-from livesteer.bulk.throttle import Throttle
+from livesteer.client.bulk.throttle import Throttle
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole
 
 
@@ -41,7 +41,7 @@ def test_no_chunk_is_lost_while_the_number_of_streams_swings(start_cluster, monk
     monkeypatch.setattr(Throttle, "of", lambda *_: Throttle(1, 6))
     monkeypatch.setattr(Throttle, "calibrated", True)
     monkeypatch.setattr(Throttle, "observe", swing)
-    monkeypatch.setattr("livesteer.bulk.transfer._PROBE_S", 0.001)
+    monkeypatch.setattr("livesteer.client.bulk.transfer._PROBE_S", 0.001)
     options = ["--patches", "1000", "--patch-size", "16", *CHURN]
     cluster = start_cluster(saltmarsh=options, settings={"shared_cores": False})
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:

@@ -8,10 +8,10 @@ import time
 import numpy as np
 import pytest
 
-from livesteer.bulk import transfer, wire
-from livesteer.bulk.throttle import Throttle
+from livesteer.client.bulk import transfer
+from livesteer.client.bulk.throttle import Throttle
 from livesteer.model.spec import Field, ObjectSpec
-from livesteer.wire import link, tree
+from livesteer.wire import bulk, link, tree
 
 SPEC = ObjectSpec("water", "mesh", domain=((0, 0), (1, 1)), cells=(8, 8), fields={"level": Field()})
 SHAPE = (1, 8, 8)
@@ -23,8 +23,8 @@ class Nodes:
     ways, near = 1, False
 
     def __init__(self, nodes, chunks, before=lambda number, part: None):
-        lots = [wire.Lot(f"node{n}", b"\1", chunks, 64 * chunks, chunks, 64, SHAPE[1:]) for n in range(nodes)]
-        self.manifest = wire.Manifest("g", 1, tree.Mark(1, 1, 0.0, 0), SPEC, "level", None, lots, [], False)
+        portions = [bulk.Portion(f"node{n}", b"\1", chunks, 64 * chunks, chunks, 64, SHAPE[1:]) for n in range(nodes)]
+        self.manifest = bulk.Manifest("g", 1, tree.Mark(1, 1, 0.0, 0), SPEC, "level", None, portions, [], False)
         self.before = before
 
     def read(self, request, turn):
@@ -35,9 +35,9 @@ class Nodes:
     def serve(self, request, stream):
         with stream, contextlib.suppress(OSError):
             for number in range(request.first, request.end):
-                head = wire.Head(number, number, 64 * number, SHAPE, request.lend)
-                table = bytes(wire.table_dtype(SPEC).itemsize)
-                parts = link.frame(head), table, np.full(SHAPE, float(number)).tobytes(), link.frame(wire.Done())
+                head = bulk.Head(number, number, 64 * number, SHAPE, request.lend)
+                table = bytes(bulk.table_dtype(SPEC).itemsize)
+                parts = link.frame(head), table, np.full(SHAPE, float(number)).tobytes(), link.frame(bulk.Done())
                 for part, data in enumerate(parts):
                     self.before(number, part)
                     if part == 3 and request.lend and not self.hears_receipt(stream):
@@ -45,7 +45,7 @@ class Nodes:
                     stream.sendall(data)
 
     def hears_receipt(self, stream):
-        return stream.recv(1) == wire.RECEIPT
+        return stream.recv(1) == bulk.RECEIPT
 
     def ping(self, turn):
         pass
@@ -57,7 +57,9 @@ class Nodes:
 def gather(nodes, throttle, timeout_s=30.0):
     job, got = transfer.Transfer(nodes, nodes.manifest, timeout_s, throttle), []
     job.run(lambda chunk: got.append((chunk.node, int(chunk.value.max()))))
-    assert sorted(got) == sorted((lot.node, n) for lot in nodes.manifest.lots for n in range(lot.chunks))
+    assert sorted(got) == sorted(
+        (portion.node, n) for portion in nodes.manifest.portions for n in range(portion.chunks)
+    )
     return job
 
 
@@ -108,7 +110,7 @@ def test_streams_outlast_a_queue_that_pings_wait_in_too(monkeypatch):
 
 
 def test_a_link_that_is_too_slow_for_receipts_gets_copies(monkeypatch):
-    monkeypatch.setattr(wire, "IDLE_S", 0.02)
+    monkeypatch.setattr(bulk, "IDLE_S", 0.02)
 
     class Impatient(Nodes):
         near = True

@@ -130,21 +130,6 @@ async def test_an_oversized_request_is_dropped_by_its_length_alone(served):
     await assert_served(served)
 
 
-async def test_another_part_can_claim_a_magic(served):
-    class Shout(asyncio.Protocol):
-        def connection_made(self, transport):
-            self.transport = transport
-
-        def data_received(self, data):
-            self.transport.write(served.front.admit(self.transport, data[4:].decode()).user.encode() + b"\n")
-
-    served.front.magics[b"\x89TST"] = Shout
-    reader, writer = await raw(served, b"\x89TST" + served.token.encode())
-    assert await reader.readline() == b"ada\n"
-    tokens.revoke(served.folder, "ada")
-    await dropped(reader, writer)
-
-
 def test_tokens_are_stored_hashed_and_privately(tmp_path):
     made = [tokens.issue(tmp_path, user, user == "ada") for user in ("ada", "bo", "bo")]
     for path in tmp_path.rglob("*"):

@@ -23,11 +23,10 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from livesteer.bulk import wire as bulk
 from livesteer.front import tokens
 from livesteer.launch import LocalCluster
 from livesteer.model.entries import Blob
-from livesteer.wire import api, codec, link
+from livesteer.wire import api, bulk, codec, link
 from tests.fuzz import values
 from tests.fuzz.values import floats, integers, mostly, texts
 from tests.system.support import PATIENT, PROBLEM, TIMEOUT_S, wait_for_step

@@ -35,6 +35,21 @@ if TYPE_CHECKING:
 _SIMULATED = ("agent", "client", "frames", "front", "gateway", "log", "model", "rank", "station", "tree", "wire")
 _CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
 _EPOCH = 1.7e9
+_BULK = ("agent.agent.BulkPort", "gateway.gateway.BlobStore")
+
+
+class _NoBulk:
+    def __init__(self, *_: Any) -> None:
+        pass
+
+    async def start(self, listen: str | None) -> str:
+        return ""
+
+    def staged(self, entries: Any) -> None:
+        pass
+
+    def close(self) -> None:
+        pass
 
 
 @cache
@@ -94,6 +109,7 @@ def installed(world: World) -> Iterator[None]:
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
+        *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         *_descriptors(world),
         *_marks(world),
     ]

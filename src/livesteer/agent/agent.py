@@ -4,15 +4,15 @@ from __future__ import annotations
 
 import asyncio
 import zlib
-from collections.abc import Callable
 from functools import partial
 from time import monotonic, perf_counter
-from typing import Any, Protocol
+from typing import Any
 
 import psutil
 from msgspec import Raw
 
 from livesteer.agent.answers import Answerer
+from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
 from livesteer.agent.outcomes import answer_outcomes, read_receipts
@@ -23,7 +23,6 @@ from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.reader import RankReader
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Entry
 from livesteer.tree import details, outcomes
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
@@ -37,20 +36,9 @@ _SCAN_S = 10.0  # new ranks ring, so the folder is listed only to tidy it
 _STALL_S, _STALL_STEPS = 1.0, 3
 
 
-class Bulk(Protocol):
-    """Serves gathers and fetches large arrays, beside an agent. `start` returns the address that it listens on."""
-
-    async def start(self) -> str: ...
-    def staged(self, entries: list[Entry]) -> None: ...
-    async def close(self) -> None: ...
-
-
 class Agent:
-    def __init__(
-        self, cluster: Cluster, node: str, listen: str | None = None, make_bulk: Callable[[Agent], Bulk] | None = None
-    ) -> None:
+    def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
         self.cluster, self.node, self.listen = cluster, node, listen
-        self._make_bulk = make_bulk
         self._home = cluster.home_station(node)
         self._waiting: list[tree.Ask] = []
         self._roster: tree.Roster | None = None
@@ -75,9 +63,8 @@ class Agent:
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services[outcomes.PATH] = partial(answer_outcomes, self.frames)
         self.answerer.services[details.PATH] = self._details
-        self._bulk = self._make_bulk(self) if self._make_bulk else None
-        if self._bulk:
-            self.bulk_address = await self._bulk.start()
+        self._bulk = BulkPort(cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer)
+        self.bulk_address = await self._bulk.start(self.listen)
         # A lost station's nodes spread over all the others, so that none of them gets twice its load.
         others = [address for number, address in enumerate(cluster.stations) if number != self._home]
         others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
@@ -89,8 +76,7 @@ class Agent:
         self._timer.cancel()
         self._uplink.close()
         self._loop.remove_reader(self.folder.doorbell)
-        if self._bulk:
-            await self._bulk.close()
+        self._bulk.close()
         self._box.close()
         self.folder.leave()
 
@@ -217,8 +203,7 @@ class Agent:
     def _take_entries(self, message: tree.Entries) -> None:
         self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S  # whoever steers will want to look
         staged = self._stager.stage(message.entries, not self.meter.shared)
-        if self._bulk:
-            self._bulk.staged(message.entries)
+        self._bulk.staged(message.entries)
         if not staged:  # asking again before the next look would spin, and no command should pay for these tries
             self._wanted = None
             self.meter.charge(mailbox.UPKEEP_S)

@@ -33,11 +33,12 @@ class Meter:
         self.shared = False
         self.stalled = False  # the step is stuck, so there is nothing to slow down
         self._cores = Cores()
+        self._readers: list[RankReader] = []
         self._lock = threading.Lock()  # bulk streams charge from threads
         self._thread = threading.local()
 
     def place(self, readers: list[RankReader]) -> None:
-        cores = self._cores
+        cores, self._readers = self._cores, readers
         cores.survey(readers)
         self.shared = not cores.spare if self._setting is None else self._setting
         crowding = len(readers) / cores.of_ranks
@@ -62,13 +63,14 @@ class Meter:
                 self._floats[total] += max(spent_s, least_s) * self._weight
         return spent_s
 
-    def pause_s(self, readers: list[RankReader], total: int) -> float:
-        """How long until the work behind QUERIES_S or BULK_S may go on."""
-        return _pause_s(readers[0], total, self._saved_s(readers[0], total)) if self._bound(readers) else 0.0
+    def charge_bulk(self, least_s: float = 0.0) -> None:
+        """From any thread: charge its CPU time since its last charge to bulk data, or `least_s` if that is more."""
+        self.charge(mailbox.BULK_S, least_s)
 
-    def debt_s(self, readers: list[RankReader], total: int) -> float:
-        """The part of a pause that is for a debt. A trial's rest, unlike this, can end early."""
-        return max(-self._saved_s(readers[0], total), 0.0) if self._bound(readers) else 0.0
+    def bulk_pause_s(self) -> float:
+        """From any thread: how long until more bulk data may move."""
+        readers, total = self._readers, mailbox.BULK_S
+        return _pause_s(readers[0], total, self._saved_s(readers[0], total)) if self._bound(readers) else 0.0
 
     def income(self, readers: list[RankReader]) -> tuple[float, float]:
         """The share of a core that queries earn, and how many seconds of that they can save."""

@@ -7,7 +7,6 @@ import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from contextlib import suppress
 from functools import partial
-from importlib import import_module
 from pkgutil import resolve_name
 from random import Random, SystemRandom
 from typing import Any
@@ -15,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.client import arguments
+from livesteer.client.bulk import calls
 from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import Order
@@ -25,7 +25,7 @@ from livesteer.client.ticket import Ticket
 from livesteer.model.entries import ENTRY_BYTES_MAX, Outcome
 from livesteer.model.errors import BadRequest, Incomplete, Unauthorized, Unavailable
 from livesteer.model.spec import ObjectSpec
-from livesteer.wire import api, codec
+from livesteer.wire import api, blobs, codec
 
 TIMEOUT_S = 10.0
 INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # a larger array is stored beside the log
@@ -61,7 +61,7 @@ class Object(Declared):
         submit = api.Submit(0, "", 0, 0, spec.name, name, codec.decode(data), spec.incarnation)
         order = Order(submit, len(data) + array.nbytes, session.loop.time() + timeout_s, session.loop.create_future())
         order.ticket = Ticket(order, session, self.run.timeout)
-        session.pipeline.add(order, partial(_bulk().upload, self, param, array, timeout_s) if param else None)
+        session.pipeline.add(order, partial(calls.upload, session, param, array, timeout_s) if param else None)
         return order.acked
 
     def subscribe(
@@ -87,11 +87,11 @@ class Object(Declared):
 
     async def gather(self, field: str, **options: Any) -> Any:
         """Fetch a whole field, all from one step."""
-        return await _bulk().gather(self, field, **_with_region(options))
+        return await calls.gather(calls.Target(self.session, self.spec.name, self.run.timeout), field, **options)
 
     def stream(self, field: str, **options: Any) -> AsyncIterator[Any]:
         """A whole field from one step, in chunks of whole patches."""
-        return _bulk().stream(self, field, **_with_region(options))
+        return calls.stream(calls.Target(self.session, self.spec.name, self.run.timeout), field, **options)
 
     def _view_args(self, view: str, args: tuple[Any, ...], named: dict[str, Any], timeout: Any) -> dict[str, Any]:
         given = arguments.named(f"{self.spec.name}.{view}", self.view_params(view), args, named, timeout)
@@ -278,13 +278,5 @@ def _bulky(args: dict[str, Any]) -> str:
 
 
 def _snapshot(param: str, array: np.ndarray) -> np.ndarray:
-    _bulk().blobs.check_size(param, array.nbytes)
+    blobs.check_size(param, array.nbytes)
     return np.array(array, order="C")
-
-
-def _with_region(options: dict[str, Any]) -> dict[str, Any]:
-    return options | {"region": arguments.region(options["region"])} if "region" in options else options
-
-
-def _bulk() -> Any:
-    return import_module("livesteer.bulk.client")

@@ -5,19 +5,20 @@ from __future__ import annotations
 import asyncio
 import logging
 import ssl
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from aiohttp import web
 
 from livesteer.front import http
+from livesteer.front.bulk import BulkFront
 from livesteer.front.conversation import Native
 from livesteer.front.doors import Door, Doors, Limits
+from livesteer.front.tar import TarRoute
 from livesteer.gateway import Caller, Gateway
 from livesteer.model.cluster import split_address
 from livesteer.model.errors import Unavailable
-from livesteer.wire import api, link
+from livesteer.wire import api, bulk, link
 
 BACKLOG = 2048
 IDLE_S = 75.0  # for an HTTP connection between requests
@@ -27,8 +28,6 @@ _UNHEARD = logging.Logger("livesteer.front.aiohttp", logging.CRITICAL + 1)
 
 
 class Front:
-    """Other parts may add to `magics`, and to `app`'s routes, before `start` listens."""
-
     def __init__(
         self,
         gateway: Gateway,
@@ -39,8 +38,8 @@ class Front:
     ) -> None:
         self.gateway, self.folder, self.address, self.tls = gateway, Path(folder), address, tls
         self.limits = limits or Limits()
-        self.magics: dict[bytes, Callable[[], asyncio.Protocol]] = {}
         self.app = http.make_app(self)
+        self.app.router.add_get(http.OBJECT + "/gather", TarRoute(gateway).handle, allow_head=False)
         self._runner = web.AppRunner(
             self.app,
             access_log=None,
@@ -55,6 +54,7 @@ class Front:
     async def start(self) -> None:
         loop = asyncio.get_running_loop()
         self.doors = Doors(self.folder, self.limits, self._choose)
+        self._bulk = BulkFront(self.gateway, self.admit)
         await self._runner.setup()
         host, port = split_address(self.address)
         secure: dict[str, Any] = {"ssl": self.tls, "ssl_handshake_timeout": self.limits.login_s} if self.tls else {}
@@ -68,6 +68,7 @@ class Front:
             self._server.close()
             self._server = None
             self._sweeper.cancel()
+            self._bulk.close()
             for door in list(self.doors.open.values()):
                 door.drop()
         await self._runner.cleanup()
@@ -88,8 +89,8 @@ class Front:
     def _choose(self, door: Door, magic: bytes) -> asyncio.Protocol | link.Link:
         if magic == link.MAGIC:
             return Native(self, door).link
-        if magic in self.magics:
-            return self.magics[magic]()
+        if magic == bulk.MAGIC:
+            return self._bulk.accept()
         assert self._runner.server is not None
         return self._runner.server()
 

@@ -5,20 +5,19 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Callable
 from functools import partial
 from hashlib import blake2b
 from typing import TYPE_CHECKING
 
 from livesteer import commands
+from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.turnstile import Entrant, Turnstile
 from livesteer.log import Refusal, Refused, Submission
-from livesteer.model.entries import ENTRY_BYTES_MAX, Blob, Command
+from livesteer.model.entries import ENTRY_BYTES_MAX, Command
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
-from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api, codec
 
 if TYPE_CHECKING:
@@ -28,9 +27,10 @@ CLIENT_ID_MAX = 128
 
 
 class Commands:
-    def __init__(self, log: CommandLog, picture: Picture, recorder: Recorder, counters: Counter[str]) -> None:
-        # Raises unless the blob is safely stored and fits the command.
-        self.vouch: Callable[[ObjectSpec, str, dict, Blob], None] = _no_blobs
+    def __init__(
+        self, log: CommandLog, picture: Picture, recorder: Recorder, counters: Counter[str], blobs: BlobStore
+    ) -> None:
+        self._blobs = blobs
         self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
         self._turnstile = Turnstile(log, picture)
         recorder.on_poke = self._turnstile.log_changed
@@ -92,7 +92,7 @@ class Commands:
             raise BadRequest(f"{spec.name!r} has been deleted and made again since this client looked it up")
         args, effects = commands.prepare(spec, request.command, request.args, request.blob)
         if request.blob:
-            self.vouch(spec, request.command, args, request.blob)
+            self._blobs.vouch(spec, request.command, args, request.blob)
         declared = spec.commands[request.command]
         origin = (caller.user, request.client, request.seq, time.time())
         body = codec.encode(
@@ -114,7 +114,3 @@ class Commands:
             respond(api.Failure(id, error.code, error.message, error.retry_after_s, final=True))
         else:
             respond(api.Failure.of(id, error if isinstance(error, SteeringError) else Unavailable(repr(error))))
-
-
-def _no_blobs(spec: ObjectSpec, name: str, args: dict, blob: Blob) -> None:
-    raise BadRequest("this gateway stores no large arrays")

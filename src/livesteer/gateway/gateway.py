@@ -5,14 +5,17 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from livesteer.gateway import status
+from livesteer.gateway.blob_server import BlobServer
+from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.commands import Commands
 from livesteer.gateway.desk import Desk
+from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder, ask_nodes
@@ -38,7 +41,6 @@ class Gateway:
     def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path, listen: str | None = None) -> None:
         self.cluster, self.index, self.log, self.folder, self.listen = cluster, index, log, folder, listen
         self.counters: Counter[str] = Counter()
-        self.on_bulk: Callable[[Link, bytes], None] = lambda link, request: link.close()
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
 
@@ -49,7 +51,10 @@ class Gateway:
         self.fanout = Fanout(self.children)
         self.queries = Queries(cluster, self.picture, self.fanout, self.counters)
         self.recorder = Recorder(log, self.picture, self.fanout, 2 * cluster.silence_s, len(cluster.gateways) == 1)
-        self.commands = Commands(log, self.picture, self.recorder, self.counters)
+        self.gathers = Gathers(cluster, self.picture, self.queries, self.fanout, self.counters)
+        self.blobs = BlobStore(cluster, self.index, log, self.folder)
+        self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
+        self.commands = Commands(log, self.picture, self.recorder, self.counters, self.blobs)
         self._desk = Desk(log, self.recorder, cluster.run_id)
         log.on_change = self._log_changed
         self._log_changed()
@@ -59,6 +64,8 @@ class Gateway:
         self.children.close()
         self.queries.close()
         self.recorder.close()
+        self._blob_server.close()
+        self.blobs.close()
         for task in self._tasks:
             task.cancel()
 
@@ -136,7 +143,7 @@ class Gateway:
 
     def _called(self, link: Link, request: Any) -> None:
         if isinstance(request, tree.Bulk):
-            self.on_bulk(link, request.request)
+            self._blob_server.serve(link, request.request)
         else:
             self.spawn(self._desk.serve(link, request))
 

@@ -33,9 +33,9 @@ FINAL_ERRORS = (UsageError,)
 CLOSE_S_MAX, TRIM_S = 10.0, 20.0
 
 _MODULES = {
-    "agent": ["agent", "bulk.agent", "views"],
+    "agent": ["agent", "views"],
     "station": ["station", "views"],
-    "gateway": ["gateway", "front.server", "bulk.service", "log.opening", "views"],
+    "gateway": ["gateway", "front.server", "log.opening", "views"],
     "log": ["log.member"],
 }
 
@@ -143,9 +143,8 @@ def _bound(role: Role, advertised: str) -> str:
 
 async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
     from livesteer.agent import Agent
-    from livesteer.bulk.agent import AgentBulk
 
-    await _start(Agent(cluster, cluster.nodes[role.index], role.listen, AgentBulk), stack)
+    await _start(Agent(cluster, cluster.nodes[role.index], role.listen), stack)
     return f"serving node {role.node}"
 
 
@@ -157,7 +156,6 @@ async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
 
 
 async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
-    from livesteer.bulk.service import Service
     from livesteer.front import Front
     from livesteer.gateway import Gateway
     from livesteer.log.opening import open_log, with_credentials_in
@@ -169,7 +167,6 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     await _start(gateway, stack)
     address = _bound(role, cluster.gateways[role.index].public)
     front = Front(gateway, Path(role.folder), address, tls)
-    stack.callback(Service(front).close)
     await _start(front, stack)
     return f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}"
 

@@ -16,6 +16,7 @@ from livesteer.model.errors import SteeringError, UsageError
 from livesteer.rank.comm import Communicator
 from livesteer.rank.office import Office
 from livesteer.wire import codec
+from livesteer.wire.blobs import download_blob, read_blob_beside
 
 logger = logging.getLogger(__name__)
 
@@ -80,8 +81,6 @@ class Source:
         return script
 
     def _load_blob(self, blob: Blob) -> bytes:
-        from livesteer.bulk.blobs import download_blob, read_blob_beside
-
         if self._office:
             return download_blob(self._office.cluster, blob)
         return read_blob_beside(Path(self._replay or ""), blob)

@@ -26,12 +26,13 @@ import google_crc32c
 import numpy as np
 
 from livesteer import commands
-from livesteer.bulk import blobs, wire
-from livesteer.gateway import Gateway
+from livesteer.log import CommandLog
 from livesteer.log.disk import sync_folder
+from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable, UsageError
 from livesteer.model.spec import ObjectSpec
+from livesteer.wire import blobs, bulk
 
 QUOTA_VARIABLE, QUOTA_GB = "LIVESTEER_BLOBS_GB", 32.0
 FREE_BYTES_MIN = 256 << 20  # left for the log, which may share the disk
@@ -43,14 +44,14 @@ _PAGE_MAX, _PAGE_BYTES = 2048, 1 << 20
 logger = logging.getLogger(__name__)
 
 
-class Vault:
-    def __init__(self, gateway: Gateway) -> None:
-        self._gateway, self._cluster = gateway, gateway.cluster
-        self._folder = Path(gateway.folder) / blobs.FOLDER
-        self._peers = [place.tree for index, place in enumerate(self._cluster.gateways) if index != gateway.index]
+class BlobStore:
+    def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path) -> None:
+        self._cluster, self._log = cluster, log
+        self._folder = Path(folder) / blobs.FOLDER
+        self._peers = [place.tree for number, place in enumerate(cluster.gateways) if number != index]
         self._quota = _quota_bytes()
         self._loop = asyncio.get_running_loop()
-        self._threads = ThreadPoolExecutor(16, "vault")
+        self._threads = ThreadPoolExecutor(16, "blobs")
         self._lock, self._reserved = threading.Lock(), 0
         self._logged: dict[str, Blob] = {}
         self._pulls: dict[str, asyncio.Task[None]] = {}
@@ -129,15 +130,15 @@ class Vault:
                 return data
 
             while file.tell() < offset and read(offset - file.tell()):
-                wire.send(stream, wire.Ready())
-            wire.send(stream, wire.Begin())
+                bulk.send(stream, bulk.Ready())
+            bulk.send(stream, bulk.Begin())
             while data := read(blobs.BLOCK_BYTES):
                 stream.sendall(data)
         if digest.hexdigest() != blob.digest:
             logger.error("%s is damaged", path)
             path.rename(path.with_name(f"damaged-{blob.digest}"))
             raise Unavailable(f"this gateway's copy of {blob.param} is damaged")
-        wire.send(stream, wire.Checked(crc))
+        bulk.send(stream, bulk.Checked(crc))
 
     def receive(self, blob: Blob, stream: socket.socket, announce: bool) -> None:
         """Blocks until the bytes are checked and synced. With `announce`, the sender waits to hear there is room."""
@@ -146,7 +147,7 @@ class Vault:
             self._reserve(blob, size)
             try:
                 if announce:
-                    wire.send(stream, wire.Ready())
+                    bulk.send(stream, bulk.Ready())
                 self._write(blob, stream)
             finally:
                 with self._lock:
@@ -212,9 +213,9 @@ class Vault:
     def _replicate(self, peer: str, blob: Blob) -> str:
         """Returns what went wrong, if anything."""
         try:
-            with wire.dial(peer, _PEER_S) as stream:
-                wire.greet_inside(stream, self._cluster.secret, wire.Replicate(blob))
-                wire.expect(stream, wire.Done)
+            with bulk.dial(peer, _PEER_S) as stream:
+                bulk.greet_inside(stream, self._cluster.secret, bulk.Replicate(blob))
+                bulk.expect(stream, bulk.Done)
         except (OSError, SteeringError) as error:
             return f"{peer}: {error}"
         return ""
@@ -225,9 +226,9 @@ class Vault:
         for patience_s in (self._cluster.silence_s / 2, _PEER_S):
             for peer in list(troubles) or self._peers:
                 try:
-                    with wire.dial(peer, patience_s) as stream:
-                        wire.greet_inside(stream, self._cluster.secret, wire.Fetch(blob, heal=False))
-                        if isinstance(wire.receive(stream), wire.Begin):
+                    with bulk.dial(peer, patience_s) as stream:
+                        bulk.greet_inside(stream, self._cluster.secret, bulk.Fetch(blob, heal=False))
+                        if isinstance(bulk.receive(stream), bulk.Begin):
                             stream.settimeout(blobs.PATIENCE_S)
                             return self.receive(blob, stream, announce=False)
                     troubles.pop(peer, None)
@@ -264,7 +265,7 @@ class Vault:
             raise Unavailable(f"the gateway's store of large arrays failed: {error}") from error
 
     async def _follow(self) -> None:
-        log, read, ticks = self._gateway.log, 0, 0
+        log, read, ticks = self._log, 0, 0
         while True:
             await asyncio.sleep(_FOLLOW_S)
             known, ticks = len(self._logged), ticks + 1
@@ -282,8 +283,8 @@ class Vault:
             with contextlib.suppress(SteeringError):
                 await self.hold(self._logged[digest])
         if orphans := [name for name, _, at in files if name not in self._logged and at < time.time() - ORPHAN_S]:
-            await self._gateway.log.refresh()
-            for path in (self._folder / name for name in orphans if read == self._gateway.log.head):
+            await self._log.refresh()
+            for path in (self._folder / name for name in orphans if read == self._log.head):
                 if path.stat().st_mtime < time.time() - ORPHAN_S:
                     path.unlink()
 

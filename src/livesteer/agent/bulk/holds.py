@@ -2,7 +2,7 @@
 
 A rank never waits for a pin. It uses other buffers meanwhile, so a pin costs memory, and there are few of them.
 A step is pinned only once those other buffers have their pages, unless the gather should end before they are needed,
-or the ranks can do without them (see `lean`).
+or the ranks can do without them (see `single_frame`).
 """
 
 from __future__ import annotations
@@ -11,15 +11,15 @@ import asyncio
 from time import monotonic
 from typing import Any
 
+from livesteer.agent.bulk.chunks import MeshChunks, NodeChunks, PointsChunks, stored_inputs
+from livesteer.agent.bulk.reserves import Reserves, lacking_bytes
+from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrame, NodeFrames
-from livesteer.bulk.cargo import Cargo, MeshCargo, PointsCargo, stored_inputs
-from livesteer.bulk.lean import Lean
-from livesteer.bulk.offers import LATE_STEPS, Offer
-from livesteer.bulk.reserves import Reserves, lacking_bytes
 from livesteer.frames import control
 from livesteer.frames.control import Ref
 from livesteer.frames.fence import fence
 from livesteer.frames.reader import FrameLost, RankReader
+from livesteer.views.gather import LATE_STEPS, Offer
 from livesteer.wire import tree
 
 HOLDS_MAX = 64
@@ -32,8 +32,8 @@ _BRIEF = 1 / 16  # of the pinned bytes: so few are read in less than the step th
 
 
 class Hold:
-    def __init__(self, frame: NodeFrame, key: str, fields: list[str], cargo: Cargo, lease_s: float) -> None:
-        self.frame, self.key, self.fields, self.cargo = frame, key, fields, cargo
+    def __init__(self, frame: NodeFrame, key: str, fields: list[str], chunks: NodeChunks, lease_s: float) -> None:
+        self.frame, self.key, self.fields, self.chunks = frame, key, fields, chunks
         self.refs = frame.refs(key, fields)
         self._lease_s, self._last_until = lease_s, monotonic() + AGE_S_MAX
         self.until = 0.0
@@ -54,9 +54,17 @@ class Hold:
 
 
 class Holds:
-    def __init__(self, node: str, frames: NodeFrames, meter: Any, reserves: Reserves, lean: Lean) -> None:
+    def __init__(
+        self, node: str, frames: NodeFrames, meter: Any, reserves: Reserves, single_frame: SingleFrame
+    ) -> None:
         self.by_gather: dict[str, Hold] = {}
-        self._node, self._frames, self._meter, self._reserves, self._lean = node, frames, meter, reserves, lean
+        self._node, self._frames, self._meter, self._reserves, self._single_frame = (
+            node,
+            frames,
+            meter,
+            reserves,
+            single_frame,
+        )
         self._timer: asyncio.TimerHandle | None = None
 
     def pin(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
@@ -81,24 +89,27 @@ class Holds:
         frame.pin(ask.key, _PIN_SLACK_S, fields)
         pieces = frame.pieces(ask.key)
         bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
-        cargo = (MeshCargo if pieces.spec.kind == "mesh" else PointsCargo)(pieces, args, bytes_max)
+        chunks = (MeshChunks if pieces.spec.kind == "mesh" else PointsChunks)(pieces, args, bytes_max)
         lease_s = args["lease_s"] + LATE_STEPS * frame.frames[0].reader.floats[control.STEP_S]
-        hold = Hold(frame, ask.key, fields, cargo, lease_s)
+        hold = Hold(frame, ask.key, fields, chunks, lease_s)
         hold.pin()
         if not hold.intact():
             raise FrameLost
         self.by_gather[args["gather"]] = hold
-        lot, pinned_bytes = cargo.lot(self._node, frame.ranks), sum(it.control.pages[ref.slot] for it, ref in refs)
-        if not args["join"] and lot.cells * cargo.dtype.itemsize > _BRIEF * pinned_bytes:
-            if len(self.by_gather) == 1 and self._lean.suits(pieces.spec, fields, lacking_bytes(refs)):
-                self._lean.begin(hold.until + _PIN_SLACK_S)
+        portion, pinned_bytes = (
+            chunks.portion(self._node, frame.ranks),
+            sum(it.control.pages[ref.slot] for it, ref in refs),
+        )
+        if not args["join"] and portion.cells * chunks.dtype.itemsize > _BRIEF * pinned_bytes:
+            if len(self.by_gather) == 1 and self._single_frame.suits(pieces.spec, fields, lacking_bytes(refs)):
+                self._single_frame.begin(hold.until + _PIN_SLACK_S)
             elif lacking := self._prepare(refs):
                 self._end(args["gather"])
                 return [Offer(None, lacking_bytes=lacking)], frame.ranks
             else:
                 hold.covered = True
         self._keep_ticking()
-        return [Offer(lot, [frame.mark])], frame.ranks
+        return [Offer(portion, [frame.mark])], frame.ranks
 
     def keep(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
         """The service behind the Keep view."""
@@ -113,7 +124,7 @@ class Holds:
         if self._timer:
             self._timer.cancel()
         self._reserves.close()
-        self._lean.end()
+        self._single_frame.end()
         for gather in list(self.by_gather):
             self._end(gather)
 
@@ -157,12 +168,12 @@ class Holds:
         self._keep_ticking()
 
     def _cover(self, holds: list[Hold]) -> None:
-        """See to reserves for holds that began without them, unless a lean spell makes up for all that is pinned."""
+        """See to reserves for holds that began without them, unless keeping a single frame makes up for them."""
         self._reserves.keep()
-        lean = self._lean.bearable and all(hold.refs == holds[0].refs for hold in holds)
-        if all(hold.covered for hold in holds) or not (lean or self._prepare([])):
-            self._lean.end()
+        single_frame = self._single_frame.bearable and all(hold.refs == holds[0].refs for hold in holds)
+        if all(hold.covered for hold in holds) or not (single_frame or self._prepare([])):
+            self._single_frame.end()
             for hold in holds:
                 hold.covered = True
         else:
-            self._lean.extend(max(hold.until for hold in holds) + _PIN_SLACK_S)
+            self._single_frame.extend(max(hold.until for hold in holds) + _PIN_SLACK_S)

@@ -8,7 +8,6 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.bulk import wire
 from livesteer.model.parts import MeshPart
 from livesteer.model.pieces import MeshPieces, PointsPieces
 from livesteer.model.region import Region
@@ -16,6 +15,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import Stack
 from livesteer.model.table import PART, ROW, SIZE
 from livesteer.views.common import edges_of, load_kernels, select
+from livesteer.wire import bulk
 
 _RUN_BYTES_MIN = 16 << 10  # shorter runs of rows are quicker to copy together than to send one by one
 
@@ -27,13 +27,13 @@ def stored_inputs(spec: ObjectSpec, field: str) -> list[str]:
     return sorted({name for source in declared.inputs for name in stored_inputs(spec, source)})
 
 
-class Cargo:
+class NodeChunks:
     """Made on the loop. `read` may be called from any thread, and what it returns is good only if the frame lasts."""
 
     def __init__(self, spec: ObjectSpec, field: str, groups: list[tuple[int, tuple[int, ...]]], bytes_max: int) -> None:
         """`groups` gives the count and shape of each stretch of items that may share a chunk."""
         self.spec, self.field = spec, field
-        self.dtype, self.table_dtype = wire.value_dtype(spec, field), wire.table_dtype(spec)
+        self.dtype, self.table_dtype = bulk.value_dtype(spec, field), bulk.table_dtype(spec)
         self.shapes: list[tuple[int, ...]] = []
         for count, shape in groups:
             most = max(1, bytes_max // (math.prod(shape) * self.dtype.itemsize + self.table_dtype.itemsize))
@@ -42,22 +42,22 @@ class Cargo:
         self._items = [0, *accumulate(shape[0] for shape in self.shapes)]
         self._cells = [0, *accumulate(map(math.prod, self.shapes))]
 
-    def lot(self, node: str, ranks: bytes) -> wire.Lot:
+    def portion(self, node: str, ranks: bytes) -> bulk.Portion:
         kinds = {shape[1:] for shape in self.shapes}
         largest, shape = max(map(math.prod, self.shapes), default=0), kinds.pop() if len(kinds) == 1 else None
-        return wire.Lot(node, ranks, self._items[-1], self._cells[-1], len(self.shapes), largest, shape)
+        return bulk.Portion(node, ranks, self._items[-1], self._cells[-1], len(self.shapes), largest, shape)
 
-    def read(self, number: int) -> tuple[wire.Head, list[memoryview]]:
-        head = wire.Head(number, self._items[number], self._cells[number], self.shapes[number])
+    def read(self, number: int) -> tuple[bulk.Head, list[memoryview]]:
+        head = bulk.Head(number, self._items[number], self._cells[number], self.shapes[number])
         table = np.empty(head.shape[0], self.table_dtype)
         values = self._fill(table, slice(head.item, self._items[number + 1]))
-        return head, [wire.raw(table), *(wire.raw(np.ascontiguousarray(it, self.dtype)) for it in values)]
+        return head, [bulk.raw(table), *(bulk.raw(np.ascontiguousarray(it, self.dtype)) for it in values)]
 
     def _fill(self, table: np.ndarray, items: slice) -> list[np.ndarray]:
         raise NotImplementedError
 
 
-class MeshCargo(Cargo):
+class MeshChunks(NodeChunks):
     def __init__(self, pieces: MeshPieces, args: dict[str, Any], bytes_max: int) -> None:
         spec, inputs = pieces.spec, stored_inputs(pieces.spec, args["field"])
         chosen, groups = _choose(pieces, args), []
@@ -89,7 +89,7 @@ class MeshCargo(Cargo):
         return [Stack(self.spec, part, patches, None)[self.field]]
 
 
-class PointsCargo(Cargo):
+class PointsChunks(NodeChunks):
     def __init__(self, pieces: PointsPieces, args: dict[str, Any], bytes_max: int) -> None:
         self._pieces, self._ranks = pieces, pieces.ranks
         self._rows = pieces.select(None if args["region"] is None else Region.from_wire(args["region"]))

@@ -14,12 +14,11 @@ from typing import Protocol
 
 import numpy as np
 
-from livesteer.bulk import wire
-from livesteer.bulk.throttle import Throttle
+from livesteer.client.bulk.throttle import Throttle
 from livesteer.client.reply import Reply, shortfall
 from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unavailable
-from livesteer.wire import api
+from livesteer.wire import api, bulk
 
 SILENCE_S = 3.0  # an agent that is short of budget still sends something every second
 STALL_S = 60.0  # a reader that takes no chunk for this long gives up the pin
@@ -49,18 +48,18 @@ class Source(Protocol):
     ways: int
     near: bool  # whether a round trip for each chunk costs little
 
-    def read(self, request: wire.Read, turn: int) -> socket.socket:
+    def read(self, request: bulk.Read, turn: int) -> socket.socket:
         """A connection on which the first chunk comes next. Different turns take different ways."""
 
     def ping(self, turn: int) -> None:
         """A round trip over the links that all streams share."""
 
-    def keep(self, request: wire.Keep) -> None: ...
+    def keep(self, request: bulk.Keep) -> None: ...
 
 
 @dataclass(slots=True)
 class _Stripe:
-    lot: wire.Lot
+    portion: bulk.Portion
     start: int
     start_cell: int
     next: int
@@ -68,19 +67,19 @@ class _Stripe:
 
 
 def lease_s(timeout_s: float) -> float:
-    return min(max(timeout_s, wire.LEASE_S_MIN), wire.LEASE_S_MAX)
+    return min(max(timeout_s, bulk.LEASE_S_MIN), bulk.LEASE_S_MAX)
 
 
-def incomplete(manifest: wire.Manifest, gaps: list[api.Gap]) -> Incomplete:
+def incomplete(manifest: bulk.Manifest, gaps: list[api.Gap]) -> Incomplete:
     mark = manifest.mark
     answer = api.Reply(0, manifest.attempt, mark.step, mark.time, mark.index, {"value": None}, gaps)
     reply = Reply(answer, manifest.spec, "gather", {"field": manifest.field, "region": manifest.region})
     return Incomplete(f"the gather of {shortfall(reply)}", reply)
 
 
-def release(source: Source, manifest: wire.Manifest) -> None:
+def release(source: Source, manifest: bulk.Manifest) -> None:
     with contextlib.suppress(OSError, SteeringError):  # then the lease runs out
-        source.keep(wire.Keep(manifest.gather, manifest.attempt, manifest.mark.serial, end=True))
+        source.keep(bulk.Keep(manifest.gather, manifest.attempt, manifest.mark.serial, end=True))
 
 
 class Transfer:
@@ -89,13 +88,13 @@ class Transfer:
     What is received into a `place` is good only once it is delivered. If it isn't, the same place is asked for again.
     """
 
-    def __init__(self, source: Source, manifest: wire.Manifest, timeout_s: float, throttle: Throttle) -> None:
+    def __init__(self, source: Source, manifest: bulk.Manifest, timeout_s: float, throttle: Throttle) -> None:
         self.manifest, self._throttle = manifest, throttle
         self.done_bytes = self.resumed = 0
         self.stopped = threading.Event()
         self._source, self._timeout_s, self._lend = source, timeout_s, source.near
-        self._dtypes = wire.table_dtype(manifest.spec), manifest.dtype
-        self._stripes = _stripes(manifest.lots, throttle.most)
+        self._dtypes = bulk.table_dtype(manifest.spec), manifest.dtype
+        self._stripes = _stripes(manifest.portions, throttle.most)
         self._lock = threading.Lock()
         self._open: set[socket.socket] = set()
         self._threads: list[threading.Thread] = []
@@ -137,7 +136,7 @@ class Transfer:
         with self._lock:
             self.stopped.set()
             for stream in self._open:
-                wire.interrupt(stream)
+                bulk.interrupt(stream)
 
     def _staff(self, deliver: Callable[[Chunk], None]) -> None:
         with self._lock:
@@ -170,9 +169,9 @@ class Transfer:
         while not self.stopped.wait(min(lease_s(self._timeout_s) / 5, _RENEW_S_MAX)):
             if self._delivering and monotonic() - self._moved_at > stall_s:
                 reason = f"no chunk was taken for {stall_s:g} s, so the step was let go"
-                return self.stop(incomplete(manifest, [_gap(lot, reason) for lot in manifest.lots]))
+                return self.stop(incomplete(manifest, [_gap(portion, reason) for portion in manifest.portions]))
             with contextlib.suppress(OSError, SteeringError):
-                self._source.keep(wire.Keep(manifest.gather, manifest.attempt, manifest.mark.serial))
+                self._source.keep(bulk.Keep(manifest.gather, manifest.attempt, manifest.mark.serial))
 
     def _work(self, turn: int, deliver: Callable[[Chunk], None]) -> None:
         try:
@@ -208,7 +207,7 @@ class Transfer:
             tired = failures >= self._source.ways and monotonic() - failing_since > patience_s
             if tired or isinstance(trouble, BadRequest):
                 reason = "it has fallen silent" if isinstance(trouble, TimeoutError) else str(trouble)
-                self._gaps[stripe.lot.node] = _gap(stripe.lot, reason)
+                self._gaps[stripe.portion.node] = _gap(stripe.portion, reason)
                 self._halt()
             elif failures >= self._source.ways:
                 self.stopped.wait(_RETRY_S)
@@ -218,8 +217,8 @@ class Transfer:
         """Returns what went wrong on the way here. What goes wrong in `deliver` is raised."""
         manifest, troubles = self.manifest, (OSError, Unavailable, Overloaded, BadRequest)
         try:
-            request = wire.Read(
-                manifest.gather, manifest.mark.serial, stripe.lot.node, stripe.next, stripe.end, self._lend
+            request = bulk.Read(
+                manifest.gather, manifest.mark.serial, stripe.portion.node, stripe.next, stripe.end, self._lend
             )
             stream = self._source.read(request, turn)
         except troubles as error:
@@ -254,34 +253,38 @@ class Transfer:
             self.done_bytes += chunk.value.nbytes
 
     def _receive(self, stream: socket.socket, stripe: _Stripe) -> Chunk:
-        stream.settimeout(wire.patience_s(SILENCE_S, self._round_trip_s))
-        head, mark = wire.expect(stream, wire.Head), self.manifest.mark
+        stream.settimeout(bulk.patience_s(SILENCE_S, self._round_trip_s))
+        head, mark = bulk.expect(stream, bulk.Head), self.manifest.mark
         if head.number != stripe.next:
             raise ConnectionError(f"chunk {head.number} came in place of {stripe.next}")
         start, start_cell = stripe.start + head.item, stripe.start_cell + head.cell
         table, value = np.empty(head.shape[0], self._dtypes[0]), self.place(start_cell, head.shape)
         began = monotonic()
-        wire.receive_into(stream, wire.raw(table))
-        wire.receive_into(stream, wire.raw(value))
+        bulk.receive_into(stream, bulk.raw(table))
+        bulk.receive_into(stream, bulk.raw(value))
         if head.lent:
-            if monotonic() - began > wire.IDLE_S / 2:  # on so slow a link, the agent may not wait for receipts
+            if monotonic() - began > bulk.IDLE_S / 2:  # on so slow a link, the agent may not wait for receipts
                 self._lend = False
-            stream.sendall(wire.RECEIPT)
-        wire.expect(stream, wire.Done)
-        return Chunk(mark.step, mark.time, stripe.lot.node, value, table.view(np.recarray), start, start_cell)
+            stream.sendall(bulk.RECEIPT)
+        bulk.expect(stream, bulk.Done)
+        return Chunk(mark.step, mark.time, stripe.portion.node, value, table.view(np.recarray), start, start_cell)
 
 
-def _gap(lot: wire.Lot, reason: str) -> api.Gap:
-    return api.Gap(lot.node, bits.members(bits.unpack(lot.ranks)), reason)
+def _gap(portion: bulk.Portion, reason: str) -> api.Gap:
+    return api.Gap(portion.node, bits.members(bits.unpack(portion.ranks)), reason)
 
 
-def _stripes(lots: list[wire.Lot], streams: int) -> deque[_Stripe]:
+def _stripes(portions: list[bulk.Portion], streams: int) -> deque[_Stripe]:
     """Ranges of chunks, ordered so that the streams are on different nodes where they can be."""
-    size = max(_STRIPE_CHUNKS_MIN, -(-sum(lot.chunks for lot in lots) // (max(streams, 1) * _STRIPES_PER_STREAM)))
-    starts = zip(accumulate([0, *(it.items for it in lots)]), accumulate([0, *(it.cells for it in lots)]), strict=True)
+    size = max(
+        _STRIPE_CHUNKS_MIN, -(-sum(portion.chunks for portion in portions) // (max(streams, 1) * _STRIPES_PER_STREAM))
+    )
+    starts = zip(
+        accumulate([0, *(it.items for it in portions)]), accumulate([0, *(it.cells for it in portions)]), strict=True
+    )
     stripes = [
-        _Stripe(lot, start, start_cell, first, min(first + size, lot.chunks))
-        for lot, (start, start_cell) in zip(lots, starts, strict=False)
-        for first in range(0, lot.chunks, size)
+        _Stripe(portion, start, start_cell, first, min(first + size, portion.chunks))
+        for portion, (start, start_cell) in zip(portions, starts, strict=False)
+        for first in range(0, portion.chunks, size)
     ]
     return deque(sorted(stripes, key=lambda stripe: stripe.next))

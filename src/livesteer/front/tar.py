@@ -2,28 +2,29 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import io
 import socket
 import tarfile
 import time
-from typing import TYPE_CHECKING, Any
+from concurrent import futures
+from typing import Any
 
 import msgspec
 import numpy as np
 from aiohttp import web
 
-from livesteer.bulk import pin, wire
-from livesteer.bulk.feed import Feed
-from livesteer.bulk.gathered import describe
-from livesteer.bulk.throttle import Throttle
-from livesteer.bulk.transfer import Transfer, incomplete, lease_s
 from livesteer.client.arguments import from_text
+from livesteer.client.bulk.chunk_queue import ChunkQueue
+from livesteer.client.bulk.gathered import describe
+from livesteer.client.bulk.throttle import Throttle
+from livesteer.client.bulk.transfer import Transfer, incomplete, lease_s
 from livesteer.front.http import Options, caller_of
+from livesteer.gateway import Gateway
+from livesteer.gateway.gathers import Gathers
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
-
-if TYPE_CHECKING:
-    from livesteer.bulk.service import Service
+from livesteer.wire import bulk
 
 # Unlike a native gather, this one passes through the gateway's memory.
 GATHERS_MAX, CHUNK_BYTES, HELD_BYTES_MAX, PATCH_BYTES_MAX = 2, 1 << 19, 8 << 20, 4 << 20
@@ -39,24 +40,25 @@ class _Direct:
 
     ways, near = 1, True
 
-    def __init__(self, service: Service, addresses: dict[str, str]) -> None:
-        self._service, self._addresses = service, addresses
+    def __init__(self, gathers: Gathers, addresses: dict[str, str]) -> None:
+        self._gathers, self._addresses, self._loop = gathers, addresses, asyncio.get_running_loop()
 
-    def read(self, request: wire.Read, turn: int) -> socket.socket:
-        return self._service.dial_node(self._addresses[request.node], request)
+    def read(self, request: bulk.Read, turn: int) -> socket.socket:
+        return self._gathers.dial_node(self._addresses[request.node], request)
 
     def ping(self, turn: int) -> None:
         addresses = list(self._addresses.values())
-        with self._service.dial_node(addresses[turn % len(addresses)], wire.Ping()) as stream:
-            wire.expect(stream, wire.Ready)
+        with self._gathers.dial_node(addresses[turn % len(addresses)], bulk.Ping()) as stream:
+            bulk.expect(stream, bulk.Ready)
 
-    def keep(self, request: wire.Keep) -> None:
-        self._service.on_loop(pin.keep(self._service.gateway, request))
+    def keep(self, request: bulk.Keep) -> None:
+        with contextlib.suppress(futures.CancelledError):  # the gateway is closing
+            asyncio.run_coroutine_threadsafe(self._gathers.keep(request), self._loop).result()
 
 
 class TarRoute:
-    def __init__(self, service: Service) -> None:
-        self._service, self._gathers = service, 0
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway, self._gathers = gateway, 0
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         try:
@@ -72,18 +74,18 @@ class TarRoute:
             self._gathers -= 1
 
     async def _pin(self, request: web.Request, options: GatherOptions) -> Transfer:
-        service, region = self._service, options.region and from_text(options.region)
-        wanted = wire.Pin(request.match_info["object"], options.field, region or None, timeout_s=options.timeout)
+        gathers, region = self._gateway.gathers, options.region and from_text(options.region)
+        wanted = bulk.Pin(request.match_info["object"], options.field, region or None, timeout_s=options.timeout)
         wanted = msgspec.structs.replace(wanted, lease_s=lease_s(options.timeout), chunk_bytes=CHUNK_BYTES)
-        manifest = await pin.pin(service.gateway, caller_of(request), wanted)
-        largest = max([lot.chunk_cells_max for lot in manifest.lots], default=1) * manifest.dtype.itemsize
+        manifest = await gathers.pin(caller_of(request), wanted)
+        largest = max([portion.chunk_cells_max for portion in manifest.portions], default=1) * manifest.dtype.itemsize
         if manifest.missing or largest > PATCH_BYTES_MAX:
-            await pin.keep(service.gateway, wire.Keep(manifest.gather, manifest.attempt, 0, end=True))
+            await gathers.keep(bulk.Keep(manifest.gather, manifest.attempt, 0, end=True))
             if manifest.missing:
                 raise incomplete(manifest, manifest.missing)
             raise BadRequest(f"a patch takes {largest} bytes, and HTTP carries {PATCH_BYTES_MAX}; use livesteer gather")
-        source = _Direct(service, {lot.node: service.address_of(lot.node) for lot in manifest.lots})
-        streams = min(max(len(manifest.lots), 2), HELD_BYTES_MAX // max(largest, CHUNK_BYTES))
+        source = _Direct(gathers, {portion.node: gathers.address_of(portion.node) for portion in manifest.portions})
+        streams = min(max(len(manifest.portions), 2), HELD_BYTES_MAX // max(largest, CHUNK_BYTES))
         return Transfer(source, manifest, options.timeout, Throttle(min(streams, 4), streams))
 
     async def _send(self, request: web.Request, transfer: Transfer) -> web.StreamResponse:
@@ -91,7 +93,7 @@ class TarRoute:
         response.headers.update({"Content-Type": "application/x-tar", "Livesteer-Step": str(manifest.mark.step)})
         await response.prepare(request)
         try:
-            async with contextlib.aclosing(Feed(lambda: transfer, Transfer.run, transfer.stop)) as chunks:
+            async with contextlib.aclosing(ChunkQueue(lambda: transfer, Transfer.run, transfer.stop)) as chunks:
                 async for chunk in chunks:
                     await _add(response, f"{count:06}.patches.npy", *_as_npy(np.asarray(chunk.patches)))
                     await _add(response, f"{count:06}.value.npy", *_as_npy(chunk.value))
@@ -109,7 +111,7 @@ class TarRoute:
 def _as_npy(array: np.ndarray) -> tuple[bytes, memoryview]:
     header = io.BytesIO()
     np.lib.format.write_array_header_1_0(header, np.lib.format.header_data_from_array_1_0(array))
-    return header.getvalue(), wire.raw(array)
+    return header.getvalue(), bulk.raw(array)
 
 
 async def _add(response: web.StreamResponse, name: str, *parts: Any) -> None:

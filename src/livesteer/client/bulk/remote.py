@@ -13,12 +13,11 @@ from typing import Any, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.bulk import blobs, wire
 from livesteer.client.places import Place
 from livesteer.model.cluster import split_address
 from livesteer.model.entries import Blob
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable
-from livesteer.wire import api
+from livesteer.wire import api, blobs, bulk
 
 READY_S = 2.0  # a gateway says Ready before it does anything else
 _NEAR_S = 0.01
@@ -37,38 +36,38 @@ class Remote:
         self._places, self._token = places, token
         self._shunned_until = dict.fromkeys(places, 0.0)
 
-    def pin(self, request: wire.Pin, timeout_s: float) -> wire.Manifest:
-        def ask(turn: int, left_s: float) -> wire.Manifest:
+    def pin(self, request: bulk.Pin, timeout_s: float) -> bulk.Manifest:
+        def ask(turn: int, left_s: float) -> bulk.Manifest:
             left_s = min(left_s, api.TIMEOUT_S_MAX)
             with self._open(replace(request, timeout_s=left_s), turn) as stream:
-                while not isinstance(answer := wire.receive(stream), wire.Manifest):  # Ready, while nodes prepare
+                while not isinstance(answer := bulk.receive(stream), bulk.Manifest):  # Ready, while nodes prepare
                     if self.given_up.is_set():
                         raise Unavailable("the gather was stopped")
                 return answer
 
         return self._persist(ask, timeout_s)
 
-    def read(self, request: wire.Read, turn: int) -> socket.socket:
+    def read(self, request: bulk.Read, turn: int) -> socket.socket:
         return self._open(request, turn)
 
     def ping(self, turn: int) -> None:
-        self._open(wire.Ping(), turn).close()
+        self._open(bulk.Ping(), turn).close()
 
-    def keep(self, request: wire.Keep) -> None:
+    def keep(self, request: bulk.Keep) -> None:
         for turn in range(self.ways):
             with contextlib.suppress(OSError, Unavailable, Overloaded), self._open(request, turn) as stream:
-                wire.expect(stream, wire.Done)
+                bulk.expect(stream, bulk.Done)
                 return
 
     def upload(self, param: str, array: np.ndarray, timeout_s: float) -> Blob:
         """Returns once the array is synced on a majority of gateways."""
         array = np.ascontiguousarray(array, array.dtype.newbyteorder("<"))
-        data = wire.raw(array)
+        data = bulk.raw(array)
         blob = Blob(param, hashlib.sha256(data).hexdigest(), array.dtype.str, array.shape)
 
         def send(turn: int, left_s: float) -> None:
             deadline = monotonic() + left_s
-            with self._open(wire.Upload(blob), turn) as stream:
+            with self._open(bulk.Upload(blob), turn) as stream:
                 stream.settimeout(min(left_s, blobs.PATIENCE_S))
                 for start in range(0, len(data), blobs.BLOCK_BYTES):
                     if self.given_up.is_set() or monotonic() > deadline:
@@ -77,7 +76,7 @@ class Remote:
                 while True:  # Ready comes again and again while the gateways sync
                     if self.given_up.is_set() or monotonic() > deadline:
                         raise TimeoutError(f"{param} was still being stored")
-                    if isinstance(wire.receive(stream), wire.Done):
+                    if isinstance(bulk.receive(stream), bulk.Done):
                         return
 
         self._persist(send, timeout_s)
@@ -101,12 +100,12 @@ class Remote:
         place, began = places[turn % len(places)], monotonic()
         with contextlib.ExitStack() as stack:
             try:
-                stream = stack.enter_context(wire.dial(place.address, wire.patience_s(READY_S, self._ready_s)))
+                stream = stack.enter_context(bulk.dial(place.address, bulk.patience_s(READY_S, self._ready_s)))
                 if place.tls:
                     host = split_address(place.address)[0]
                     stream = stack.enter_context(place.tls.wrap_socket(stream, server_hostname=host))
-                wire.greet(stream, self._token, request)
-                wire.expect(stream, wire.Ready)
+                bulk.greet(stream, self._token, request)
+                bulk.expect(stream, bulk.Ready)
             except OSError as error:
                 self._shunned_until[place] = monotonic() + _SHUN_S
                 raise Unavailable(f"the gateway {place.address} can't be reached: {error}") from error

@@ -9,18 +9,16 @@ import logging
 import threading
 from collections import defaultdict
 from collections.abc import Iterable
+from pathlib import Path
 from time import monotonic
-from typing import TYPE_CHECKING
 
-from livesteer.bulk.pacing import Pacer
-from livesteer.bulk.port import give_way
+from livesteer.agent.bulk.pacing import Pacer
+from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control
 from livesteer.frames.arena import HUGE_BYTES, Arena
 from livesteer.frames.control import Ref, span_of
 from livesteer.frames.reader import RankReader
-
-if TYPE_CHECKING:
-    from livesteer.agent import Agent
+from livesteer.wire.bulk_port import lower_priority
 
 Refs = Iterable[tuple[RankReader, Ref]]
 Short = list[tuple[RankReader, int, int]]  # slots that need more pages, and how many bytes each should have
@@ -32,8 +30,8 @@ logger = logging.getLogger(__name__)
 class Reserves:
     """Used on the loop. One thread at a time fills reserves, at the bulk account's expense."""
 
-    def __init__(self, agent: Agent, pacer: Pacer) -> None:
-        self._agent, self._pacer = agent, pacer
+    def __init__(self, folder: Path, frames: NodeFrames, pacer: Pacer) -> None:
+        self._folder, self._frames, self._pacer = folder, frames, pacer
         self._thread: threading.Thread | None = None
         self._job: Short = []
         self._until = self._failed_until = 0.0
@@ -53,25 +51,25 @@ class Reserves:
         short = _short_reserves(refs)
         if short and not self.filling:
             self._job = short
-            arguments = (self._agent.frames.attempt, short)
+            arguments = (self._frames.attempt, short)
             self._thread = threading.Thread(target=self._fill, args=arguments, name="bulk", daemon=True)
             self._thread.start()
         return max(_left_bytes(self._job), 1) if short else 0
 
     def keep(self) -> None:
         self._until = monotonic() + _LEASE_S
-        for reader in self._agent.frames.readers:
+        for reader in self._frames.readers:
             reader.floats[control.RESERVED_UNTIL] = self._until
 
     def close(self) -> None:
         self._until = 0.0
 
     def _fill(self, attempt: int, short: Short) -> None:
-        if not self._agent.meter.shared:
-            give_way()
+        if not self._pacer.shared:
+            lower_priority()
         try:
             for reader, slot, size in short:
-                with open(self._agent.folder.path / f"rank-{attempt}-{reader.rank}", "r+b", buffering=0) as file:
+                with open(self._folder / f"rank-{attempt}-{reader.rank}", "r+b", buffering=0) as file:
                     arena, pages = Arena(file.fileno(), writable=False), reader.control.pages
                     while (have := pages[slot]) < size and monotonic() < self._until:
                         end = min(have - have % HUGE_BYTES + HUGE_BYTES, size)

@@ -13,7 +13,7 @@ from __future__ import annotations
 
 from statistics import median
 
-from livesteer.bulk import wire
+from livesteer.wire import bulk
 
 STREAMS_MAX = 128
 _PER_GATEWAY, _LEAST = 4, 2
@@ -30,9 +30,9 @@ class Throttle:
         self._trickles, self._best_rate = trickles, 0.0
 
     @classmethod
-    def of(cls, manifest: wire.Manifest, ways: int) -> Throttle:
+    def of(cls, manifest: bulk.Manifest, ways: int) -> Throttle:
         """A second stream from one node helps only if that node has a core to spare."""
-        nodes, usual = len(manifest.lots), _PER_GATEWAY * ways
+        nodes, usual = len(manifest.portions), _PER_GATEWAY * ways
         if not manifest.shared:
             return cls(usual, min(max(nodes, usual), STREAMS_MAX))
         most = min(nodes, STREAMS_MAX)

@@ -10,14 +10,13 @@ import numpy as np
 import pytest
 
 from livesteer import Unavailable
-from livesteer.bulk import wire
-from livesteer.bulk.parcel import Parcel
+from livesteer.agent.bulk.blob_file import BlobFile
 from livesteer.model.entries import Blob
-from livesteer.wire import link
+from livesteer.wire import bulk, link
 
 DATA = np.random.default_rng(1).bytes(1_000_000)
 BLOB = Blob("values", hashlib.sha256(DATA).hexdigest(), "|u1", (len(DATA),))
-CHECKED = link.frame(wire.Checked(google_crc32c.value(DATA)))
+CHECKED = link.frame(bulk.Checked(google_crc32c.value(DATA)))
 UNPACED = SimpleNamespace(slice_bytes=100_000, wait=lambda: None)
 
 
@@ -38,16 +37,16 @@ def pipe(threads, send, receive):
     return threads.submit(run, receive, ours)
 
 
-def feed(threads, parcel, data):
-    pipe(threads, lambda stream: stream.sendall(data), parcel.receive).result()
+def feed(threads, blob_file, data):
+    pipe(threads, lambda stream: stream.sendall(data), blob_file.receive).result()
 
 
 def family(threads, tmp_path):
     """A parent, and a child that fetches from it meanwhile."""
     for name in ("parent", "child"):
         (tmp_path / name).mkdir()
-    parent, child = (Parcel(BLOB, tmp_path / name, UNPACED) for name in ("parent", "child"))
-    fetched = pipe(threads, lambda it: parent.serve(0, it), lambda it: (wire.expect(it, wire.Begin), child.receive(it)))
+    parent, child = (BlobFile(BLOB, tmp_path / name, UNPACED) for name in ("parent", "child"))
+    fetched = pipe(threads, lambda it: parent.serve(0, it), lambda it: (bulk.expect(it, bulk.Begin), child.receive(it)))
     return parent, child, fetched
 
 

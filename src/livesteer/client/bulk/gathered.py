@@ -11,18 +11,17 @@ import msgspec
 import numpy as np
 import psutil
 
-from livesteer.bulk import wire
-from livesteer.bulk.transfer import Chunk
+from livesteer.client.bulk.transfer import Chunk
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import grid_of
 from livesteer.model.spec import ObjectSpec
-from livesteer.wire import api
+from livesteer.wire import api, bulk
 
 FORMAT = 1
 _GEOMETRY = ("name", "kind", "domain", "cells", "levels", "ratio", "nested")
 
 
-def describe(manifest: wire.Manifest) -> dict[str, Any]:
+def describe(manifest: bulk.Manifest) -> dict[str, Any]:
     """All that is needed to make sense of the arrays, as JSON."""
     spec, mark = manifest.spec, manifest.mark
     facts = {
@@ -86,13 +85,13 @@ class Gathered:
 
     def to_vtkhdf(self, path: str | os.PathLike[str]) -> None:
         """Save as an AMR data set that ParaView opens."""
-        from livesteer.bulk.export import write_vtkhdf
+        from livesteer.client.bulk.export import write_vtkhdf
 
         write_vtkhdf(self, path)
 
     def to_yt(self, length_unit: str = "m") -> Any:
         """A yt data set, with the field as ("stream", name)."""
-        from livesteer.bulk.export import load_in_yt
+        from livesteer.client.bulk.export import load_in_yt
 
         return load_in_yt(self, length_unit)
 
@@ -100,9 +99,9 @@ class Gathered:
 class Sink:
     """Puts chunks in their places, whatever their order and thread."""
 
-    def __init__(self, manifest: wire.Manifest) -> None:
+    def __init__(self, manifest: bulk.Manifest) -> None:
         self.manifest = manifest
-        self.table = np.empty(manifest.items, wire.table_dtype(manifest.spec))
+        self.table = np.empty(manifest.items, bulk.table_dtype(manifest.spec))
 
     def place(self, start: int, shape: tuple[int, ...]) -> np.ndarray:
         """Where the calling thread should receive its next chunk's values."""
@@ -116,7 +115,7 @@ class Sink:
 
 
 class MemorySink(Sink):
-    def __init__(self, manifest: wire.Manifest) -> None:
+    def __init__(self, manifest: bulk.Manifest) -> None:
         if manifest.nbytes > (free := psutil.virtual_memory().available) * 0.8:
             raise BadRequest(
                 f"the gather takes {manifest.nbytes / 1e9:.1f} GB, and this machine has {free / 1e9:.1f} GB free; "

@@ -1,5 +1,8 @@
 """What bulk connections say. Each carries one request, and then its answers with their raw bytes.
 
+Bulk data is what is too large for a message: gathers out of the simulation, and large arrays into it. It has sockets
+and threads of its own, so no query or command ever queues behind it.
+
 Read:    Ready from the gateway; then for each chunk Head, its table, its values, and Done.
          If the values were lent, Done waits for the reader's RECEIPT, and so for the last read of the rank's buffer.
 Upload:  Ready, the bytes, Done.
@@ -94,7 +97,7 @@ class Opening(Struct, frozen=True):
     request: Pin | Keep | Read | Ping | Upload | Fetch
 
 
-class Lot(Struct, frozen=True, array_like=True):
+class Portion(Struct, frozen=True, array_like=True):
     """One node's share of a gather. Items are patches or points."""
 
     node: str
@@ -113,7 +116,7 @@ class Manifest(Message, frozen=True):
     spec: ObjectSpec
     field: str
     region: Any
-    lots: list[Lot]
+    portions: list[Portion]
     missing: list[api.Gap]
     shared: bool  # agents take CPU from the ranks, so each gives only a trickle
 
@@ -123,11 +126,11 @@ class Manifest(Message, frozen=True):
 
     @property
     def items(self) -> int:
-        return sum(lot.items for lot in self.lots)
+        return sum(portion.items for portion in self.portions)
 
     @property
     def cells(self) -> int:
-        return sum(lot.cells for lot in self.lots)
+        return sum(portion.cells for portion in self.portions)
 
     @property
     def nbytes(self) -> int:
@@ -136,14 +139,14 @@ class Manifest(Message, frozen=True):
     @property
     def shape(self) -> tuple[int, ...]:
         """Of all the values together: a stack if the items are alike, and otherwise their cells end to end."""
-        shapes = {lot.shape for lot in self.lots}
+        shapes = {portion.shape for portion in self.portions}
         shape = shapes.pop() if len(shapes) == 1 else None
         return (self.cells,) if shape is None else (self.items, *shape)
 
 
 class Head(Message, frozen=True):
     number: int
-    item: int  # the first, counted within the lot
+    item: int  # the first, counted within the portion
     cell: int
     shape: tuple[int, ...]
     lent: bool = False

@@ -19,11 +19,11 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.bulk import wire
-from livesteer.bulk.gathered import FORMAT, Gathered, Sink, check_free, describe
-from livesteer.bulk.transfer import Chunk
+from livesteer.client.bulk.gathered import FORMAT, Gathered, Sink, check_free, describe
+from livesteer.client.bulk.transfer import Chunk
 from livesteer.log.disk import sync_folder as sync  # it syncs a file too
 from livesteer.model.errors import BadRequest, UsageError
+from livesteer.wire import bulk
 
 FILE_BYTES = 16 << 20
 ATTRIBUTE = "livesteer"
@@ -73,7 +73,7 @@ def _open_group(path: Path) -> Any:
 
 
 class ZarrSink(Sink):
-    def __init__(self, manifest: wire.Manifest, path: Path, overwrite: bool) -> None:
+    def __init__(self, manifest: bulk.Manifest, path: Path, overwrite: bool) -> None:
         if manifest.nbytes > (free := shutil.disk_usage(path.parent).free):
             raise BadRequest(f"the gather takes {manifest.nbytes / 1e9:.1f} GB, and {free / 1e9:.1f} GB are free there")
         super().__init__(manifest)
@@ -97,7 +97,7 @@ class ZarrSink(Sink):
         self.write(chunk.start_cell, chunk.value)
 
     def write(self, start: int, cells: np.ndarray) -> None:
-        data, at = wire.raw(cells), start * self._itemsize
+        data, at = bulk.raw(cells), start * self._itemsize
         while data:
             number, offset = divmod(at, self._file_bytes)
             fd = os.open(self._file(number), os.O_WRONLY | os.O_CREAT, 0o666)

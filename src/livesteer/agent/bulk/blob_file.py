@@ -16,17 +16,17 @@ from pathlib import Path
 import google_crc32c
 import numpy as np
 
-from livesteer.bulk import blobs, wire
-from livesteer.bulk.pacing import Pacer
+from livesteer.agent.bulk.pacing import Pacer
 from livesteer.model.entries import Blob
 from livesteer.model.errors import Unavailable
+from livesteer.wire import blobs, bulk
 
 _BLOCK_BYTES = 256 << 10  # stays in a core's cache from the socket to the file
 _SENT_PER_SLICE = 4  # slices' worth of bytes that can be passed on in the time that it takes to receive one
 _DAWDLE_S = 1.0
 
 
-class Parcel:
+class BlobFile:
     """One thread calls `receive`, and any number `serve`. `_grown` guards the file and the count of its bytes."""
 
     def __init__(self, blob: Blob, folder: Path, pacer: Pacer) -> None:
@@ -55,7 +55,7 @@ class Parcel:
                 self._wait()
                 room = self._pacer.slice_bytes
             part = block[: self.size - self.have]
-            wire.receive_into(stream, part.data)
+            bulk.receive_into(stream, part.data)
             crc = google_crc32c.extend(self._crc, part)
             with self._grown:
                 if os.pwrite(self._open(), part.data, self.have) != len(part):
@@ -72,7 +72,7 @@ class Parcel:
                 raise Unavailable("this node has not got the array")
             fd, number = os.dup(self._fd), self._files
         with open(fd, "rb", buffering=0) as file:
-            wire.send(stream, wire.Begin())
+            bulk.send(stream, bulk.Begin())
             while True:
                 with self._grown:
                     while self._is_current(number) and self.have <= offset and not self.whole:
@@ -83,7 +83,7 @@ class Parcel:
                         break
                 self._wait()
                 offset += stream.sendfile(file, offset, count)
-        wire.send(stream, wire.Checked(self._crc))
+        bulk.send(stream, bulk.Checked(self._crc))
 
     def drop(self) -> None:
         """Ranks and other nodes that are reading a whole one have it open, and can finish."""
@@ -113,7 +113,7 @@ class Parcel:
         return self._fd
 
     def _finish(self, stream: socket.socket) -> None:
-        checked = wire.expect(stream, wire.Checked)
+        checked = bulk.expect(stream, bulk.Checked)
         with self._grown:
             self._open()
             if checked.crc != self._crc:

@@ -6,33 +6,32 @@ from typing import Any, ClassVar
 
 from msgspec import Struct
 
-from livesteer.bulk import wire
 from livesteer.model.errors import BadRequest
 from livesteer.model.params import check
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan, View
 from livesteer.views.common import FIELD, REGION, plan_region
-from livesteer.wire import tree
+from livesteer.wire import bulk, tree
 
-PIN, KEEP = "livesteer.bulk.offers:Pin", "livesteer.bulk.offers:Keep"
+PIN, KEEP = "livesteer.views.gather:PinView", "livesteer.views.gather:KeepView"
 LATE_STEPS = 2  # for which the budget may keep a renewal waiting
 _PIN_S = 1e-3
 
 
 class Offer(Struct, frozen=True, array_like=True):
-    """A node's answer: its lot, or else the steps at which it has the field pinned already, or neither yet."""
+    """A node's answer: its portion, or else the steps at which it has the field pinned already, or neither yet."""
 
-    lot: wire.Lot | None
+    portion: bulk.Portion | None
     pinned: list[tree.Mark] = []
     lacking_bytes: int = 0  # of the buffers that its ranks will use in place of pinned ones
 
 
-class Keep(View):
+class KeepView(View):
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
         return [offer for partial in partials for offer in partial]
 
 
-class Pin(Keep):
+class PinView(KeepView):
     params: ClassVar = {"field": FIELD, "region": REGION}
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:

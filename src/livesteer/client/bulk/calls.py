@@ -9,36 +9,42 @@ import weakref
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer.bulk import blobs, wire
-from livesteer.bulk.feed import Feed, in_thread
-from livesteer.bulk.gathered import Gathered, MemorySink, check_free
-from livesteer.bulk.remote import Remote
-from livesteer.bulk.throttle import STREAMS_MAX, Throttle
-from livesteer.bulk.transfer import Chunk, Transfer, incomplete, lease_s, release
-from livesteer.client.session import seconds
+from livesteer.client import arguments
+from livesteer.client.bulk.chunk_queue import ChunkQueue, in_thread
+from livesteer.client.bulk.gathered import Gathered, MemorySink, check_free
+from livesteer.client.bulk.remote import Remote
+from livesteer.client.bulk.throttle import STREAMS_MAX, Throttle
+from livesteer.client.bulk.transfer import Chunk, Transfer, incomplete, lease_s, release
+from livesteer.client.session import Session, seconds
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Unavailable
-
-if TYPE_CHECKING:
-    from livesteer.client.aio import Object
+from livesteer.wire import blobs, bulk
 
 Progress = bool | Callable[[int, int], None] | None
 VTKHDF_SUFFIXES = (".vtkhdf", ".hdf")
 
 
+class Target(NamedTuple):
+    """The object to gather from, and its client's default timeout."""
+
+    session: Session
+    name: str
+    timeout_s: float
+
+
 async def gather(
-    obj: Object, field: str, *, out: str | os.PathLike[str] | None = None, overwrite: bool = False, **options: Any
+    target: Target, field: str, *, out: str | os.PathLike[str] | None = None, overwrite: bool = False, **options: Any
 ) -> Gathered:
     """Into memory, a Zarr store, or a VTKHDF file if `out` ends in .vtkhdf. The options are those of `stream`."""
-    order, path = _Order(obj, field, **options), None if out is None else Path(out).expanduser()
+    order, path = _Gather(target, field, **options), None if out is None else Path(out).expanduser()
     if path is None:
         return await order.start(partial(_collect, order, MemorySink))
-    from livesteer.bulk.export import write_vtkhdf
-    from livesteer.bulk.zarr_store import ZarrSink, check_target
+    from livesteer.client.bulk.export import write_vtkhdf
+    from livesteer.client.bulk.zarr_store import ZarrSink, check_target
 
     if order.allow_partial:
         raise BadRequest("a file never holds part of a gather; leave out allow_partial, or out")
@@ -54,27 +60,27 @@ async def gather(
     return gathered
 
 
-def stream(obj: Object, field: str, **options: Any) -> Stream:
-    return Stream(_Order(obj, field, **options))
+def stream(target: Target, field: str, **options: Any) -> Stream:
+    return Stream(_Gather(target, field, **options))
 
 
-async def upload(obj: Object, param: str, array: np.ndarray, timeout_s: float) -> Blob:
+async def upload(session: Session, param: str, array: np.ndarray, timeout_s: float) -> Blob:
     blobs.check_size(param, array.nbytes)
     if array.dtype.kind not in "biuf" or array.dtype.itemsize > 8:
         raise BadRequest(f"{param} must be an array of numbers of up to 64 bits, not {array.dtype}")
-    remote = _remote(obj)
+    remote = _remote(session)
     try:
         return await in_thread(partial(remote.upload, param, array, timeout_s))
     finally:
         remote.given_up.set()
 
 
-class _Order:
+class _Gather:
     """One gather, from its pin to its end."""
 
     def __init__(
         self,
-        obj: Object,
+        target: Target,
         field: str,
         *,
         region: Any = None,
@@ -82,19 +88,20 @@ class _Order:
         allow_partial: bool = False,
         progress: Progress = None,
         streams: int | None = None,
-        chunk_bytes: int = wire.CHUNK_BYTES,
+        chunk_bytes: int = bulk.CHUNK_BYTES,
     ) -> None:
-        obj.session.check_open()
+        session = target.session
+        session.check_open()
         if not isinstance(field, str) or not isinstance(chunk_bytes, int):
             raise BadRequest("field must be a name, and chunk_bytes a whole number")
         if streams is not None and not (isinstance(streams, int) and 1 <= streams <= STREAMS_MAX):
             raise BadRequest(f"streams must be a whole number from 1 to {STREAMS_MAX}, not {streams!r}")
         self.allow_partial = allow_partial
         self.transfer: Transfer | None = None
-        self._session, self._remote, self._progress, self._streams = obj.session, _remote(obj), progress, streams
-        self._timeout_s = timeout_s = seconds(timeout, obj.run.timeout)
+        self._session, self._remote, self._progress, self._streams = session, _remote(session), progress, streams
+        self._timeout_s = timeout_s = seconds(timeout, target.timeout_s)
         self._request = partial(
-            wire.Pin, obj.spec.name, field, region, lease_s=lease_s(timeout_s), chunk_bytes=chunk_bytes
+            bulk.Pin, target.name, field, arguments.region(region), lease_s=lease_s(timeout_s), chunk_bytes=chunk_bytes
         )
 
     async def start(self, work: Callable[[], Any]) -> Any:
@@ -136,7 +143,7 @@ class _Order:
             transfer.run(deliver, tick)
 
 
-def _collect(order: _Order, make_sink: Callable[[wire.Manifest], Any]) -> Gathered:
+def _collect(order: _Gather, make_sink: Callable[[bulk.Manifest], Any]) -> Gathered:
     transfer = order.pin()
     try:
         sink = make_sink(transfer.manifest)
@@ -155,9 +162,9 @@ class Stream:
     `step`, `nbytes` and `missing` are known once the first chunk has been asked for.
     """
 
-    def __init__(self, order: _Order) -> None:
+    def __init__(self, order: _Gather) -> None:
         self._order = order
-        self._feed = Feed(order.pin, order.run, order.stop)
+        self._queue = ChunkQueue(order.pin, order.run, order.stop)
         weakref.finalize(self, order.stop)  # so that `break` lets the step go
 
     @property
@@ -181,21 +188,21 @@ class Stream:
         return self
 
     async def __anext__(self) -> Chunk:
-        return await anext(self._feed)
+        return await anext(self._queue)
 
     async def aclose(self) -> None:
-        await self._feed.aclose()
+        await self._queue.aclose()
 
 
-def _remote(obj: Object) -> Remote:
+def _remote(session: Session) -> Remote:
     """The gateway that takes this client's commands comes first, since it has to vouch for their arrays."""
-    gateways = obj.session.gateways
+    gateways = session.gateways
     peers = sorted(gateways.peers, key=lambda peer: peer.link is None or peer.link is not gateways.link)
-    return Remote([peer.place for peer in peers], obj.session.token)
+    return Remote([peer.place for peer in peers], session.token)
 
 
 @contextlib.contextmanager
-def _progress_bar(progress: Progress, manifest: wire.Manifest) -> Iterator[Callable[[int, int], None]]:
+def _progress_bar(progress: Progress, manifest: bulk.Manifest) -> Iterator[Callable[[int, int], None]]:
     """By default there is a bar on a terminal."""
     if callable(progress):
         yield progress

@@ -10,13 +10,13 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any
 
-from livesteer.bulk.transfer import Chunk, Transfer
+from livesteer.client.bulk.transfer import Chunk, Transfer
 
 _AHEAD_CHUNKS = 4
 _POLL_S = 0.1
 
 
-class Feed:
+class ChunkQueue:
     """Nothing happens until the first chunk is asked for. `begin` and `run` then block in a thread."""
 
     def __init__(
@@ -31,7 +31,7 @@ class Feed:
         self._arrived = asyncio.Event()
         self._ended: asyncio.Future[None] | None = None
 
-    def __aiter__(self) -> Feed:
+    def __aiter__(self) -> ChunkQueue:
         return self
 
     async def __anext__(self) -> Chunk:

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.bulk.gathered import Gathered, check_free
+from livesteer.client.bulk.gathered import Gathered, check_free
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.grid import grid_of
 

@@ -8,21 +8,22 @@ import logging
 import os
 import socket
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from concurrent import futures
 from typing import Any, cast
 
-from livesteer.bulk import wire
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
-from livesteer.wire import api, codec, link
+from livesteer.wire import api, bulk, codec, link
 
 OPENING_S = 10.0
+_BEAT_S = 0.5
 _NICENESS = 10  # not the least priority, at which a busy machine would starve a thread that holds the GIL
 logger = logging.getLogger(__name__)
 
 Work = Callable[[socket.socket], None]  # blocks; a SteeringError that it raises is sent as a Failure
 
 
-class Crew:
+class StreamThreads:
     """A bounded number of threads, each with one connection."""
 
     def __init__(self, threads_max: int) -> None:
@@ -39,8 +40,8 @@ class Crew:
             done = transport.close
         else:
             done = None
-        stream.settimeout(wire.IDLE_S)
-        wire.unpace(stream)
+        stream.settimeout(bulk.IDLE_S)
+        bulk.unpace(stream)
         self.streams.add(stream)
         threading.Thread(target=self._serve, args=(stream, work, done), name="bulk", daemon=True).start()
         return stream
@@ -49,16 +50,33 @@ class Crew:
         if len(self.streams) >= self._threads_max:
             raise Overloaded(f"{self._threads_max} bulk transfers are already under way here", 0.5)
 
+    def answer(self, stream: socket.socket, work: Coroutine[Any, Any, Any], only_for_caller: bool = False) -> None:
+        """From a thread: do `work` on the loop, and send its result or Done.
+
+        Ready goes at once and then twice a second, so that the caller can tell slow work from a frozen process.
+        """
+        result = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            bulk.send(stream, bulk.Ready())
+            while not futures.wait([result], _BEAT_S).done:
+                bulk.send(stream, bulk.Ready())
+        except OSError:
+            if only_for_caller:
+                result.cancel()
+            raise
+        if not result.cancelled():
+            bulk.send(stream, result.result() or bulk.Done())
+
     def close(self) -> None:
         for stream in self.streams:
-            wire.interrupt(stream)
+            bulk.interrupt(stream)
 
     def _serve(self, stream: socket.socket, work: Work, done: Callable[[], None] | None) -> None:
         try:
             try:
                 work(stream)
             except SteeringError as error:
-                wire.send(stream, api.Failure.of(0, error))
+                bulk.send(stream, api.Failure.of(0, error))
         except OSError as error:
             logger.debug("a bulk connection ended: %r", error)
         except Exception:
@@ -74,22 +92,24 @@ class Crew:
             done()
 
 
-def give_way() -> None:
+def lower_priority() -> None:
     """Let the event loop have the core before this thread. On Linux, niceness belongs to a thread."""
     os.nice(_NICENESS)
 
 
-def dismiss(transport: asyncio.Transport, answer: wire.Message | SteeringError) -> None:
+def answer_and_close(transport: asyncio.Transport, answer: bulk.Message | SteeringError) -> None:
     """An answer that needs no thread."""
     transport.write(link.frame(api.Failure.of(0, answer) if isinstance(answer, SteeringError) else answer))
     transport.close()
 
 
-class Caller(asyncio.Protocol):
+class OpeningReader(asyncio.Protocol):
     """Reads an Opening. `admit` checks its key on the loop, and says what to do in a thread, or answers."""
 
-    def __init__(self, crew: Crew, admit: Callable[[asyncio.Transport, wire.Opening], Work | wire.Message]) -> None:
-        self._crew, self._admit = crew, admit
+    def __init__(
+        self, threads: StreamThreads, admit: Callable[[asyncio.Transport, bulk.Opening], Work | bulk.Message]
+    ) -> None:
+        self._threads, self._admit = threads, admit
         self._first: bytearray | None = bytearray()
         self._stream: socket.socket | None = None
         self._plain: asyncio.Transport | None = None  # under TLS, the loop's end of a pair that leads to the thread
@@ -101,7 +121,7 @@ class Caller(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._timer.cancel()
         if self._stream:
-            wire.interrupt(self._stream)
+            bulk.interrupt(self._stream)
         if self._plain:
             self._plain.abort()
 
@@ -113,16 +133,16 @@ class Caller(asyncio.Protocol):
         if len(first) < 8:
             return
         size = link.LENGTH.unpack_from(first, 4)[0]
-        if first[:4] != wire.MAGIC or size > wire.REQUEST_BYTES_MAX:
+        if first[:4] != bulk.MAGIC or size > bulk.REQUEST_BYTES_MAX:
             return self._transport.abort()
         if len(first) >= 8 + size:
             self._first = None
             try:
                 self._open(bytes(first[8 : 8 + size]))
             except SteeringError as error:
-                dismiss(self._transport, error)
+                answer_and_close(self._transport, error)
             except OSError as error:
-                dismiss(self._transport, Unavailable(f"the connection could not be served: {error}"))
+                answer_and_close(self._transport, Unavailable(f"the connection could not be served: {error}"))
 
     def pause_writing(self) -> None:
         if self._plain and not self._plain.is_closing():
@@ -134,20 +154,20 @@ class Caller(asyncio.Protocol):
 
     def _open(self, data: bytes) -> None:
         try:
-            opening = wire.decode_opening(data)
+            opening = bulk.decode_opening(data)
         except codec.DECODE_ERRORS as error:
             raise BadRequest(f"the request is malformed: {error}") from None
         work = self._admit(self._transport, opening)
-        if isinstance(work, wire.Message):
-            return dismiss(self._transport, work)
+        if isinstance(work, bulk.Message):
+            return answer_and_close(self._transport, work)
         self._timer.cancel()
         if self._transport.get_extra_info("sslcontext") is None:
-            self._stream = self._crew.take(self._transport, work)
+            self._stream = self._threads.take(self._transport, work)
             return
-        self._crew.check_room()
+        self._threads.check_room()
         ours, theirs = socket.socketpair()
         self._transport.pause_reading()
-        self._stream = self._crew.take(self._transport, work, theirs)
+        self._stream = self._threads.take(self._transport, work, theirs)
         self._joining = asyncio.ensure_future(self._join(ours))
 
     async def _join(self, ours: socket.socket) -> None:

@@ -13,11 +13,10 @@ from pathlib import Path
 
 import numpy as np
 
-from livesteer.bulk import wire
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob, Command, Entry
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable, UsageError
-from livesteer.wire import codec
+from livesteer.wire import bulk, codec
 
 BLOB_BYTES_MAX = 512 << 20
 FOLDER = "blobs"
@@ -74,7 +73,7 @@ def copy(stream: socket.socket, blob: Blob, write: Callable[[memoryview], object
     left, digest, buffer = size_of(blob), hashlib.sha256(), memoryview(bytearray(BLOCK_BYTES))
     while left:
         part = buffer[:left]
-        wire.receive_into(stream, part)
+        bulk.receive_into(stream, part)
         digest.update(part)
         write(part)
         left -= len(part)
@@ -88,9 +87,9 @@ def download_blob(cluster: Cluster, blob: Blob) -> bytes:
     for gateway, patience_s in itertools.takewhile(lambda _: time.monotonic() < deadline, turns(cluster)):
         data = bytearray()
         try:
-            with wire.dial(gateway, patience_s) as stream:
-                wire.greet_inside(stream, cluster.secret, wire.Fetch(blob))
-                wire.expect(stream, wire.Begin)
+            with bulk.dial(gateway, patience_s) as stream:
+                bulk.greet_inside(stream, cluster.secret, bulk.Fetch(blob))
+                bulk.expect(stream, bulk.Begin)
                 copy(stream, blob, data.extend)
             return bytes(data)
         except (OSError, SteeringError) as error:

@@ -1,4 +1,4 @@
-"""A lean gather between real processes. Its thresholds are lowered, so that a small, quick run has one."""
+"""A gather for which real ranks keep a single frame. The thresholds are lowered, so that a small run has one."""
 
 import os
 import time
@@ -12,7 +12,7 @@ from tests.bulk.helpers import TIMEOUT_S, assert_whole, pinned, readers
 from tests.support import wait_until
 
 SOLVER = ["--patches", "1300", "--patch-size", "64", "--one-field", "--witness", "--regrid-every", "1000000"]
-LOWERED = "from livesteer.bulk import lean; lean._STEP_S_MIN, lean._LACKING_BYTES_MIN = 0.0, 1"
+LOWERED = "from livesteer.agent.bulk import single_frame as it; it._STEP_S_MIN, it._LACKING_BYTES_MIN = 0.0, 1"
 
 
 @pytest.fixture
@@ -22,10 +22,10 @@ def cluster(start_cluster, tmp_path, monkeypatch):
     return start_cluster(nodes=2, ranks=2, saltmarsh=SOLVER, keep_checkpoints=False, settings={"shared_cores": False})
 
 
-def test_a_lean_gather_keeps_its_step_with_no_more_memory(cluster):
+def test_a_large_gather_keeps_its_step_with_no_more_memory(cluster):
     ranks = readers(cluster)
 
-    def lean():
+    def single():
         return [rank.floats[LEAN_UNTIL] > time.monotonic() for rank in ranks]
 
     def buffers():
@@ -42,7 +42,7 @@ def test_a_lean_gather_keeps_its_step_with_no_more_memory(cluster):
         stream = water.stream("age", streams=2, chunk_bytes=1 << 16)
         chunks = list(islice(stream, 5))
         let_frames_pass(6)
-        assert lean() == [True, True] and buffers() == before
+        assert single() == [True, True] and buffers() == before
         meanwhile = water.max("age")
         assert meanwhile.value == meanwhile.step > assert_whole(water.spec, [*chunks, *stream])
-    wait_until(lambda: not any(lean()) and not pinned(cluster))
+    wait_until(lambda: not any(single()) and not pinned(cluster))

@@ -1,0 +1,104 @@
+"""Brings large arrays to a node, where its ranks map them.
+
+A gateway sends the first few nodes the bytes, and each later one to a node that asked before it. Nodes pass bytes on
+as they arrive, so a thousand copies take little longer than a few. Every node checks the bytes for itself.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import threading
+import time
+from functools import partial
+from pathlib import Path
+
+from livesteer.agent.bulk.blob_file import BlobFile
+from livesteer.agent.bulk.pacing import Pacer
+from livesteer.agent.frames import NodeFrames
+from livesteer.frames import control
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Blob, Entry
+from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.wire import blobs, bulk
+from livesteer.wire.bulk_port import Work
+
+_TICK_S = 0.1
+_LINGER_S = 2.0  # after its ranks hold a blob, a node still serves it to those who come late
+logger = logging.getLogger(__name__)
+
+
+class BlobFetcher:
+    """Fetches one blob at a time, in log order, and the next only once the ranks have applied the one before."""
+
+    def __init__(self, cluster: Cluster, node: str, folder: Path, frames: NodeFrames, pacer: Pacer) -> None:
+        self._cluster, self._node, self._folder, self._frames, self._pacer = cluster, node, folder, frames, pacer
+        self._wanted: dict[int, Blob] = {}  # by index, until applied
+        self._files: dict[str, BlobFile] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        for path in self._folder.glob("blob-*"):
+            path.unlink()
+
+    def staged(self, entries: list[Entry]) -> None:
+        if found := dict(blobs.blobs_in(entries)):
+            self._wanted |= found
+            self._tick()
+
+    def server(self, request: bulk.Fetch) -> Work:
+        if request.blob.digest not in self._files:
+            raise Unavailable("this node no longer has the array")
+        return partial(self._files[request.blob.digest].serve, request.offset)
+
+    def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        for blob_file in list(self._files.values()):
+            self._drop(blob_file)
+
+    def _tick(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        frames, now = self._frames, time.monotonic()
+        applied, have = frames.least(control.APPLIED), frames.least(control.HAVE)
+        ended = frames.least(control.ENDED)
+        self._wanted = {index: blob for index, blob in self._wanted.items() if index > applied and not ended}
+        if self._wanted and (first := min(self._wanted)) > have:
+            blob = self._wanted[first]
+            if blob.digest not in self._files:
+                for earlier in list(self._files.values())[:-1]:
+                    self._drop(earlier)
+                self._files[blob.digest] = blob_file = BlobFile(blob, self._folder, self._pacer)
+                threading.Thread(target=self._fetch, args=(blob_file,), name="bulk", daemon=True).start()
+            self._files[blob.digest].wanted_at = now
+        linger_s = _LINGER_S if len(self._cluster.nodes) > 2 else 0.0
+        for blob_file in list(self._files.values()):
+            if now - blob_file.wanted_at > (linger_s if blob_file.whole else 0.0):
+                self._drop(blob_file)
+        busy = self._wanted or self._files
+        self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick) if busy else None
+
+    def _drop(self, blob_file: BlobFile) -> None:
+        del self._files[blob_file.blob.digest]
+        blob_file.drop()
+
+    def _fetch(self, blob_file: BlobFile) -> None:
+        cluster, referred = self._cluster, False
+        for tries, (gateway, patience_s) in enumerate(blobs.turns(cluster)):
+            if blob_file.dropped:
+                return
+            # Once it has had a source, or a parent has failed it, a gateway has to serve it.
+            node = "" if referred or blob_file.begun else self._node
+            try:
+                with contextlib.ExitStack() as stack:
+                    stream = stack.enter_context(bulk.dial(gateway, patience_s))
+                    bulk.greet_inside(stream, cluster.secret, bulk.Fetch(blob_file.blob, node, offset=blob_file.have))
+                    if isinstance(answer := bulk.receive_final(stream), bulk.Elsewhere):
+                        referred = True
+                        stream = stack.enter_context(bulk.dial(answer.address, blobs.PATIENCE_S))
+                        bulk.greet(stream, cluster.secret, bulk.Fetch(blob_file.blob, offset=blob_file.have))
+                        bulk.expect(stream, bulk.Begin)
+                    return blob_file.receive(stream)
+            except (OSError, SteeringError) as error:
+                if tries >= len(cluster.gateways) and not blob_file.dropped:
+                    logger.warning("commands wait for a large array that could not be fetched yet: %s", error)

@@ -1,0 +1,133 @@
+"""The agent's bulk port, which serves gateways and other agents, and only with the run's secret."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import errno
+import hmac
+import ipaddress
+import logging
+import socket
+from functools import partial
+from pathlib import Path
+from typing import cast
+
+from msgspec.structs import replace
+
+from livesteer.agent.answers import Answerer
+from livesteer.agent.bulk.blob_fetcher import BlobFetcher
+from livesteer.agent.bulk.holds import Hold, Holds
+from livesteer.agent.bulk.pacing import Pacer
+from livesteer.agent.bulk.reserves import Reserves
+from livesteer.agent.bulk.single_frame import SingleFrame
+from livesteer.agent.frames import NodeFrames
+from livesteer.agent.meter import Meter
+from livesteer.model.cluster import Cluster, split_address
+from livesteer.model.entries import Entry
+from livesteer.model.errors import BadRequest, Unauthorized
+from livesteer.views.gather import KEEP, PIN
+from livesteer.wire import bulk, link
+from livesteer.wire.bulk_port import OpeningReader, StreamThreads, Work, lower_priority
+from livesteer.wire.splice import PageSender
+
+STREAMS_MAX = 64
+PORTS = range(8900, 9156)  # off loopback, a firewall needs to know them
+_LEND_BYTES_MIN = 512 << 10  # less is quicker to copy than to wait for
+_LOST = "it no longer keeps the step: the gather stalled, the agent restarted, or the ranks needed the memory"
+logger = logging.getLogger(__name__)
+
+
+class BulkPort:
+    def __init__(
+        self, cluster: Cluster, node: str, folder: Path, frames: NodeFrames, meter: Meter, answerer: Answerer
+    ) -> None:
+        self._cluster, self._node, self._secret = cluster, node, cluster.secret.encode()
+        self._pacer = pacer = Pacer(meter)
+        self.holds = Holds(node, frames, meter, Reserves(folder, frames, pacer), SingleFrame(frames, answerer))
+        self._fetcher = BlobFetcher(cluster, node, folder, frames, pacer)
+        self._threads = StreamThreads(STREAMS_MAX)
+        answerer.services.update({PIN: self.holds.pin, KEEP: self.holds.keep})
+
+    async def start(self, listen: str | None) -> str:
+        """Listen on the interface that leads to the gateways, and return the address."""
+        loop = asyncio.get_running_loop()
+        while not (host := _own_host(self._cluster, self._node, listen)):
+            logger.warning("waiting: there is no route to any gateway or to this node's station")
+            await asyncio.sleep(1.0)
+        for port in (*(() if ipaddress.ip_address(host).is_loopback else PORTS), 0):
+            try:
+                accept = partial(OpeningReader, self._threads, self._admit)
+                self._server = await loop.create_server(accept, listen or host, port, backlog=256)
+                break
+            except OSError as error:
+                if not port or error.errno != errno.EADDRINUSE:
+                    raise
+        port = self._server.sockets[0].getsockname()[1]
+        return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+    def staged(self, entries: list[Entry]) -> None:
+        self._fetcher.staged(entries)
+
+    def close(self) -> None:
+        self._server.close()
+        self._threads.close()
+        self.holds.close()
+        self._fetcher.close()
+
+    def _admit(self, transport: asyncio.Transport, opening: bulk.Opening) -> Work | bulk.Message:
+        if not hmac.compare_digest(opening.key.encode(), self._secret):
+            raise Unauthorized("that is not this run's secret")
+        request = opening.request
+        if isinstance(request, bulk.Ping):
+            return bulk.Ready()
+        if isinstance(request, bulk.Fetch):
+            return self._fetcher.server(request)
+        if not isinstance(request, bulk.Read):
+            raise BadRequest(f"an agent takes no {type(request).__name__}")
+        hold = self.holds.by_gather.get(request.gather)
+        if hold is None or hold.frame.mark.serial != request.serial:
+            raise BadRequest(_LOST)
+        if not 0 <= request.first <= request.end <= len(hold.chunks.shapes):
+            raise BadRequest(f"it has {len(hold.chunks.shapes)} chunks, not {request.first} to {request.end}")
+        return partial(self._read, hold, request)
+
+    def _read(self, hold: Hold, request: bulk.Read, stream: socket.socket) -> None:
+        if self._pacer.shared:  # the budget holds it back; what many such streams have in flight adds up
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._pacer.slice_bytes // 2)
+        else:
+            lower_priority()
+        with PageSender(stream, self._pacer.slice_bytes) if request.lend else contextlib.nullcontext() as pages:
+            for number in range(request.first, request.end):
+                self._send_chunk(hold, number, stream, pages)
+                if hold.ended or not hold.intact():
+                    raise BadRequest(_LOST)
+                bulk.send(stream, bulk.Done())
+                hold.renew()
+
+    def _send_chunk(self, hold: Hold, number: int, stream: socket.socket, pages: PageSender | None) -> None:
+        """Nothing reads the rank's buffer for this chunk once it has returned."""
+        try:
+            head, buffers = hold.chunks.read(number)
+        except Exception as error:  # a derived field's function is the simulation's own
+            raise BadRequest(f"reading the field raised {type(error).__name__}: {error}"[:500]) from error
+        lent = pages is not None and sum(len(it) for it in buffers if it.readonly) >= _LEND_BYTES_MIN
+        framed = memoryview(bytearray(link.frame(replace(head, lent=lent))))
+        self._pacer.send(cast(socket.socket, pages) if lent else stream, [framed, *buffers])
+        if lent:
+            bulk.receive_into(stream, memoryview(bytearray(len(bulk.RECEIPT))))
+
+
+def _own_host(cluster: Cluster, node: str, listen: str | None) -> str | None:
+    """Loopback only if every peer is there. Connecting a datagram socket sends nothing, and only chooses a route."""
+    with contextlib.suppress(ValueError):
+        if not ipaddress.ip_address(listen or "").is_unspecified:
+            return listen
+    hosts = []
+    for peer in (*(place.tree for place in cluster.gateways), cluster.stations[cluster.home_station(node)]):
+        with contextlib.suppress(OSError):
+            family, kind, _, _, address = socket.getaddrinfo(*split_address(peer), type=socket.SOCK_DGRAM)[0]
+            with socket.socket(family, kind) as probe:
+                probe.connect(address)
+                hosts.append(probe.getsockname()[0])
+    return min(hosts, key=lambda host: ipaddress.ip_address(host).is_loopback, default=None)

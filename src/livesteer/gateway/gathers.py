@@ -1,0 +1,135 @@
+"""A gateway's part in gathers: it pins a step on every node, and knows the way to each node's bulk port.
+
+The pin goes through the tree like any view, which proves that the nodes who answered hold all of the step. The client
+then reads numbered chunks from those nodes, many at once, through any gateways. These keep no state, so another can
+take over in the middle. A pin is a lease that the client renews while it makes progress.
+
+Nodes keep only a few steps for gathers. If one has no room for the newest, the gather joins a step that is already
+pinned, unless its client has seen a later one. Then it has to wait. It also waits, for as long as they make progress,
+while nodes allocate the buffers that their ranks will use in place of the pinned ones.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import secrets
+import socket
+from collections import Counter
+from time import monotonic
+from typing import Any
+
+import msgspec
+
+from livesteer.gateway.caller import Caller
+from livesteer.gateway.picture import Picture
+from livesteer.gateway.queries import Queries
+from livesteer.gateway.recorder import ask_nodes
+from livesteer.model.cluster import Cluster
+from livesteer.model.errors import BadRequest, Overloaded, Unavailable
+from livesteer.model.params import check
+from livesteer.tree.fanout import Fanout
+from livesteer.views.gather import KEEP, LATE_STEPS, PIN, Offer, PinView
+from livesteer.wire import api, bulk, tree
+
+_CHUNK_BYTES_MIN = 1 << 12
+_KEEP_S, _DIAL_S = 1.0, 2.0
+_AGAIN_S_MIN, _AGAIN_S_MAX, _AGAIN_SHARE = 0.01, 1.0, 0.2  # between asks; the last is of the wait so far
+_STUCK_S_MIN = 3.0  # an agent that is short of budget still allocates something every second
+
+
+class Gathers:
+    def __init__(
+        self, cluster: Cluster, picture: Picture, queries: Queries, fanout: Fanout, counters: Counter[str]
+    ) -> None:
+        self._cluster, self._picture, self._queries, self._fanout = cluster, picture, queries, fanout
+        self._counters = counters
+        self._members: object = None
+        self._addresses: dict[str, str] = {}
+
+    def address_of(self, node: str) -> str:
+        """A node's address outlasts its station, so that a gather does."""
+        members = self._picture.members
+        if members is not self._members:
+            self._members = members
+            self._addresses |= {member.node: member.bulk for member in members if member.bulk}
+        if node not in self._addresses:
+            raise Unavailable(f"this gateway has not heard from {node[:100]!r}")
+        return self._addresses[node]
+
+    def dial_node(self, address: str, request: bulk.Read | bulk.Ping) -> socket.socket:
+        """Blocks."""
+        with contextlib.ExitStack() as stack:
+            try:
+                stream = stack.enter_context(bulk.dial(address, _DIAL_S))
+                bulk.greet(stream, self._cluster.secret, request)
+            except OSError as error:
+                raise Unavailable(f"its agent can't be reached: {error}") from error
+            stack.pop_all()
+        return stream
+
+    async def pin(self, caller: Caller, request: bulk.Pin) -> bulk.Manifest:
+        if not 0 < request.timeout_s <= api.TIMEOUT_S_MAX:
+            raise BadRequest(f"the timeout must be above 0 and at most {api.TIMEOUT_S_MAX:g} seconds")
+        if not bulk.LEASE_S_MIN <= request.lease_s <= bulk.LEASE_S_MAX:
+            raise BadRequest(f"a lease lasts from {bulk.LEASE_S_MIN:g} to {bulk.LEASE_S_MAX:g} seconds")
+        if not _CHUNK_BYTES_MIN <= request.chunk_bytes <= bulk.CHUNK_BYTES:
+            raise BadRequest(f"chunk_bytes must be from {_CHUNK_BYTES_MIN} to {bulk.CHUNK_BYTES}")
+        gather, seen = secrets.token_hex(16), request.seen
+        reply, offers = await self._ask_until_ready(caller, request, gather)
+        mark = offers[0].pinned[0] if offers else tree.Mark(0, reply.step, reply.time, reply.index)
+        if full := [offer for offer in offers if offer.portion is None]:
+            step_min = seen.step if seen.attempt == reply.attempt else -1
+            usable = [mark for mark in full[0].pinned if mark.step >= step_min and mark.index >= seen.index]
+            if usable:
+                mark = max(usable, key=lambda mark: mark.serial)
+                reply, offers = await self._ask(caller, request, gather, mark.serial)
+            if not usable or not all(offer.portion for offer in offers):
+                await self.keep(bulk.Keep(gather, reply.attempt, 0, end=True))
+                raise Overloaded(
+                    "the nodes keep as many steps for other gathers as they can; one has to finish first", 0.5
+                )
+        spec = self._picture.spec(request.object)
+        region = check(spec, PinView.params, {"field": request.field, "region": request.region})["region"]
+        portions = sorted(
+            (offer.portion for offer in offers if offer.portion and offer.portion.items),
+            key=lambda portion: portion.node,
+        )
+        shared = self._picture.vitals.shared
+        self._counters["gathers_joined" if full else "gathers"] += 1
+        return bulk.Manifest(gather, reply.attempt, mark, spec, request.field, region, portions, reply.missing, shared)
+
+    async def keep(self, request: bulk.Keep) -> None:
+        if not self._picture.heard:
+            raise Unavailable("this gateway can reach none of the run's nodes")
+        timeout_s = _KEEP_S + LATE_STEPS * self._picture.vitals.step_s
+        await ask_nodes(self._fanout, request.attempt, KEEP, msgspec.structs.asdict(request), timeout_s)
+
+    async def _ask_until_ready(self, caller: Caller, request: bulk.Pin, gather: str) -> tuple[api.Reply, list[Offer]]:
+        began = moved_at = monotonic()
+        lacked = 0
+        while True:
+            reply, offers = await self._ask(caller, request, gather, 0)
+            if not (lacking := sum(offer.lacking_bytes for offer in offers)):
+                return reply, offers
+            if any(offer.portion for offer in offers):
+                await self.keep(bulk.Keep(gather, reply.attempt, 0, end=True))
+            if lacking != lacked:
+                lacked, moved_at = lacking, monotonic()
+            elif monotonic() > moved_at + max(request.timeout_s, _STUCK_S_MIN):
+                raise Unavailable("a node has stopped allocating the memory that the gather needs")
+            await asyncio.sleep(min(max(_AGAIN_SHARE * (monotonic() - began), _AGAIN_S_MIN), _AGAIN_S_MAX))
+
+    async def _ask(self, caller: Caller, request: bulk.Pin, gather: str, join: int) -> tuple[api.Reply, list[Offer]]:
+        args = {name: getattr(request, name) for name in ("field", "region", "lease_s", "chunk_bytes")}
+        query = api.Query(0, request.object, "gather", args | {"gather": gather, "join": join}, request.timeout_s)
+        query.seen = request.seen
+        answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+        self._queries.submit(caller, query, lambda it: None if answer.done() else answer.set_result(it), PIN)
+        try:
+            reply = await asyncio.wait_for(answer, request.timeout_s + 1)
+        except TimeoutError:
+            raise Unavailable(f"no step could be pinned in {request.timeout_s:g} s") from None
+        if isinstance(reply, api.Failure):
+            raise reply.error()
+        return reply, msgspec.convert(reply.result["value"] or [], list[Offer])
