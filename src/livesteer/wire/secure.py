@@ -1,0 +1,247 @@
+"""Opens connections on which both ends have proved who they are, before either has said anything.
+
+Between machines that is TLS 1.3. Within one machine it is a Unix socket, for which the kernel names the user at the
+other end. A listener offers both. The Unix socket is in the abstract namespace, under a name made from the keys and the
+advertised address, so a dialler tries it first, and uses TLS if nobody is there or it is another user's.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import errno
+import hmac
+import logging
+import os
+import resource
+import socket
+import ssl
+import struct
+import sys
+from collections import Counter
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from functools import cache, cached_property, partial
+from typing import Any, TypeVar
+
+from livesteer.model.cluster import Cluster, split_address
+
+BACKLOG = 2048
+OPENING_S, OPENING_MAX = 10.0, 1024  # for connections that have proved nothing yet; the oldest makes way
+_LOCAL_BUFFER_BYTES = 1 << 20  # so that a window is one write and one wake
+_CREDENTIALS = struct.Struct("3i")
+_MEMBER = "member.livesteer.invalid"
+
+Protocol = TypeVar("Protocol", bound=asyncio.BaseProtocol)
+logger = logging.getLogger(__name__)
+
+
+class Keys:
+    """How one end proves itself and checks the other. These prove nothing, and give plain TCP."""
+
+    local_key: bytes | None = None  # names the Unix socket, if there is one
+
+    def client_tls(self, host: str) -> tuple[ssl.SSLContext | None, str | None]:
+        """The context, and the name to ask for."""
+        return None, None
+
+    def check(self, tls: ssl.SSLSocket | ssl.SSLObject) -> None:
+        """Raises OSError if the server passed the context's checks, and is still not the one that was meant."""
+
+    async def server_tls(self, stream: socket.socket) -> ssl.SSLContext | None:
+        return None
+
+
+class RunKeys(Keys):
+    """For links inside the cluster. Get them from `run_keys`."""
+
+    def __init__(self, run_id: str, secret: str) -> None:
+        self._cluster = Cluster(run_id, secret, [], [], [])
+        self.local_key = f"{run_id} {secret}".encode()
+
+    def client_tls(self, host: str) -> tuple[ssl.SSLContext, str]:
+        return self._client, _MEMBER
+
+    async def server_tls(self, stream: socket.socket) -> ssl.SSLContext:
+        return self.server
+
+    @cached_property
+    def server(self) -> ssl.SSLContext:
+        context = self._context(server=True)
+        context.num_tickets = 0
+        return context
+
+    @cached_property
+    def _client(self) -> ssl.SSLContext:
+        return self._context(server=False)
+
+    def _context(self, server: bool) -> ssl.SSLContext:
+        from livesteer.wire.certificates import run_identity  # 30 ms, which a run on one machine never needs
+
+        context = run_identity(self._cluster, "link", [_MEMBER]).context(server)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        return context
+
+
+_run_keys = cache(RunKeys)
+
+
+def run_keys(cluster: Cluster) -> RunKeys:
+    return _run_keys(cluster.run_id, cluster.secret)
+
+
+async def connect(keys: Keys, address: str, factory: Callable[[], Protocol]) -> Protocol:
+    """Raises OSError, of which TLS's errors are a kind."""
+    loop = asyncio.get_running_loop()
+    if stream := _dial_local(keys, address):
+        return (await loop.create_unix_connection(factory, sock=stream))[1]
+    host, port = split_address(address)
+    context, name = keys.client_tls(host)
+    transport, protocol = await loop.create_connection(factory, host, port, ssl=context, server_hostname=name)
+    try:
+        if context:
+            keys.check(transport.get_extra_info("ssl_object"))
+    except OSError:
+        transport.abort()
+        raise
+    return protocol
+
+
+def connect_blocking(keys: Keys, address: str, timeout_s: float) -> socket.socket:
+    """A Unix socket, a TLS socket, or with no keys a plain one."""
+    if stream := _dial_local(keys, address):
+        stream.settimeout(timeout_s)
+        return stream
+    host, port = split_address(address)
+    context, name = keys.client_tls(host)
+    with ExitStack() as stack:
+        stream = stack.enter_context(socket.create_connection((host, port), timeout_s))
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if context:
+            stream = stack.enter_context(context.wrap_socket(stream, server_hostname=name))
+            keys.check(stream)
+        stack.pop_all()
+    return stream
+
+
+async def listen(keys: Keys, address: str, host: str | None, factory: Callable[[], asyncio.BaseProtocol]) -> Listener:
+    """Serve the advertised `address`, bound to `host` if that is given. Port 0 takes any that is free."""
+    advertised, port = split_address(address)
+    servers = _bind(host or advertised, port)
+    address = f"{address.rpartition(':')[0]}:{servers[0].getsockname()[1]}"
+    if keys.local_key:
+        try:
+            name = _local_name(keys.local_key, address)
+            servers.append(socket.create_server(name, family=socket.AF_UNIX, backlog=BACKLOG))
+        except OSError as error:
+            logger.warning("processes on this machine will use TLS to reach %s: %s", address, error)
+    return Listener(keys, address, servers, factory)
+
+
+class Listener:
+    """Gives `factory` only connections that have passed `keys`."""
+
+    def __init__(self, keys: Keys, address: str, servers: list[socket.socket], factory: Callable[[], Any]) -> None:
+        self.address, self._keys, self._servers, self._factory = address, keys, servers, factory
+        self.counters: Counter[str] = Counter()
+        descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._opening_max = min(OPENING_MAX, descriptors // 8) if descriptors > 0 else OPENING_MAX
+        self._loop = asyncio.get_running_loop()
+        self._opening: dict[asyncio.Task[None], None] = {}  # oldest first
+        for server in servers:
+            server.setblocking(False)
+            self._watch(server)
+
+    def close(self) -> None:
+        for server in self._servers:
+            self._loop.remove_reader(server.fileno())
+            server.close()
+        self._servers = []
+        for task in self._opening:
+            task.cancel()
+
+    def _watch(self, server: socket.socket) -> None:
+        if server in self._servers:
+            self._loop.add_reader(server.fileno(), self._accept, server)
+
+    def _accept(self, server: socket.socket) -> None:
+        try:
+            stream = server.accept()[0]
+        except (BlockingIOError, ConnectionError):
+            return
+        except OSError as error:
+            logger.warning("cannot accept connections at %s for now: %s", self.address, error)
+            self._loop.remove_reader(server.fileno())
+            self._loop.call_later(0.5, self._watch, server)
+            return
+        if len(self._opening) >= self._opening_max:
+            oldest = next(iter(self._opening))
+            del self._opening[oldest]
+            oldest.cancel()
+            self.counters["dropped_crowded_out"] += 1
+        task = self._loop.create_task(self._open(stream))
+        self._opening[task] = None
+        task.add_done_callback(partial(self._opened, stream))
+
+    async def _open(self, stream: socket.socket) -> None:
+        stream.setblocking(False)
+        async with asyncio.timeout(OPENING_S):
+            if stream.family == socket.AF_UNIX:
+                _check_local(stream)
+                context = None
+            else:
+                stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                context = await self._keys.server_tls(stream)
+            # The loop gets a socket of its own, so that it alone closes that one, however this ends.
+            await self._loop.connect_accepted_socket(self._factory, socket.socket(fileno=stream.detach()), ssl=context)
+
+    def _opened(self, stream: socket.socket, task: asyncio.Task[None]) -> None:
+        self._opening.pop(task, None)
+        stream.close()
+        if not task.cancelled() and (error := task.exception()):
+            self.counters["dropped_unproven"] += 1
+            level = logging.DEBUG if isinstance(error, OSError) else logging.ERROR
+            logger.log(level, "refused a connection at %s: %r", self.address, error)
+
+
+def _bind(host: str, port: int) -> list[socket.socket]:
+    """Every address of `host` that this machine has."""
+    found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+    servers: list[socket.socket] = []
+    failure = OSError(f"{host} has no address")
+    for family, address in dict.fromkeys((it[0], it[4]) for it in found):
+        try:
+            servers.append(socket.create_server((address[0], port, *address[2:]), family=family, backlog=BACKLOG))
+            port = servers[0].getsockname()[1]
+        except OSError as error:
+            failure = error
+            if error.errno not in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
+                for server in servers:
+                    server.close()
+                raise
+    if not servers:
+        raise failure
+    return servers
+
+
+def _local_name(key: bytes, address: str) -> str:
+    return "\0livesteer-" + hmac.digest(key, address.encode(), "sha256").hex()[:32]
+
+
+def _check_local(stream: socket.socket) -> None:
+    """This user's processes can read the run's folder anyway."""
+    _, user, _ = _CREDENTIALS.unpack(stream.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size))
+    if user != os.geteuid():
+        raise PermissionError(f"the other end belongs to user {user}")
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _LOCAL_BUFFER_BYTES)
+
+
+def _dial_local(keys: Keys, address: str) -> socket.socket | None:
+    if keys.local_key and sys.platform == "linux":
+        with suppress(OSError), ExitStack() as stack:
+            stream = stack.enter_context(socket.socket(socket.AF_UNIX))
+            stream.setblocking(False)
+            stream.connect(_local_name(keys.local_key, address))
+            _check_local(stream)
+            stack.pop_all()
+            return stream
+    return None
