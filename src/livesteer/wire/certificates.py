@@ -89,7 +89,9 @@ def _sign(purpose: str, key: Key, authority: Key, hosts: Iterable[str], valid: t
     )
     if names := [_host_name(host) for host in set(hosts)]:
         draft = draft.add_extension(x509.SubjectAlternativeName(names), critical=False)
-    return draft.sign(authority, None if isinstance(authority, Ed25519PrivateKey) else hashes.SHA256()).public_bytes(_PEM)
+    return draft.sign(authority, None if isinstance(authority, Ed25519PrivateKey) else hashes.SHA256()).public_bytes(
+        _PEM
+    )
 
 
 def _private(key: Key) -> bytes:
