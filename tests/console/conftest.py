@@ -6,7 +6,7 @@ import shutil
 from collections.abc import Iterator
 
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 PROGRAMS = ("chromium", "chromium-browser", "google-chrome")
 WAIT_MS = 60_000
@@ -14,19 +14,24 @@ WAIT_MS = 60_000
 expect.set_options(timeout=WAIT_MS)
 
 
-@pytest.fixture
-def page() -> Iterator[Page]:
-    """Fails the test if a script throws, or anything is asked of a host other than this one."""
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
     program = next(filter(None, map(shutil.which, PROGRAMS)), None)
     assert program, "Chromium is not on the PATH; `make tools` installs it"
-    faults: list[str] = []
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=program, args=["--disable-gpu", "--disable-quic"])
-        page = browser.new_page(viewport={"width": 1280, "height": 800})
+        yield browser
+        browser.close()
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """Fails the test if a script throws, or anything is asked of a host other than this one."""
+    faults: list[str] = []
+    with browser.new_page(viewport={"width": 1280, "height": 800}) as page:
         page.set_default_timeout(WAIT_MS)
         page.on("pageerror", lambda error: faults.append(error.stack or error.message))
         page.on("console", lambda line: faults.append(line.text) if "Content Security Policy" in line.text else None)
         page.on("request", lambda it: None if it.url.startswith("http://127.0.0.1:") else faults.append(it.url))
         yield page
-        browser.close()
     assert not faults

@@ -70,6 +70,12 @@ class Console:
             else:
                 control.fill(str(value))
 
+    def type(self, name: str, text: str) -> None:
+        """Key by key, since a browser may treat keys and pasted text differently."""
+        control = self.page.locator(f"#arguments [name={name}]")
+        control.clear()
+        control.press_sequentially(text)
+
     def press(self, button: str) -> None:
         self.page.get_by_role("button", name=button, exact=True).click()
 

@@ -45,7 +45,7 @@ def test_regions_drawn_on_the_map_are_steered_and_shown(start_cluster, page):
     expect(page.locator("[name=inflow]")).to_have_attribute("placeholder", "now 321")
     console.form("water", "refine", region="nowhere")
     console.send("one of sea, estuary")
-    console.form("water", "set", field="level", value=1e6)
+    console.form("water", "set", field="level", value=1e6, region="")
     console.send("at most 100 m")
     console.form("water", "volume", region="sea")
     console.send("Step")

@@ -1,4 +1,4 @@
-// The pointer and keys on the map: panning, zooming, clicking, and drawing a point, box or polygon.
+// The pointer and keys on the map: panning, zooming, clicking, and drawing a point, box, polygon or line.
 
 import { digitsFor } from "./format.js";
 
@@ -10,7 +10,9 @@ const HINTS = {
   point: "Click the point.",
   box: "Drag out the box.",
   polygon: "Click each corner, then the first one again or Enter.",
+  line: "Click each point of the line, then the last one again or Enter.",
 };
+const CORNERS_MIN = { polygon: 3, line: 2 };
 
 export const distance = (a, b) => Math.hypot(a[0] - b[0], a[1] - b[1]);
 export const corners = ([u0, v0, u1, v1]) => [
@@ -49,9 +51,10 @@ export class Gestures {
       on.moved();
     });
     canvas.addEventListener("keydown", (event) => this.#key(event));
+    addEventListener("keydown", (event) => event.key === "Escape" && this.#end({ escaped: true }));
   }
 
-  /** Resolves to the flat points that were drawn, or to null if the user gives up. */
+  /** Resolves to {points}, flat; to {escaped} if the user gives up; or to {} if something else ends the drawing. */
   draw(kind) {
     this.cancel();
     this.canvas.focus();
@@ -62,7 +65,11 @@ export class Gestures {
   }
 
   cancel() {
-    this.#finish(null);
+    this.#end({});
+  }
+
+  get drawing() {
+    return this.#sketch?.kind;
   }
 
   get hint() {
@@ -114,14 +121,14 @@ export class Gestures {
     if (!sketch) return this.on.clicked(this.pixel);
     if (sketch.kind === "point") return this.#finish([this.here]);
     const near = (point) => point && distance(this.camera.toScreen(point), this.pixel) < CLOSE_PIXELS;
-    if (!near(sketch.points[0]) && !near(sketch.points.at(-1))) sketch.points.push(this.here);
-    else if (sketch.points.length >= 3) this.#finish(sketch.points);
+    const closes = sketch.kind === "polygon" && near(sketch.points[0]);
+    if (!closes && !near(sketch.points.at(-1))) sketch.points.push(this.here);
+    else if (this.#canFinish) this.#finish(sketch.points);
   }
 
   #key(event) {
     if (event.ctrlKey || event.metaKey) return;
-    if (event.key === "Escape") this.cancel();
-    else if (event.key === "Enter" && this.#sketch?.points.length >= 3) this.#finish(this.#sketch.points);
+    if (event.key === "Enter" && this.#canFinish) this.#finish(this.#sketch.points);
     else if (ARROWS[event.key]) this.camera.pan(...ARROWS[event.key]);
     else if (ZOOMS[event.key]) this.camera.magnify(ZOOMS[event.key]);
     else return;
@@ -129,8 +136,16 @@ export class Gestures {
     this.on.moved();
   }
 
+  get #canFinish() {
+    return this.#sketch?.points.length >= CORNERS_MIN[this.#sketch?.kind];
+  }
+
   #finish(points) {
-    this.#sketch?.resolve(points);
+    this.#end({ points });
+  }
+
+  #end(result) {
+    this.#sketch?.resolve(result);
     this.#sketch = null;
     this.on.changed();
   }

@@ -1,17 +1,23 @@
-// One input for each type of declared parameter. `read()` gives its value in wire form, or undefined if it is blank.
+// One input for each type of declared parameter.
+//
+// An input is {control, read, shapes?, extras?}. `read()` gives its value in wire form, or undefined if it is blank,
+// and throws if it is unclear. All of an input's state is the `value` of its control.
 
 import { make } from "./dom.js";
 import { brief, number } from "./format.js";
 import { corners } from "./gestures.js";
 import { dimOf } from "./plane.js";
-import { encode, parse } from "./wire.js";
+import { readNumber, readStructure } from "./typed.js";
+import { encode } from "./wire.js";
 
-const ARRAY_HINTS = {
+const HINTS = {
   point: "x, y",
   array: "1, 2, 3 or [[1, 2], [3, 4]]",
   shape: "rows, columns",
   region: "whole domain",
 };
+const UNFINISHED = /^unfinished (point|box|polygon|line)$/;
+const BUTTONS = { point: "Pick", box: "Box", polygon: "Polygon", line: "Draw" };
 
 /** `context` is {spec, map, keeps, writes}. With `keeps`, a blank leaves a value as it is, so inputs start blank. */
 export function inputFor(name, param, context) {
@@ -20,74 +26,95 @@ export function inputFor(name, param, context) {
     const names = Object.keys(spec.fields).filter(
       (key) => !writes || (spec.fields[key].writable && !spec.fields[key].derive),
     );
-    return choice(param, names, keeps);
+    return choice(name, param, names, keeps);
   }
-  if (param.type === "bool") return choice(param, [false, true], keeps);
-  if (param.choices.length) return choice(param, param.choices, keeps);
-  const control = make("input", { required: param.required, autocomplete: "off", spellcheck: false });
-  if (param.default !== null && !keeps)
-    control.value = typeof param.default === "object" ? encode(param.default) : param.default;
+  if (param.type === "bool") return choice(name, param, [false, true], keeps);
+  if (param.choices.length) return choice(name, param, param.choices, keeps);
+  const control = make("input", { autocomplete: "off", spellcheck: false });
+  const preset = param.default !== null && !keeps;
+  if (preset) control.value = typeof param.default === "object" ? listed(param.default) : param.default;
   // Text that has been cleared is sent empty, since leaving it out would bring its default back.
   if (param.type === "str") return { control, read: () => control.value || (param.default && !keeps ? "" : undefined) };
-  if (param.type === "float" || param.type === "int") return numeric(control, param);
-  control.placeholder = param.type === "region" && param.nullable ? "" : ARRAY_HINTS[param.type];
-  if (param.type === "point" && dimOf(spec) === 3) control.placeholder += ", z";
-  const read = () => structured(name, control.value.trim(), param.type === "region" ? spec.regions : {});
+  control.placeholder = preset ? `default ${brief(param.default)}` : hint(param, spec);
+  const read = () => readText(name, param, control.value.trim(), spec);
   return param.type === "region" || param.type === "point"
-    ? drawable(control, read, param, context)
+    ? drawable(name, { control, read }, param, context)
     : { control, read };
 }
 
-function choice(param, values, keeps) {
+const listed = (value) => (Array.isArray(value) && !value.some(Array.isArray) ? value.join(", ") : encode(value));
+
+function hint({ type, low, high, required, nullable }, spec) {
+  if (type === "float" || type === "int")
+    return low !== null && high !== null ? `${number(low)} to ${number(high)}` : required ? "" : "optional";
+  if (type === "point" && dimOf(spec) === 3) return "x, y, z";
+  return type === "region" && nullable ? "anywhere" : HINTS[type];
+}
+
+function choice(name, param, values, keeps) {
   const offered = keeps || (!param.required && param.default === null) ? [undefined, ...values] : values;
   const control = make("select", {}, ...offered.map((value) => new Option(value ?? "", value ?? "")));
   control.selectedIndex = keeps ? 0 : Math.max(0, offered.indexOf(param.default));
-  return { control, read: () => offered[control.selectedIndex] };
+  const read = () => {
+    if (control.selectedIndex < 0) throw new Error(`Choose the ${name}`);
+    return offered[control.selectedIndex];
+  };
+  return { control, read };
 }
 
-function numeric(control, { type, low, high, required }) {
-  Object.assign(control, { type: "number", step: type === "int" ? 1 : "any", min: low ?? "", max: high ?? "" });
-  control.placeholder =
-    low !== null && high !== null ? `${number(low)} to ${number(high)}` : required ? "" : "optional";
-  const read = () => (type === "int" && /^-?\d+$/.test(control.value) ? BigInt(control.value) : control.valueAsNumber);
-  return { control, read: () => (control.value === "" ? undefined : read()) };
-}
-
-function structured(name, text, regions) {
+function readText(name, { type }, text, { regions }) {
   if (!text) return undefined;
-  if (Object.hasOwn(regions, text)) return text;
-  try {
-    return parse(/^[[{]/.test(text) ? text : `[${text}]`);
-  } catch {
-    const numbers = text.split(",").map((part) => Number(part.trim() || NaN)); // such as .5 and +3, which JSON lacks
-    if (numbers.every((each) => Math.abs(each) <= Number.MAX_SAFE_INTEGER)) return numbers;
+  if (type === "float" || type === "int") return readNumber(name, text);
+  if (type === "region" && Object.hasOwn(regions, text)) return text;
+  if (UNFINISHED.test(text)) throw new Error(`${name} is an ${text}: finish drawing it, or type another`);
+  if (type === "region" && !/^[[{]|,/.test(text)) {
     const names = Object.keys(regions).length ? `, or one of ${Object.keys(regions).join(", ")}` : "";
-    throw new Error(`${name} must be numbers with commas between, or JSON${names}; not ${brief(text)}`);
+    throw new Error(`${name} must be a box's numbers with commas between, or GeoJSON${names}; not ${brief(text)}`);
   }
+  return readStructure(name, text, type === "array");
 }
 
-/** A text input that buttons fill in from a drawing. What the text says is always what the map outlines. */
-function drawable(control, read, param, { spec, map }) {
+/**
+ * A button that fills in `controls` from a drawing; `toTexts` gives a text for each. Until the drawing is finished
+ * they say so, and can't be sent. Only Esc brings back what they held.
+ */
+export function drawButton(kind, controls, toTexts, { spec, map }) {
+  const onclick = async () => {
+    const [first] = controls;
+    const drawn = map.spec && (map.plane.axis === "z" || (kind !== "polygon" && dimOf(spec) === 3));
+    first.setCustomValidity(drawn ? "" : `To draw this ${kind}, show a map of x and y.`);
+    if (!drawn) return (first.reportValidity(), first.setCustomValidity(""));
+    for (const control of controls) if (!UNFINISHED.test(control.value)) control.dataset.before = control.value;
+    const drawing = map.gestures.draw(kind);
+    fill(controls.map(() => `unfinished ${kind}`));
+    button.ariaPressed = true;
+    const { points, escaped } = await drawing;
+    button.ariaPressed = map.gestures.drawing === kind && !points && !escaped;
+    if (points) fill(toTexts(points));
+    else if (escaped) fill(controls.map(({ dataset }) => dataset.before ?? ""));
+  };
+  const fill = (texts) => {
+    controls.forEach((control, i) => (control.value = texts[i]));
+    for (const control of controls) control.dispatchEvent(new Event("input", { bubbles: true }));
+  };
+  const button = make("button", { type: "button", title: `Draw a ${kind} on the map`, onclick }, BUTTONS[kind]);
+  for (const control of controls)
+    control.addEventListener(
+      "input",
+      (event) => event.isTrusted && button.ariaPressed === "true" && map.gestures.cancel(),
+    );
+  return button;
+}
+
+/** What the text says is always what the map outlines. */
+function drawable(name, { control, read }, param, context) {
+  const { spec, map } = context;
   const toText = {
     point: ([point]) => map.plane.point(spec, point).join(", "),
     box: (points) => map.plane.box(spec, points.flat()).join(", "),
     polygon: (points) => encode({ type: "Polygon", coordinates: [[...points, points[0]]] }),
   };
-  const button = (kind) => {
-    const onclick = async (event) => {
-      const drawn = map.spec && (map.plane.axis === "z" || (kind !== "polygon" && dimOf(spec) === 3));
-      control.setCustomValidity(drawn ? "" : `To draw this ${kind}, show a map of x and y.`);
-      if (!drawn) return (control.reportValidity(), control.setCustomValidity(""));
-      event.target.ariaPressed = true;
-      const points = await map.gestures.draw(kind);
-      event.target.ariaPressed = false;
-      if (points) control.value = toText[kind](points);
-      map.redraw();
-    };
-    const text = { point: "Pick", box: "Box", polygon: "Polygon" }[kind];
-    return make("button", { type: "button", title: `Draw a ${kind} on the map`, onclick }, text);
-  };
-  control.oninput = () => map.redraw();
+  const button = (kind) => drawButton(kind, [control], (points) => [toText[kind](points)], context);
   const shapes = (plane) => {
     try {
       const value = read();
@@ -97,7 +124,7 @@ function drawable(control, read, param, { spec, map }) {
     }
   };
   if (param.type === "point") return { control, read, shapes, extras: [button("point")] };
-  const names = make("datalist", { id: "named-regions" }, ...Object.keys(spec.regions).map((name) => new Option(name)));
+  const names = make("datalist", { id: `regions-${name}` }, ...Object.keys(spec.regions).map((it) => new Option(it)));
   control.setAttribute("list", names.id);
   return { control, read, shapes, extras: [button("box"), button("polygon"), names] };
 }
@@ -109,7 +136,8 @@ function outline(value, type, plane) {
     return [4, 6].includes(value.length) ? [{ points: corners(plane.flatBox(value)), closed: true }] : [];
   }
   if (plane.axis !== "z") return [];
-  if (!value.coordinates) return (value.features ?? [value.geometry]).flatMap((part) => outline(part, type, plane));
+  const parts = value.coordinates ? null : (value.features ?? value.geometries ?? [value.geometry]);
+  if (parts) return parts.flatMap((part) => outline(part, type, plane));
   const rings = value.type === "MultiPolygon" ? value.coordinates.flat() : value.coordinates;
   return rings.map((ring) => ({ points: ring.map((point) => plane.flatPoint(point)), closed: true }));
 }

@@ -54,6 +54,7 @@ link.addEventListener("up", () => {
   byId("user").textContent = can_steer ? user : `${user} (watching)`;
   document.querySelector("main").hidden = false;
   for (const poller of [status, catalogue, map.poller]) poller.wake();
+  steer.sender.resume();
 });
 link.addEventListener("down", () => showState("reconnecting"));
 link.addEventListener("refused", (event) => askForToken(event.detail));

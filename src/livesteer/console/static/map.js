@@ -10,10 +10,22 @@ import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
 import { Plane, dimOf, spacing } from "./plane.js";
 import { poll } from "./poll.js";
 import { fetchScene, holds } from "./scene.js";
+import { readNumber } from "./typed.js";
 
 const REST_MS = 200;
 const IDLE_REST_MS = 1000; // while the step stays the same
 const OVERLAYS_MAX = 4;
+
+/** An end of the colour scale, or NaN if it is blank or is marked as unclear. */
+function limit(id) {
+  const control = Object.assign(byId(id), { ariaInvalid: false, title: "" });
+  try {
+    return control.value.trim() ? Number(readNumber("A limit", control.value)) : NaN;
+  } catch (error) {
+    Object.assign(control, { ariaInvalid: true, title: error.message });
+    return NaN;
+  }
+}
 
 export class MapView {
   camera = new Camera();
@@ -151,9 +163,7 @@ export class MapView {
   #recolour() {
     if (!this.#scene) return;
     const { main, window } = this.#scene;
-    const scale =
-      main.values &&
-      new Scale(byId("palette").value, byId("low").valueAsNumber, byId("high").valueAsNumber, main.values, main.mask);
+    const scale = main.values && new Scale(byId("palette").value, limit("low"), limit("high"), main.values, main.mask);
     this.#colours = { scale, picture: window && scale.picture(window.value, window.mask) };
     byId("key").replaceChildren(...caption.key(this.#scene, byId("outlines").value));
     this.redraw();

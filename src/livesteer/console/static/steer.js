@@ -1,39 +1,55 @@
-// The form for any declared command or view, made from its parameters.
+// The panel that sends any declared command, or asks any view. Only the user changes what it would send.
 
-import { byId, describe, make, offer, say } from "./dom.js";
+import { byId, describe, make, say } from "./dom.js";
+import { Form } from "./form.js";
 import { brief, shortfall } from "./format.js";
-import { fate } from "./history.js";
-import { inputFor } from "./inputs.js";
 import { poll } from "./poll.js";
-import { outcomeOf, submit } from "./submit.js";
+import { Sender } from "./sender.js";
 import { encode } from "./wire.js";
+
+const PAUSE_MS = 600; // after a command, so that a second click or key press in haste sends nothing
 
 export class Steer {
   #objects = [];
-  #chosen = null; // {spec, name, isCommand, keeps}
-  #inputs = new Map();
-  #sending = false; // Until a command is logged no other is sent, which keeps them in order.
-  #turn = 0; // Only the latest request may write under the form.
-  #built = "";
+  #form = null;
+  #places = new Map();
+  #built = ""; // the declaration that the form was made from
+  #turn = 0; // An answer is shown only if nothing has been changed or asked since its question.
+  #paused = false;
 
   constructor(link, map, onApplied) {
-    Object.assign(this, { link, map, onApplied });
-    byId("target").onchange = () => this.#offerActions();
+    Object.assign(this, { link, map });
+    this.sender = new Sender(link, {
+      told: (text, tone) => say(byId("fate"), text, tone),
+      changed: () => this.#enable(),
+      settled: () => (this.poller.wake(), onApplied()),
+    });
+    byId("target").onchange = () => (this.#offerActions(), this.#build());
     byId("action").onchange = () => this.#build();
-    byId("steer").onsubmit = (event) => (event.preventDefault(), this.#send());
-    map.annotators.push((plane) => [...this.#inputs.values()].flatMap((input) => input.shapes?.(plane) ?? []));
+    byId("arguments").oninput = () => this.#edited();
+    byId("steer").onsubmit = (event) => (event.preventDefault(), this.#submit());
+    byId("steer").onkeydown = (event) => void (event.repeat && event.key === "Enter" && event.preventDefault());
+    byId("send").onclick = (event) => void (event.detail > 1 && this.#form?.isCommand && event.preventDefault());
+    byId("withdraw").onclick = () => this.sender.withdraw();
+    map.annotators.push((plane) => this.#form?.shapes(plane) ?? []);
     this.poller = poll(link, 1000, () => this.#showValues());
   }
 
+  /** The chosen object, action and texts stay as they are, even if the object has gone. */
   setObjects(objects) {
     this.#objects = objects;
-    const first = !byId("target").value;
-    offer(
-      byId("target"),
-      objects.map((spec) => spec.name),
-    );
-    if (first && this.map.spec) byId("target").value = this.map.spec.name;
-    if (encode(this.#spec) !== this.#built) this.#offerActions();
+    const target = byId("target").value || this.map.spec?.name;
+    const options = objects.map(({ name }) => new Option(name, name));
+    if (target && !objects.some(({ name }) => name === target)) options.push(new Option(`${target} (deleted)`, target));
+    byId("target").replaceChildren(...options);
+    if (target) byId("target").value = target;
+    if (this.#spec && encode(this.#spec) !== this.#built) {
+      const [action, texts] = [byId("action").value, this.#form?.texts];
+      this.#offerActions();
+      if (action) byId("action").value = action;
+      this.#build(texts);
+    }
+    this.#enable();
   }
 
   get #spec() {
@@ -41,118 +57,79 @@ export class Steer {
   }
 
   #offerActions() {
-    const spec = this.#spec;
-    this.#built = encode(spec);
-    const group = (label, kind) =>
-      make(
-        "optgroup",
-        { label },
-        ...Object.keys(spec?.[kind] ?? {}).map((name) => new Option(name, `${kind}/${name}`)),
-      );
-    byId("action").replaceChildren(group("Commands", "commands"), group("Views", "views"));
-    this.#build();
+    const options = (kind) => Object.keys(this.#spec?.[kind] ?? {}).map((name) => new Option(name, `${kind}/${name}`));
+    byId("action").replaceChildren(
+      make("optgroup", { label: "Commands" }, ...options("commands")),
+      make("optgroup", { label: "Views" }, ...options("views")),
+    );
+    this.#built = encode(this.#spec);
   }
 
-  #build() {
-    const spec = this.#spec;
+  #build(texts = null) {
     const [, kind, name] = byId("action").value.match(/^(\w+)\/(.*)$/s) ?? [];
-    const declared = spec?.[kind]?.[name];
-    const isCommand = kind === "commands";
-    const keeps = isCommand && declared.stock && spec.kind === "parameters";
-    this.#chosen = declared && { spec, name, isCommand, keeps };
-    const context = { spec, map: this.map, keeps, writes: declared?.stock };
-    const params = Object.entries(declared?.params ?? {});
-    this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));
-    byId("arguments").replaceChildren(
-      ...params.flatMap(([key, param], i) => this.#row(key, param, `argument-${i}`, declared.stock)),
-    );
-    byId("doc").textContent = (declared?.doc ?? "").split("\n\n")[0];
-    byId("send").textContent = isCommand ? "Send" : "Ask";
-    this.#turn++;
-    byId("answer").replaceChildren();
-    this.#enable();
-    if (!this.#sending) say(byId("fate"), this.#forbidden ? "Your token may only watch." : "", "quiet");
+    const form = (this.#form = kind ? new Form(this.#spec, kind, name, this.map, this.#places) : null);
+    if (form && texts) form.texts = texts;
+    byId("arguments").replaceChildren(...(form?.rows ?? []));
+    byId("doc").textContent = (form?.declared.doc ?? "").split("\n\n")[0];
+    byId("send").textContent = form?.isCommand ? "Send" : "Ask";
     this.map.gestures.cancel();
+    this.#edited(Boolean(texts) || !this.#turn);
+    this.#enable();
     this.poller.wake();
   }
 
-  #row(name, param, id, stock) {
-    const { control, extras = [] } = this.#inputs.get(name);
-    Object.assign(control, { id, name, title: param.doc });
-    const unit = make("span", { className: "quiet", hidden: !param.unit }, param.unit);
-    const field = this.#inputs.get("field")?.control;
-    if (stock && field && ["value", "values"].includes(name)) {
-      field.onchange = () => say(unit, this.#chosen.spec.fields[field.value]?.unit ?? "", "quiet");
-      field.onchange();
-    }
-    return [
-      make("label", { htmlFor: id, title: param.doc }, name),
-      make("div", { className: "pair" }, control, unit, ...extras),
-    ];
+  /** What was said of other input must not stand beside this. */
+  #edited(keepsFate = false) {
+    this.#turn++;
+    byId("answer").replaceChildren();
+    if (this.#forbidden) say(byId("fate"), "Your token may only watch.", "quiet");
+    else if (!keepsFate && !this.sender.waiting) say(byId("fate"), "");
+    const everywhere = this.#spec?.kind === "points" ? "every point" : "the whole domain";
+    say(byId("reach"), this.#form?.boundless ? `With no region, this goes to ${everywhere}.` : "", "warn");
+    this.map.redraw();
   }
 
   get #forbidden() {
-    return this.#chosen?.isCommand && !this.link.session.can_steer;
+    return Boolean(this.#form?.isCommand && !this.link.session.can_steer);
   }
 
   #enable() {
+    const held = this.#form?.isCommand && (this.sender.busy || this.#paused);
     byId("arguments").disabled = this.#forbidden;
-    byId("send").disabled = !this.#chosen || this.#forbidden || this.#sending;
+    byId("action").disabled = !this.#spec;
+    byId("send").disabled = !this.#form || !this.#spec || this.#forbidden || held;
+    byId("withdraw").hidden = !this.sender.delayed;
   }
 
-  /** A parameter's present value is its input's placeholder. Only those that are filled in are sent. */
   async #showValues() {
-    const [chosen, inputs] = [this.#chosen, this.#inputs];
-    if (!chosen?.keeps) return;
-    const { result } = await this.link.query(chosen.spec.name, "values");
-    for (const [name, value] of Object.entries(result.value ?? {})) {
-      const { control } = inputs.get(name);
-      if (control.options) control.options[0].text = `now ${brief(value)}`;
-      else control.placeholder = `now ${brief(value)}`;
-    }
+    const form = this.#form;
+    if (form?.keeps) form.showValues((await this.link.query(form.spec.name, "values")).result.value ?? {});
   }
 
-  async #send() {
-    const turn = ++this.#turn;
-    const report = (text, tone) => turn === this.#turn && say(byId("fate"), text, tone);
+  async #submit() {
+    const [form, turn] = [this.#form, ++this.#turn];
+    if (byId("send").disabled) return;
     byId("answer").replaceChildren();
     try {
-      const given = [...this.#inputs].map(([name, input]) => [name, input.read()]);
-      const args = Object.fromEntries(given.filter(([, value]) => value !== undefined));
-      report("Sending…", "quiet");
-      await (this.#chosen.isCommand ? this.#command(args, report) : this.#ask(args, report));
+      await (form.isCommand ? this.#command(form, form.read()) : this.#ask(form, form.read(), turn));
     } catch (error) {
-      say(byId("fate"), error.message, "bad");
+      if (form.isCommand || turn === this.#turn) say(byId("fate"), error.message, "bad");
     }
   }
 
-  async #command(args, report) {
-    const [{ spec, name, keeps }, inputs] = [this.#chosen, this.#inputs];
-    let index;
-    try {
-      this.#sending = true;
-      this.#enable();
-      const onDelay = (error) =>
-        say(byId("fate"), `Still trying, as ${error.message}. It will apply at most once.`, "warn");
-      index = await submit(this.link, spec, name, args, onDelay);
-    } finally {
-      this.#sending = false;
-      this.#enable();
-    }
-    if (keeps) for (const { control } of inputs.values()) control.value = "";
-    say(byId("fate"), `#${index} logged`, "quiet");
-    const outcome = await outcomeOf(this.link, index);
-    const { text, tone, detail } = fate(outcome);
-    report(`#${index} ${text}${detail && `: ${detail}`}`, tone);
-    this.poller.wake();
-    this.onApplied();
+  async #command(form, args) {
+    const { texts } = form;
+    this.#paused = true;
+    setTimeout(() => ((this.#paused = false), this.#enable()), PAUSE_MS);
+    await this.sender.send(form.spec, form.name, args);
+    if (form.keeps) form.clear(texts);
   }
 
-  async #ask(args, report) {
-    const turn = this.#turn;
-    const { step, result, missing } = await this.link.query(this.#chosen.spec.name, this.#chosen.name, args, 10);
+  async #ask(form, args, turn) {
+    say(byId("fate"), "Asking…", "quiet");
+    const { step, result, missing } = await this.link.query(form.spec.name, form.name, args, 10);
     if (turn !== this.#turn) return;
-    report(`Step ${step}. ${shortfall(missing)}`, missing.length ? "bad" : "quiet");
+    say(byId("fate"), `Step ${step}. ${shortfall(missing)}`, missing.length ? "bad" : "quiet");
     describe(
       byId("answer"),
       Object.entries(result).map(([name, value]) => [name, brief(value)]),

@@ -1,0 +1,103 @@
+// The inputs for one command or view, made from its parameters.
+
+import { make, say } from "./dom.js";
+import { brief } from "./format.js";
+import { inputFor } from "./inputs.js";
+
+/** Inputs that say where a request goes have a place. What they hold outlives the choice of command. */
+function placeOf(name, params) {
+  const { type } = params[name];
+  if (type === "region") return Object.keys(params).find((key) => params[key].type === type) === name ? type : name;
+  return type === "point" || name === "ids" || (name === "field" && type === "field") ? name : null;
+}
+
+export class Form {
+  #inputs;
+
+  /** `kind` is "commands" or "views". `places` holds what the user has put in inputs that have a place. */
+  constructor(spec, kind, name, map, places) {
+    const declared = spec[kind][name];
+    const isCommand = kind === "commands";
+    const keeps = isCommand && declared.stock && spec.kind === "parameters";
+    Object.assign(this, { spec, name, declared, isCommand, keeps });
+    const context = { spec, map, keeps, writes: declared.stock };
+    const params = Object.entries(declared.params);
+    this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));
+    if (!keeps) for (const [key] of params) this.#share(key, places);
+    this.rows = params.flatMap(([key, param], i) => this.#row(key, param, `argument-${i}`));
+  }
+
+  /** The arguments that are filled in. Throws, and marks the input, if one is unclear or is needed. */
+  read() {
+    const args = {};
+    for (const [name, { control, read }] of this.#inputs) {
+      control.ariaInvalid = true;
+      const value = read();
+      if (value === undefined && this.declared.params[name].required) throw new Error(`Fill in ${name}`);
+      if (value !== undefined) args[name] = value;
+      control.ariaInvalid = false;
+    }
+    if (this.keeps && !Object.keys(args).length) throw new Error("Fill in at least one value");
+    return args;
+  }
+
+  get texts() {
+    return new Map([...this.#inputs].map(([name, { control }]) => [name, control.value]));
+  }
+
+  set texts(texts) {
+    for (const [name, { control }] of this.#inputs) if (texts.has(name)) control.value = texts.get(name);
+  }
+
+  /** Empties the inputs that still hold these texts. */
+  clear(texts) {
+    for (const [name, { control }] of this.#inputs) if (control.value === texts.get(name)) control.value = "";
+  }
+
+  /** Whether a command would go everywhere, because nothing that could narrow it is filled in. */
+  get boundless() {
+    const { params } = this.declared;
+    const limits = Object.keys(params).filter((name) => params[name].type === "region" || name === "ids");
+    const blank = (name) => params[name].default === null && !this.#inputs.get(name).control.value.trim();
+    return this.isCommand && !this.keeps && limits.some((name) => name !== "ids") && limits.every(blank);
+  }
+
+  shapes(plane) {
+    return [...this.#inputs.values()].flatMap((input) => input.shapes?.(plane) ?? []);
+  }
+
+  /** A parameter's present value is its input's placeholder. */
+  showValues(values) {
+    for (const [name, value] of Object.entries(values)) {
+      const { control } = this.#inputs.get(name);
+      if (control.options) control.options[0].text = `now ${brief(value)}`;
+      else control.placeholder = `now ${brief(value)}`;
+    }
+  }
+
+  #share(name, places) {
+    const place = placeOf(name, this.declared.params);
+    if (!place) return;
+    // Every object shares a region. Its fields and ids are its own.
+    const key = ["field", "ids"].includes(place) ? `${place}/${this.spec.name}` : place;
+    const { control } = this.#inputs.get(name);
+    if (places.has(key)) control.value = places.get(key); // A field that isn't offered leaves the choice blank.
+    control.addEventListener("input", () => places.set(key, control.value));
+  }
+
+  #row(name, param, id) {
+    const { control, extras = [] } = this.#inputs.get(name);
+    Object.assign(control, { id, name, title: param.doc });
+    control.addEventListener("input", () => (control.ariaInvalid = false));
+    const unit = make("span", { className: "quiet", hidden: !param.unit }, param.unit);
+    const field = this.#inputs.get("field")?.control;
+    if (this.declared.stock && field && ["value", "values"].includes(name)) {
+      field.onchange = () => say(unit, this.spec.fields[field.value]?.unit ?? "", "quiet");
+      field.onchange();
+    }
+    return [
+      make("label", { htmlFor: id, title: param.doc }, name),
+      make("div", { className: "pair" }, control, unit, ...extras),
+    ];
+  }
+}
