@@ -26,10 +26,10 @@ from livesteer.launch.folder import (
     write_connection,
     write_private,
 )
-from livesteer.launch.hosts import expand_hosts
+from livesteer.launch.hosts import expand_hosts, hosts_in_machine_file
 from livesteer.launch.nursery import Job, Nursery
 from livesteer.launch.plan import PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
-from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster, split_address
+from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster, same_host, split_address
 from livesteer.model.errors import UsageError
 
 LOOPBACK = "127.0.0.1"
@@ -39,7 +39,7 @@ KINDS = ("log", "gateway", "station", "agent")
 @click.command()
 @options.folder
 @click.option("--nodes", metavar="HOSTS", help="The compute nodes, such as 'c[001-128]'. Default: this machine alone.")
-@click.option("--nodes-file", type=options.FILE, help="The same, from a file with a host on each line.")
+@click.option("--nodes-file", type=options.FILE, help="The same, from a machine file of MPI or a scheduler.")
 @click.option("--gateway-hosts", metavar="HOSTS", help="One host, or three and more. Default: the first node.")
 @click.option("--station-hosts", metavar="HOSTS", help="One for each cell. Default: each cell's first node.")
 @options.cell_size
@@ -112,7 +112,7 @@ def _plan(
         if nodes is not None:
             raise UsageError("give --nodes or --nodes-file, not both")
         try:
-            nodes = nodes_file.read_text("utf-8-sig")
+            nodes = " ".join(hosts_in_machine_file(nodes_file.read_text("utf-8-sig")))
         except UnicodeDecodeError as error:
             raise UsageError(f"{nodes_file} is not UTF-8 text; save it as UTF-8") from error
     names = [socket.gethostname()] if nodes is None else expand_hosts(nodes, distinct=True)
@@ -146,7 +146,7 @@ def _which(kind: str, cluster: Cluster, index: int | None) -> int:
         raise UsageError("this run has no log members of its own: its log is in SQLite, or in an existing etcd")
     if index is not None and index >= len(hosts):
         raise UsageError(f"there is no {kind} {index}: the run has {len(hosts)}, numbered from 0")
-    here = [i for i, host in enumerate(hosts) if len(hosts) == 1 or host in (_this_node(), _this_node().split(".")[0])]
+    here = [i for i, host in enumerate(hosts) if len(hosts) == 1 or same_host(host, _this_node())]
     if index is None and len(here) != 1:
         raise UsageError(f"{len(here)} of the run's {len(hosts)} {kind}s are on {_this_node()}; name one with --index")
     return here[0] if index is None else index
@@ -154,8 +154,7 @@ def _which(kind: str, cluster: Cluster, index: int | None) -> int:
 
 def _run(kind: str, index: int, folder: Path, supervise: bool, **given: Any) -> None:
     role = roles.Role(kind, index, str(folder), **{name: str(value) for name, value in given.items() if value})
-    # The others fail on their ports. Two agents would take the node's link from each other without end.
-    if kind in ("agent", "log") and (pid := roster.live_pid(folder, role.name)):
+    if kind in ("agent", "log") and (pid := roster.live_pid(folder, role.name)):  # a lock decides, but names no pid
         raise UsageError(f"{role.name} is already running, as process {pid}; end that first")
     system.prepare()
     roles.log_as(f"{role.name} supervisor")
@@ -207,6 +206,7 @@ def station(folder: Path, index: int | None, **given: Any) -> None:
 def agent(folder: Path, node: str | None, **given: Any) -> None:
     """Answer for this node's ranks, from their shared memory."""
     cluster, node = load_cluster(folder), node or _this_node()
+    node = cluster.find_node(node) or node
     cluster.home_station(node)
     _run("agent", cluster.nodes.index(node), folder, node=node, **given)
 

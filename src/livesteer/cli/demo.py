@@ -8,7 +8,8 @@ import os
 import shutil
 import signal
 import time
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NoReturn
@@ -22,16 +23,50 @@ from livesteer.launch.hosts import expand_numbers
 from livesteer.launch.local import load_saved
 from livesteer.launch.placement import Cores
 from livesteer.launch.roster import SIMULATION
+from livesteer.launch.system import WARNING_SIGNALS
 from livesteer.model.errors import SteeringError, UsageError
 
-SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
-ENDING_S = 15.0  # for the simulation to finish its step and close the run
+END_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+ENDED_AS_ASKED = (0, -signal.SIGTERM, signal.SIGTERM, 128 + signal.SIGTERM)  # as we, MPICH and a shell report it
+SLOW_END_S = 5.0  # after which the user is told what the wait is for
 EXPORT_S = 10.0
 POLL_S = 0.1
 
 
 class _Interrupted(BaseException):
     """A signal came while the cluster was starting."""
+
+
+class _Signals:
+    """Passes signals on to the simulation, which may take as long as it needs to end. Another Ctrl-C kills it."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.ending = False
+        self._cluster, self._caught = cluster, deque[int](maxlen=64)
+        self._ended_at = self._remark_at = math.inf
+        _on_signals((*END_SIGNALS, *WARNING_SIGNALS), lambda number, _: self._caught.append(number))
+
+    def pause(self) -> None:
+        time.sleep(POLL_S)
+        while self._caught:
+            number = self._caught.popleft()
+            if number in WARNING_SIGNALS:
+                self._cluster.signal_simulation(number)
+            elif number == signal.SIGINT and time.monotonic() > self._ended_at + 1.0:  # wrappers may double a signal
+                self._cluster.signal_simulation(signal.SIGKILL)
+            else:
+                self.end()
+        if time.monotonic() > self._remark_at:
+            self._remark_at = math.inf
+            click.echo("Waiting for the simulation to end. Ctrl-C kills it.", err=True)
+
+    def end(self) -> None:
+        if not self.ending:
+            self.ending, self._ended_at = True, time.monotonic()
+            self._remark_at = self._ended_at + SLOW_END_S
+            self._cluster.signal_all(signal.SIGCONT)
+            self._cluster.signal_simulation(signal.SIGTERM)
+            self._cluster.signal_simulation(signal.SIGCONT)
 
 
 def _cores(ctx: click.Context, param: click.Parameter, text: str | None) -> Cores:
@@ -44,6 +79,9 @@ def _pin(role: str, text: str) -> Any:
     return click.option(f"--pin-{role}", metavar="CORES", callback=_cores, help=text)
 
 
+_run_id = click.option("--run", "run_id", metavar="ID", help="Resume this earlier run of the folder, not the last.")
+
+
 @click.command()
 @click.option("--nodes", type=options.COUNT, default=2, help="Local nodes, each with an agent.")
 @click.option("--ranks", type=options.COUNT, default=4, help="Ranks in all.")
@@ -53,6 +91,7 @@ def _pin(role: str, text: str) -> Any:
 @options.folder
 @click.option("--duration", type=options.Number(min=0), metavar="S", help="End this long after queries first work.")
 @click.option("--resume", is_flag=True, help="Carry on with the folder's last run, from Saltmarsh's checkpoint.")
+@_run_id
 @click.option(
     "--checkpoints/--no-checkpoints", "keep_checkpoints", default=True, help="Whether Saltmarsh writes checkpoints."
 )
@@ -69,14 +108,14 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
     """Run a flood model and all the steering processes on this machine, until Ctrl-C."""
     pins = Pins(*(given.pop(f"pin_{role}") for role in ("ranks", "agents", "stations", "gateways")))
     settings = {"shm_dir": str(shm_dir)} | ({} if shared_cores is None else {"shared_cores": shared_cores})
-    if given["resume"]:
-        given |= _as_last_time(folder, given["saltmarsh"])
+    if given["resume"] or given["run_id"]:
+        given |= _as_last_time(folder, given["run_id"], given["saltmarsh"])
     cluster = LocalCluster(folder, pins=pins, settings=settings, **given)
     click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes. The first start compiles the kernels.")
     with suppress(_Interrupted), _started(cluster) as signals:
         _announce(cluster)
         _watch(cluster, math.inf if duration is None else duration, signals)
-        _finish(cluster)
+        _finish(cluster, signals)
 
 
 @click.command(context_settings={"allow_interspersed_args": False})
@@ -84,7 +123,8 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
 @click.option("--nodes", type=options.COUNT, default=1, help="Local nodes, each with an agent.")
 @options.folder
 @click.option("--resume", is_flag=True, help="Carry on with the folder's last run, and apply its commands again.")
-@click.option("--stay", is_flag=True, help="Go on serving the last step after the command has finished.")
+@_run_id
+@click.option("--stay", is_flag=True, help="Go on serving the last step after the command has ended or crashed.")
 @options.budget
 @options.shm_dir
 @click.argument("command", nargs=-1, required=True)
@@ -95,65 +135,68 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     """
     if not shutil.which(command[0]):
         raise UsageError(f"{command[0]!r} is not a program that can be run; start a script as: python SCRIPT")
-    if given["resume"]:
-        given |= _as_last_time(folder, ())
+    if given["resume"] or given["run_id"]:
+        given |= _as_last_time(folder, given["run_id"], ())
     # Agents import the simulation's own views and derived fields, so they look where its script does.
     beside = [str(Path(word).resolve().parent) for word in command if word.endswith(".py")][:1]
     if "-m" in command or not beside:
         beside.append(str(Path.cwd()))
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *beside]))
     given["saltmarsh"] = None
-    cluster = LocalCluster(folder, settings={"shm_dir": str(shm_dir)}, **given)
+    cluster = LocalCluster(folder, settings={"shm_dir": str(shm_dir)}, tentative=True, **given)
     click.echo("Starting the steering processes. The first start compiles the kernels.")
     with suppress(_Interrupted), _started(cluster) as signals:
         _follow(cluster, command, signals)
         click.echo(f"The command log is {cluster.log_path}")
-        while stay and not signals:
-            time.sleep(POLL_S)
+        failed = cluster.exit_code() not in (ENDED_AS_ASKED if signals.ending else (0,))
+        if stay and not signals.ending:
+            click.echo(f"The simulation has {'failed' if failed else 'ended'}. Its last step is served until Ctrl-C.")
+            while not signals.ending:
+                signals.pause()
+        if failed:
+            cluster.wait_simulation()
 
 
-def _follow(cluster: LocalCluster, command: tuple[str, ...], signals: list[int]) -> None:
-    """Start the command, and echo it until it ends. After a signal it gets SIGTERM, and can then end as it likes."""
-    deadline, running, ranks = math.inf, True, cluster.ranks if cluster.ranks > 1 else None
+def _follow(cluster: LocalCluster, command: tuple[str, ...], signals: _Signals) -> None:
+    """Start the command, and echo it until it ends. It is the run to resume once it has published a step."""
+    running, kept, ranks = True, False, cluster.ranks if cluster.ranks > 1 else None
     with (cluster.logs / f"{SIMULATION}.log").open("a+b") as output:  # opened at the end of earlier attempts
         cluster.start_command(command, env={"PYTHONUNBUFFERED": "1"}, ranks=ranks)
         _announce(cluster)
-        while running and time.monotonic() < deadline:
-            time.sleep(POLL_S)
-            if signals and deadline == math.inf:
-                deadline = time.monotonic() + ENDING_S
-                cluster.signal(SIMULATION, signal.SIGTERM)
-            running = cluster.simulation_running()
-            if not (signals and ranks):  # mpiexec would report the end that was asked for as a crash
-                click.echo(output.read(), nl=False)
-    if not signals:
-        cluster.wait_simulation()
+        while running:
+            signals.pause()
+            code = cluster.exit_code()
+            running = code is None
+            if not kept and (kept := code == 0 or cluster.has_published()):
+                cluster.keep()
+            printed = output.read()
+            if not (signals.ending and ranks and code):  # mpiexec reports the end that was asked for as a crash
+                click.echo(printed, nl=False)
 
 
 @contextmanager
-def _started(cluster: LocalCluster) -> Iterator[list[int]]:
-    """A signal interrupts the start. Later ones are put in the list."""
-    _on_signals(_interrupt)
+def _started(cluster: LocalCluster) -> Iterator[_Signals]:
+    """A signal to end interrupts the start."""
+    _on_signals(WARNING_SIGNALS, lambda *_: None)
+    _on_signals(END_SIGNALS, _interrupt)
     with cluster:
-        signals: list[int] = []
-        _on_signals(lambda number, _: signals.append(number))
-        yield signals
+        yield _Signals(cluster)
 
 
-def _on_signals(handler: Any) -> None:
-    for number in SIGNALS:
+def _on_signals(numbers: Sequence[int], handler: Any) -> None:
+    for number in numbers:
         if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # nohup keeps its effect
             signal.signal(number, handler)
 
 
 def _interrupt(*_: object) -> NoReturn:
-    _on_signals(lambda *_: None)
+    _on_signals(END_SIGNALS, lambda *_: None)
     raise _Interrupted
 
 
-def _as_last_time(folder: Path, saltmarsh: tuple[str, ...]) -> dict[str, Any]:
+def _as_last_time(folder: Path, run_id: str | None, saltmarsh: tuple[str, ...]) -> dict[str, Any]:
     """Options that aren't given keep the values that the run had. Of Saltmarsh's, the last one given wins."""
-    saved, source = load_saved(folder), click.get_current_context().get_parameter_source
+    saved, source = load_saved(folder, run_id), click.get_current_context().get_parameter_source
     last = {
         "nodes": len(saved.cluster.nodes),
         "gateways": len(saved.cluster.gateways),
@@ -162,7 +205,7 @@ def _as_last_time(folder: Path, saltmarsh: tuple[str, ...]) -> dict[str, Any]:
         "cell_size": saved.cell_size,
     }
     kept = {name: value for name, value in last.items() if source(name) is ParameterSource.DEFAULT}
-    return kept | {"saltmarsh": [*saved.saltmarsh, *saltmarsh]}
+    return kept | {"resume": True, "saltmarsh": [*saved.saltmarsh, *saltmarsh]}
 
 
 def _announce(cluster: LocalCluster) -> None:
@@ -172,16 +215,16 @@ def _announce(cluster: LocalCluster) -> None:
     click.echo(f"  Output   {cluster.logs}")
 
 
-def _watch(cluster: LocalCluster, duration_s: float, signals: list[int]) -> None:
+def _watch(cluster: LocalCluster, duration_s: float, signals: _Signals) -> None:
     deadline, running = time.monotonic() + duration_s, True
     with (cluster.logs / "supervisor.log").open(errors="replace") as restarts:
         restarts.read()
-        while not signals and time.monotonic() < deadline:
-            time.sleep(POLL_S)
+        while not signals.ending and time.monotonic() < deadline:
+            signals.pause()
             click.echo(restarts.read(), nl=False, err=True)
             cluster.pid("agent0")  # raises if the agents' parent has died
             was_running, running = running, cluster.simulation_running()
-            if was_running and not running:
+            if was_running and not running and not signals.ending:
                 _report_end(cluster)
 
 
@@ -193,11 +236,13 @@ def _report_end(cluster: LocalCluster) -> None:
         click.echo(f"{error}\nEnd the demo and start it with --resume to carry on.", err=True)
 
 
-def _finish(cluster: LocalCluster) -> None:
+def _finish(cluster: LocalCluster, signals: _Signals) -> None:
     """Let the run close, so that every acked command has an outcome. Saltmarsh's summary is the last line."""
-    cluster.signal_all(signal.SIGCONT)
+    signals.end()
+    while cluster.simulation_running():
+        signals.pause()
     try:
-        summary = cluster.end_simulation(ENDING_S + 10 * cluster.cluster.silence_s)
+        summary = cluster.wait_simulation()
     finally:
         try:
             click.echo(f"The command log is {cluster.export_log(EXPORT_S)}")

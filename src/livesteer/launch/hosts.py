@@ -11,6 +11,8 @@ from livesteer.model.errors import UsageError
 
 COUNT_MAX = 65_536
 _ITEM = re.compile(r"(?:\[[^\]]*\]|[^,\s])+")
+_REMARK = re.compile(r"#.*|\s[\w-]+\s*=\s*\S+")  # a comment, or a setting such as Open MPI's slots=4
+_SLOTS = re.compile(r":\d+(:\S*)?(?![^,\s])|/[\d,*-]+(\+|(?!\S))")  # MPICH's c1:4, and PBS's c1/0*4+c2/0*4
 _HOST = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
 
@@ -43,6 +45,20 @@ def expand_hosts(text: str, *, distinct: bool = False) -> list[str]:
         if distinct and count > 1:
             raise UsageError(f"{host} is in the list {count} times; name each node once")
     return hosts
+
+
+def hosts_in_machine_file(text: str) -> list[str]:
+    """Each host once, from a file of MPI's or a scheduler's. What it says about slots is passed over."""
+    lines = dict.fromkeys(map(_hosts_on_line, text.splitlines()))
+    return list(dict.fromkeys(expand_hosts("\n".join(lines))))
+
+
+def _hosts_on_line(line: str) -> str:
+    words = _SLOTS.sub(" ", _REMARK.sub("", line)).split()
+    if len(words) > 1 and words[1].isdigit() and not words[0].rstrip(",").isdigit():
+        # LSF writes a count after each host. Grid Engine writes one host, its count, its queue and its cores.
+        words = words[::2] if all(map(str.isdigit, words[1::2])) else words[:1]
+    return " ".join(words)
 
 
 def _check_count(count: int) -> None:

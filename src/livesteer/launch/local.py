@@ -40,8 +40,8 @@ from livesteer.launch.plan import CELL_SIZE_DEFAULT, cell_leaders, plan_cluster
 from livesteer.launch.roles import Role
 from livesteer.launch.roster import SIMULATION, Process
 from livesteer.launch.routes import Route, seen_from
-from livesteer.launch.simulation import SALTMARSH, under_mpi
-from livesteer.launch.system import ONE_THREAD, raise_descriptor_limit
+from livesteer.launch.simulation import SALTMARSH, ranks_below, under_mpi
+from livesteer.launch.system import ONE_THREAD, WARNING_SIGNALS, raise_descriptor_limit
 from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -62,11 +62,13 @@ class Saved(Struct):
     saltmarsh: list[str]
 
 
-def load_saved(folder: Path) -> Saved:
+def load_saved(folder: Path, run_id: str | None = None) -> Saved:
+    """Of the folder's last run, unless another is named."""
+    place = folder / "runs" / run_id if run_id else folder
     try:
-        return msgspec.json.decode((folder / SAVED).read_bytes(), type=Saved)
+        return msgspec.json.decode((place / SAVED).read_bytes(), type=Saved)
     except (OSError, msgspec.DecodeError) as error:
-        raise UsageError(f"{folder} holds no local run to resume: {error}") from error
+        raise UsageError(f"{place} holds no local run to resume: {error}") from error
 
 
 @dataclass
@@ -88,6 +90,7 @@ class LocalCluster:
     command: Sequence[str] | None = None  # another simulation, instead of Saltmarsh
     mpi: bool = False
     resume: bool = False  # carry on with the folder's last run, and Saltmarsh from its checkpoint
+    run_id: str | None = None  # with `resume`: an earlier run of the folder, instead of the last
     keep_checkpoints: bool = True  # whether Saltmarsh writes any
     budget: float = 0.05
     pins: Pins = field(default_factory=Pins)
@@ -95,6 +98,7 @@ class LocalCluster:
     settings: Mapping[str, Any] = field(default_factory=dict)  # fields of Cluster
     route: Route | None = None
     wait: bool = True  # whether starting waits until queries work
+    tentative: bool = False  # this start replaces the folder's last run only once `keep` is called
 
     def __post_init__(self) -> None:
         self.folder = Path(self.folder).absolute()
@@ -102,6 +106,7 @@ class LocalCluster:
         self._claims = Claims()
         self._jobs: dict[str, Job] = {}
         self._held = set(self.held)
+        self._under_mpi: dict[str, bool] = {}
         self._etcd = self.etcd if isinstance(self.etcd, LogPlace) else LogPlace(list(self.etcd))
         if min(self.nodes, self.ranks, self.cell_size, self.gateways) < 1:
             raise UsageError("nodes, ranks, cell_size and gateways must each be at least 1")
@@ -145,7 +150,7 @@ class LocalCluster:
             require_etcd()
         raise_descriptor_limit()
         self._claims.folder(private_folder(self.folder))
-        saved = load_saved(self.folder) if self.resume else None
+        saved = load_saved(self.folder, self.run_id) if self.resume else None
         self.cluster = self._plan(saved.cluster if saved else None)
         self.connection.unlink(missing_ok=True)
         roster.clear(self.folder)
@@ -155,17 +160,28 @@ class LocalCluster:
         self.checkpoints = private_folder(self.run_folder / "checkpoints")
         self.token = issue_owner_token(self.folder, self.resume)
         self.urls = [f"http://{place.public}" for place in self._seen_from("client").gateways]
+        self._claims.callback(self._restore_last_run)
         write_cluster(self.folder, self._seen_from("ranks"))
         write_cluster(self.run_folder, self.cluster)  # so that its log can be exported after later runs
         options = saved.saltmarsh if saved and self.saltmarsh is None else list(self.saltmarsh or ())
         self._saved = Saved(self.cluster, self.ranks, self.cell_size, options)
 
     def _open_to_clients(self) -> None:
-        """Only a start that gets this far is the one to resume, so a mistyped option spoils nothing."""
+        if not (self.tentative and (self.folder / SAVED).exists()):
+            self.keep()
+        write_connection(self.folder, self.urls, self.token)
+
+    def keep(self) -> None:
+        """Make this start the one to resume. One that fails sooner, as with a mistyped option, spoils nothing."""
         for folder in (self.run_folder, self.folder):
             write_json(folder / SAVED, self._saved)
             sync_files(folder, SAVED)
-        write_connection(self.folder, self.urls, self.token)
+
+    def _restore_last_run(self) -> None:
+        """After a new run that was not kept, so that exports find the log of the run that would be resumed."""
+        with suppress(UsageError, OSError):
+            if (last := load_saved(self.folder).cluster).run_id != self.cluster.run_id:
+                write_cluster(self.folder, last)
 
     def _plan(self, old: Cluster | None) -> Cluster:
         nodes = [f"node{index}" for index in range(self.nodes)]
@@ -243,7 +259,9 @@ class LocalCluster:
         """Run a program once: on `node`, or with `ranks` under mpiexec, spread over all nodes."""
         if self.simulation_running(name):
             raise LaunchError(f"{name} is still running; end it first")
-        words = under_mpi(list(map(str, argv)), ranks, self.cluster.nodes) if ranks else list(map(str, argv))
+        words, self._under_mpi[name] = list(map(str, argv)), bool(ranks)
+        if ranks:
+            words = under_mpi(words, ranks, self.cluster.nodes)
         environment = self.env(node) | dict(env or {})
         self._jobs[name] = Job(name, None, words, environment, list(self.pins.ranks), str(self._output(name)))
         if pid := self._light.ask(Start(self._jobs[name]))[name].pid:
@@ -262,10 +280,22 @@ class LocalCluster:
         return {}
 
     def end_simulation(self, timeout_s: float = 120.0, name: str = SIMULATION) -> dict[str, Any]:
-        # mpiexec takes a signal as an order to abort, so its ranks are told instead.
-        if not (self.mpi and name == SIMULATION and self.signal_all(signal.SIGTERM, "rank")):
-            self.signal(name, signal.SIGTERM)
+        self.signal_simulation(signal.SIGTERM, name)
         return self.wait_simulation(timeout_s, name)
+
+    def signal_simulation(self, number: int, name: str = SIMULATION) -> None:
+        """mpiexec takes most signals as an order to abort, so its ranks get them instead, once it has started any."""
+        if not (pid := self.pid(name)):
+            return
+        ranks = ranks_below(pid) if self._under_mpi[name] else [pid]
+        for target in ranks or ([] if number in WARNING_SIGNALS else [pid]):
+            with suppress(ProcessLookupError):
+                os.kill(target, number)
+
+    def exit_code(self, name: str = SIMULATION) -> int | None:
+        """Negative for a signal, and None until it has ended."""
+        child = self._child(name)
+        return None if child.pid else child.exit_code
 
     def _check_exit(self, name: str) -> None:
         child = self._child(name)
@@ -288,6 +318,12 @@ class LocalCluster:
             if f"gateway{index}" not in self._held:
                 self._wait_for_gateway(f"gateway{index}", url, timeout_s)
         self._open_to_clients()
+
+    def has_published(self) -> bool:
+        """Whether the first gateway knows of a step."""
+        with suppress(SteeringError), self.connect(timeout=1.0) as run:
+            return run.status().step is not None
+        return False
 
     def _wait_for_gateway(self, name: str, url: str, timeout_s: float) -> None:
         from livesteer.client import connect

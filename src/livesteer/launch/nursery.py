@@ -93,11 +93,12 @@ class Nursery:
         signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         for number in roles.END_SIGNALS:
-            signal.signal(number, lambda *_: setattr(self, "_ending", True))
+            # A scheduler signals the whole job. The owner then decides how long the simulation may take to end.
+            signal.signal(number, lambda *_: setattr(self, "_ending", self._ending or not control))
         system.adopt_orphans()
 
     def serve(self) -> None:
-        """Until a signal or the owner's end; with no owner, also until nothing is left to run."""
+        """Until the owner's end. With no owner, until a signal or until nothing is left to run."""
         selector = selectors.PollSelector()  # which has no descriptor for children to inherit
         selector.register(self._woken, selectors.EVENT_READ)
         if self._control:

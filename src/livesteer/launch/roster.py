@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import os
 import socket
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,6 +13,8 @@ import psutil
 from msgspec import Struct
 
 from livesteer.launch.folder import write_json
+from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.errors import UsageError
 
 FOLDER = "processes"
 RANKS = "ranks.json"  # written by Saltmarsh
@@ -86,6 +90,9 @@ def live_processes(folder: Path) -> list[Process]:
         elif record.process.name == SIMULATION:
             with suppress(FileNotFoundError):
                 found += _live_ranks(folder, record.started)
+    if not any(process.role == "rank" for process in found):
+        with suppress(UsageError):
+            found += _attached_ranks(load_cluster(folder))
     return sorted(found, key=lambda process: (ROLES.index(process.role), len(process.name), process.name))
 
 
@@ -101,3 +108,18 @@ def _live_etcd(member: Process) -> list[Process]:
 def _live_ranks(folder: Path, since: int) -> list[Process]:
     ranks = msgspec.json.decode((folder / FOLDER / RANKS).read_bytes(), type=list[_Rank])
     return [Process("rank", f"rank{r.rank}", r.node, r.pid) for r in ranks if (started_at(r.pid) or -1) >= since]
+
+
+def _attached_ranks(cluster: Cluster) -> list[Process]:
+    """Those of any simulation, found by their files in shared memory."""
+    from livesteer.frames.control import PID  # which loads NumPy
+
+    found = {}
+    for node in cluster.nodes:
+        for path in sorted(cluster.node_dir(node).glob("rank-*-*"), key=lambda path: int(path.name.split("-")[1])):
+            with suppress(OSError), path.open("rb", buffering=0) as file:
+                file.seek(8 * PID)
+                pid, name = int.from_bytes(file.read(8), sys.byteorder), f"rank{path.name.split('-')[2]}"
+                if os.fsencode(f"{path.parent.name}/{path.name}") in Path(f"/proc/{pid}/maps").read_bytes():
+                    found[name] = Process("rank", name, node, pid)
+    return list(found.values())

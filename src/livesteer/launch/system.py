@@ -11,6 +11,9 @@ from pathlib import Path
 
 ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"], "1")
 
+# Schedulers send these to warn that time is nearly up, often to every process of the job.
+WARNING_SIGNALS = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGURG, signal.SIGXCPU, signal.SIGALRM)
+
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _TRIM_ABOVE_BYTES = 110 << 20
@@ -21,6 +24,8 @@ def prepare() -> None:
     """Call before NumPy is imported: BLAS would start a thread for each core, and they spin on the ranks' cores."""
     os.environ.update(ONE_THREAD)
     raise_descriptor_limit()
+    for number in WARNING_SIGNALS:
+        signal.signal(number, lambda *_: None)  # unlike SIG_IGN, a handler is not passed on to the simulation
     if hasattr(_libc, "mallopt"):
         # By default glibc gives large blocks back to the kernel at once, so every reply faults its pages in anew.
         _libc.mallopt(_M_MMAP_THRESHOLD, 8 << 20)

@@ -47,6 +47,11 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     silence_s: Seconds = 0.7
     shm_dir: str = "/dev/shm"
 
+    def find_node(self, host: str) -> str | None:
+        """The one node that has this name, with or without its domain."""
+        found = [host] if host in self.nodes else [node for node in self.nodes if same_host(node, host)]
+        return found[0] if len(found) == 1 else None
+
     def home_station(self, node: str) -> int:
         if node not in self.nodes:
             raise UsageError(f"node {node!r} is not in {FILE_NAME}; set LIVESTEER_NODE to one of its nodes")
@@ -63,6 +68,11 @@ def load_cluster(folder: str | Path) -> Cluster:
         return msgspec.json.decode(path.read_text("utf-8-sig"), type=Cluster)
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise UsageError(f"cannot read {path}: {error}") from error
+
+
+def same_host(one: str, other: str) -> bool:
+    short, full = sorted((one.lower(), other.lower()), key=len)
+    return full == short or full.startswith(f"{short}.")
 
 
 def split_address(address: str) -> tuple[str, int]:
