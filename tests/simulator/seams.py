@@ -1,6 +1,6 @@
 """Everything that the simulator replaces in the product, and the marks that show which branches a run reached.
 
-Replaced: clocks, sleep, rank 0's blocking socket and its nonce, and CPU affinity.
+Replaced: clocks, sleep, rank 0's blocking socket and its nonce, CPU affinity, and ranks' process ids.
 Left out: bulk data, which uses threads.
 """
 
@@ -19,6 +19,7 @@ from typing import TYPE_CHECKING, Any
 from unittest.mock import patch
 
 from livesteer.agent.answers import Answerer
+from livesteer.frames import control
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
@@ -111,6 +112,7 @@ def installed(world: World) -> Iterator[None]:
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         *_descriptors(world),
+        *_processes(world),
         *_marks(world),
     ]
     with contextlib.ExitStack() as stack:
@@ -146,6 +148,24 @@ def _descriptors(world: World) -> list[Any]:
     return [
         *(watch(kind, "__init__", after=opened) for kind, _ in closers),
         *(watch(kind, name, before=lambda owner: held.pop(owner, None)) for kind, name in closers),
+    ]
+
+
+def _processes(world: World) -> list[Any]:
+    """Each rank has a pid whose state its agent can look up, and knows nothing of other ranks' attempts."""
+    by_pid: list[Any] = []
+
+    def opened(writer: FrameWriter, _: None) -> None:
+        writer.ints[control.PID] = len(by_pid)
+        by_pid.append(world.scheduler.running)
+
+    def halted(pid: int) -> str:
+        return "dead" if by_pid[pid].dead else "stopped" if by_pid[pid].frozen else ""
+
+    return [
+        watch(FrameWriter, "__init__", after=opened),
+        patch("livesteer.agent.processes._halted", halted),
+        patch("livesteer.rank.opening._abandoned_attempt", lambda *_: 0),
     ]
 
 

@@ -15,7 +15,7 @@ from livesteer.frames.mailbox import STAGED
 from livesteer.frames.reader import Reads
 from livesteer.gateway.flights import Flights
 from livesteer.log.rules import Draft
-from livesteer.rank import office, voter
+from livesteer.rank import log_client, voter
 from livesteer.rank.ballot import Ballot
 from tests.simulator.trial import Result, run_trial
 
@@ -76,7 +76,7 @@ def _finish_as_whole(flights, flight, waiters, in_part=Flights._finish_in_part):
 
 def _wait_for_agent(voter, *args):
     if voter._writer and voter._writer.mailbox.ints[STAGED] < voter.ballot.highest:
-        office.sleep(0.001)
+        log_client.sleep(0.001)
 
 
 PLANTED = {

@@ -8,7 +8,6 @@ from functools import partial
 from time import monotonic, perf_counter
 from typing import Any
 
-import psutil
 from msgspec import Raw
 
 from livesteer.agent.answers import Answerer
@@ -16,12 +15,12 @@ from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
 from livesteer.agent.outcomes import answer_outcomes, read_receipts
+from livesteer.agent.processes import count_running, rank_state
 from livesteer.agent.staging import Stager
 from livesteer.frames import control, mailbox
 from livesteer.frames.fence import full_fence
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
-from livesteer.frames.reader import RankReader
 from livesteer.model.cluster import Cluster
 from livesteer.tree import details, outcomes
 from livesteer.tree.uplink import Uplink
@@ -198,6 +197,7 @@ class Agent:
             self._take_entries(message)
         elif isinstance(message, tree.Settings):
             self._box.floats[mailbox.BUDGET] = message.budget or 0.0
+            self._box.serve(message.attempt)
             self.frames.outlive(message.attempt)
 
     def _take_entries(self, message: tree.Entries) -> None:
@@ -267,7 +267,7 @@ class Agent:
         if not readers or ballots != self._ballots or self.frames.least(control.ENDED):
             self._ballots, self._moved_at, self._stall = ballots, now, ""
         elif now - self._moved_at > max(_STALL_S, _STALL_STEPS * readers[0].floats[control.STEP_S]):
-            states = {_state(reader) for reader in readers}
+            states = {rank_state(reader) for reader in readers}
             self._stall = next(state for state in ("dead", "stopped", "working", "waiting") if state in states)
         self.meter.stalled = bool(self._stall)
 
@@ -275,6 +275,8 @@ class Agent:
         link = self._uplink.link
         assert link
         figures = details.process_figures() | {
+            "ranks": len(self.frames.readers),
+            "ranks_running": count_running(self.frames.readers),
             "shared_cores": self.meter.shared,
             **self.meter.figures(self.frames.readers),
             "answered": self.answerer.answered,
@@ -290,12 +292,3 @@ class Agent:
 
 def _total(ask: tree.Ask) -> int:
     return mailbox.QUERIES_S if ask.serial else mailbox.UPKEEP_S
-
-
-def _state(reader: RankReader) -> str:
-    try:
-        status = psutil.Process(reader.ints[control.PID]).status()
-    except psutil.Error:
-        return "dead"
-    known = {psutil.STATUS_ZOMBIE: "dead", psutil.STATUS_STOPPED: "stopped", psutil.STATUS_TRACING_STOP: "stopped"}
-    return known.get(status) or ("waiting" if reader.ints[control.VOTING] else "working")

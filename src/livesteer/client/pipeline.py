@@ -51,6 +51,7 @@ class Order:
         self.upload: asyncio.Task[Blob] | None = None  # of an array that must be stored before the command is sent
         self.settled = asyncio.Event()
         self.index: int | None = None
+        self.proof = ""
         self.refusal: SteeringError | None = None
         self.setback: SteeringError | None = None  # the last Failure that was not final
         self.live_copies = 0  # sent, and not known to have been turned away
@@ -66,7 +67,7 @@ class Pipeline:
         self._copies: dict[int, Order] = {}
         self._waiting_bytes = self._flight_bytes = 0
         self._name, self._born, self._seq = "", 0, 0
-        self._acked = 0
+        self._acked = (0, "")  # the highest index, and its proof
         self._outdated: api.Session | None = None  # a welcome whose position is too old for a new name
         self._retry_at: float | None = None  # set after a setback, until the oldest command is settled
         self._retry_s = RETRY_S_MIN
@@ -152,7 +153,7 @@ class Pipeline:
         newest = order.ids[-1] == response.id
         order.ids.remove(response.id)
         if isinstance(response, api.Ack):
-            self._acked = max(self._acked, response.index)
+            self._acked, order.proof = max(self._acked, (response.index, response.proof)), response.proof
             self._window = min(self._window + 1, api.PIPELINE_MAX)
             self._settle(order, response.index)
         elif response.final:
@@ -217,7 +218,7 @@ class Pipeline:
 
     def _send(self, order: Order, link: Link) -> None:
         submit = order.submit
-        submit.id, submit.acked = next(self._session.ids), self._acked
+        submit.id, (submit.acked, submit.proof) = next(self._session.ids), self._acked
         if len(order.ids) > len(self._session.places):
             del self._copies[order.ids.pop(0)]
         order.ids.append(submit.id)

@@ -62,7 +62,7 @@ class Ticket(Receipt):
         deadline = clock() + timeout_s
         index = self.index or await self.settle(timeout_s)
         try:
-            request = api.Await(0, index, client=self.client, seq=self.seq)
+            request = api.Await(0, index, client=self.client, seq=self.seq, proof=self._order.proof)
             done = await self._session.request(request, max(deadline - clock(), 1e-3))
         except Unavailable as error:
             raise self._unknown(f"it is logged as {index}, but is not known to be applied yet: {error}") from None

@@ -3,6 +3,9 @@
 Entries are appended in lists or runs, each after its length and its checksum. When room runs out the agent starts a
 new epoch and writes from the beginning. A rank discards what it has read if the epoch changed meanwhile, and any record
 that fails its checksum, and tries again at the next step.
+
+The mailbox serves the newest attempt that the node has heard of. Ranks of an earlier one, which may still be running,
+are superseded: they take nothing from it. The agent names an attempt here before it stages anything for it.
 """
 
 from __future__ import annotations
@@ -25,7 +28,7 @@ _RECORD = struct.Struct("<II")
 _decode_record = codec.decoder(Run | list[Entry]).decode
 
 # Integer words.
-EPOCH, END, STAGED, ARMED = range(4)
+EPOCH, END, STAGED, ARMED, ATTEMPT = range(5)
 # Float words. CORES are the ranks', and CROWDING is the ranks to each if that is over 1. GUESS is at the agent's price.
 WATCHED_UNTIL, BUDGET, CORES, CROWDING, GUESS, RATIONED_UNTIL = range(8, 14)
 # Running totals. The agent's are its CPU time, weighted by the most of it that a step is expected to feel. Crowded
@@ -35,9 +38,9 @@ TOTALS = slice(QUERIES_S, RANKS_FRAMES_S + 1)
 
 
 class Mailbox:
-    """Either side may come first, and creates it."""
+    """Either side may come first, and creates it. A rank gives its attempt."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, attempt: int = 0) -> None:
         self._fd = os.open(folder / "mailbox", os.O_RDWR | os.O_CREAT, 0o600)
         try:
             os.ftruncate(self._fd, _HEAD_BYTES + STAGE_BYTES)
@@ -49,6 +52,18 @@ class Mailbox:
         self.ints, self.floats = words.cast("q"), words.cast("d")
         self._epoch = self._cursor = 0
         self._last_hash = b""
+        self._attempt = attempt
+        self.serve(attempt)
+
+    @property
+    def superseded(self) -> bool:
+        """For a rank. Ask after reading anything that the agent has staged, and drop it if so."""
+        return 0 < self._attempt < self.ints[ATTEMPT]
+
+    def serve(self, attempt: int) -> None:
+        if attempt > self.ints[ATTEMPT]:
+            self.ints[ATTEMPT] = attempt
+            fence()
 
     def close(self) -> None:
         os.close(self._fd)
@@ -85,7 +100,7 @@ class Mailbox:
         fence()
         data = os.pread(self._fd, size, _HEAD_BYTES + self._cursor)
         fence()
-        if self._epoch != self.ints[EPOCH]:
+        if self._epoch != self.ints[EPOCH] or self.superseded:
             return []
         records: list[Run | Entry] = []
         at = 0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import os
 from collections import deque
 from pathlib import Path
@@ -19,6 +20,11 @@ from livesteer.wire import codec
 
 FRAMES_KEPT = 2
 _NUMBERS = {fate: number for number, fate in enumerate(control.FATES)}
+_SUPERSEDED = (
+    "rank %d is no longer steered: another job has taken the run over, as attempt %d. This job takes no more commands, "
+    "and its checkpoints can't be resumed once the other has applied any; end one of the two"
+)
+logger = logging.getLogger(__name__)
 
 
 class FrameWriter:
@@ -26,12 +32,12 @@ class FrameWriter:
 
     def __init__(self, folder: Path, attempt: int, rank: int, size: int) -> None:
         self.folder = NodeFolder(folder)
-        self._rank = rank
+        self._rank, self._warned = rank, False
         self._path = folder / f"rank-{attempt}-{rank}"
         self._kept: deque[list[Buffer]] = deque()
         draft = folder / f"draft-{attempt}-{rank}"
         try:
-            self.mailbox = Mailbox(folder)
+            self.mailbox = Mailbox(folder, attempt)
             self._fd = os.open(draft, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
             os.ftruncate(self._fd, control.ARENA_BYTES)
             os.posix_fallocate(self._fd, 0, control.CONTROL_BYTES)
@@ -97,7 +103,11 @@ class FrameWriter:
         self.ints[control.APPLIED] = applied
         self.ints[control.EVENTS] += 1
         full_fence()
-        if self.mailbox.ints[mailbox.ARMED] == self._rank:
+        if self.mailbox.superseded:
+            if not self._warned:
+                logger.warning(_SUPERSEDED, self._rank, self.mailbox.ints[mailbox.ATTEMPT])
+            self._warned = True
+        elif self.mailbox.ints[mailbox.ARMED] == self._rank:
             self.folder.ring()
 
     def close(self) -> None:

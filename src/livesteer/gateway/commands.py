@@ -14,6 +14,7 @@ from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.tickets import Tickets
 from livesteer.gateway.turnstile import Entrant, Turnstile
 from livesteer.log import Refusal, Refused, Submission
 from livesteer.model.entries import ENTRY_BYTES_MAX, Command
@@ -28,9 +29,15 @@ CLIENT_ID_MAX = 128
 
 class Commands:
     def __init__(
-        self, log: CommandLog, picture: Picture, recorder: Recorder, counters: Counter[str], blobs: BlobStore
+        self,
+        log: CommandLog,
+        picture: Picture,
+        recorder: Recorder,
+        counters: Counter[str],
+        blobs: BlobStore,
+        tickets: Tickets,
     ) -> None:
-        self._blobs = blobs
+        self._blobs, self._tickets = blobs, tickets
         self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
         self._turnstile = Turnstile(log, picture)
         recorder.on_poke = self._turnstile.log_changed
@@ -66,7 +73,7 @@ class Commands:
                 refuse(error)
                 return None
             logged = self._log.submit(submission)
-            logged.add_done_callback(partial(self._answer, request.id, respond))
+            logged.add_done_callback(partial(self._answer, request, respond))
             return logged
 
         self._turnstile.offer(caller, Entrant(enter, refuse, size))
@@ -80,9 +87,13 @@ class Commands:
             raise Unavailable("this gateway has not heard from the simulation, so it can't check the command")
         if max(request.acked, picture.vitals.held) > log.head or picture.attempt > log.attempt:
             if not self._refresh or self._refresh.done():
-                self._refresh = asyncio.ensure_future(log.refresh())
+                self._refresh = asyncio.ensure_future(self._catch_up(request.proof))
                 self._refresh.add_done_callback(lambda done: done.cancelled() or done.exception())
             raise Unavailable(f"this gateway's log ends at command {log.head}, and the run is further on")
+
+    async def _catch_up(self, proof: str) -> None:
+        await self._log.refresh()
+        await self._tickets.weigh(proof)
 
     def _body(self, caller: Caller, request: api.Submit) -> bytes:
         if self._log.sealed:
@@ -104,12 +115,13 @@ class Commands:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
         return body
 
-    def _answer(self, id: int, respond: Respond, logged: asyncio.Future[int]) -> None:
+    def _answer(self, request: api.Submit, respond: Respond, logged: asyncio.Future[int]) -> None:
+        id = request.id
         error = Unavailable("the gateway is closing") if logged.cancelled() else logged.exception()
         self._counters["commands_refused" if error else "commands_acked"] += 1
         if error is None:
             self._recorder.adopt(logged.result())
-            respond(api.Ack(id, logged.result()))
+            respond(api.Ack(id, logged.result(), self._tickets.sign(logged.result(), request.client, request.seq)))
         elif isinstance(error, Refused):
             respond(api.Failure(id, error.code, error.message, error.retry_after_s, final=True))
         else:

@@ -14,11 +14,12 @@ from livesteer.gateway.blob_server import BlobServer
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.commands import Commands
-from livesteer.gateway.desk import Desk
 from livesteer.gateway.gathers import Gathers
+from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder, ask_nodes
+from livesteer.gateway.tickets import Tickets
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
@@ -54,8 +55,9 @@ class Gateway:
         self.gathers = Gathers(cluster, self.picture, self.queries, self.fanout, self.counters)
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
-        self.commands = Commands(log, self.picture, self.recorder, self.counters, self.blobs)
-        self._desk = Desk(log, self.recorder, cluster.run_id)
+        self._tickets = Tickets(cluster, log, self.recorder)
+        self.commands = Commands(log, self.picture, self.recorder, self.counters, self.blobs, self._tickets)
+        self._log_server = LogServer(cluster, log, self.recorder, self.fanout)
         log.on_change = self._log_changed
         self._log_changed()
         await self.children.listen(cluster.gateways[self.index].tree, self.listen)
@@ -138,14 +140,14 @@ class Gateway:
                 self.queries.pace.pause(message.pause_s)
             self.fanout.take(child, message)
         elif isinstance(message, tree.Want):
-            self._desk.want(child.link, message.after)
+            self._log_server.want(child.link, message.after)
             self._feed()
 
     def _called(self, link: Link, request: Any) -> None:
         if isinstance(request, tree.Bulk):
             self._blob_server.serve(link, request.request)
         else:
-            self.spawn(self._desk.serve(link, request))
+            self.spawn(self._log_server.serve(link, request))
 
     def _log_changed(self) -> None:
         self._feed()
@@ -156,8 +158,8 @@ class Gateway:
                 child.link.send(settings)
 
     def _feed(self) -> None:
-        for after, stations in self._desk.ripe():
-            self.spawn(self._desk.feed(after, stations))
+        for after, stations in self._log_server.ripe():
+            self.spawn(self._log_server.feed(after, stations))
 
     async def _serve(self, caller: Caller, request: Any, respond: Respond, timeout_s: float) -> None:
         try:
@@ -176,7 +178,7 @@ class Gateway:
         picture = self.picture
         match request:
             case api.Await():
-                await self._check_index(request)
+                await self._tickets.check(request)
                 outcome = await self.recorder.outcome(request.index)
                 return api.Done(request.id, self.log.attempt, outcome)
             case api.Describe():
@@ -199,19 +201,6 @@ class Gateway:
                 await self.log.set_budget(request.budget)
                 return api.Ack(request.id, self.log.head)
         raise BadRequest(f"{type(request).__name__} is not a request")
-
-    async def _check_index(self, request: api.Await) -> None:
-        log, index = self.log, request.index
-        if index > log.head:
-            await log.refresh()
-        if request.client:
-            found = _decode_command((await log.entries(index - 1, 1))[0].body) if 1 <= index <= log.head else None
-            if not found or (found.client, found.seq) != (request.client, request.seq):
-                raise Unavailable(f"the log no longer holds command {index}; it has been lost or rolled back")
-        elif not 1 <= index <= log.head:
-            if self.recorder.broken or not (self.picture.heard or log.sealed):
-                raise Unavailable(self.recorder.broken or f"command {index} is not in the log, which may be behind")
-            raise BadRequest(f"there is no command {index}; the log has {log.head}")
 
     async def _history(self, request: api.History) -> api.Records:
         log = self.log

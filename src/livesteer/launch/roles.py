@@ -6,6 +6,7 @@ Each role's modules are imported only when it runs, so that stations and gateway
 from __future__ import annotations
 
 import asyncio
+import fcntl
 import logging
 import os
 import signal
@@ -137,13 +138,26 @@ async def _start(part: Any, stack: AsyncExitStack) -> None:
     stack.push_async_callback(part.close)
 
 
+def _be_alone(role: Role, folder: Path, stack: AsyncExitStack) -> None:
+    """Other roles fail on their ports. Two agents would take the node's link from each other without end."""
+    lock = stack.enter_context((folder / f"{role.kind}.lock").open("a"))
+    try:
+        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError):
+        raise UsageError(f"{role.name} is already running; end that first") from None
+
+
 def _bound(role: Role, advertised: str) -> str:
     return f"{role.listen}:{split_address(advertised)[1]}" if role.listen else advertised
 
 
 async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
     from livesteer.agent import Agent
+    from livesteer.frames.folder import NodeFolder
 
+    folder = NodeFolder(cluster.node_dir(cluster.nodes[role.index]))
+    stack.callback(folder.leave)
+    _be_alone(role, folder.path, stack)
     await _start(Agent(cluster, cluster.nodes[role.index], role.listen), stack)
     return f"serving node {role.node}"
 
@@ -175,6 +189,7 @@ async def _open_log(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
     from livesteer.log.member import Member
 
     data = private_folder(role.data_folder(cluster))
+    _be_alone(role, data, stack)
     await _start(Member(cluster, role.index, data, role.listen), stack)
     return f"keeping etcd running, with data in {data}"
 

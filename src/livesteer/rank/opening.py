@@ -2,19 +2,23 @@
 
 from __future__ import annotations
 
+import gc
 import logging
 import operator
-from collections.abc import Iterable
+import os
+import socket
+import weakref
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.cluster import Cluster, LogPlace, load_cluster
 from livesteer.model.entries import Blob, Command, Outcome, Progress, Script, genesis
 from livesteer.model.errors import SteeringError, UsageError
-from livesteer.rank.comm import Communicator
-from livesteer.rank.office import Office
+from livesteer.rank.comm import Communicator, from_first
+from livesteer.rank.log_client import LogClient
 from livesteer.wire import codec
 from livesteer.wire.blobs import download_blob, read_blob_beside
 
@@ -38,8 +42,14 @@ class Source:
 
     def __init__(self, folder: str | Path | None, replay: str | Path | None) -> None:
         self._folder, self._replay = folder, replay
-        self._office: Office | None = None
+        self._client: LogClient | None = None
         self._blobs: dict[str, bytes] = {}
+        self.abandoned = False  # the simulation has left its `with` block by an exception
+
+    def describe(self) -> Opening:
+        """Only the cluster, if there is one. No attempt is begun."""
+        steered = self._folder and not self._replay
+        return Opening(Script(""), cluster=_for_ranks(load_cluster(self._folder or "")) if steered else None)
 
     def open(self, progress: Progress | None, skip: list[int]) -> Opening:
         if self._replay:
@@ -53,19 +63,20 @@ class Source:
         if not self._folder:
             return Opening(Script(progress.run_id if progress else ""), progress)
         cluster = load_cluster(self._folder)
-        self._office = Office(cluster, Path(self._folder))
+        self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.run_id)
-        attempt, script = self._office.begin(progress, skip)
-        return Opening(self._with_blobs(script), progress, attempt, replace(cluster, secret="", nodes=[], stations=[]))
+        attempt, script = self._client.begin(progress, skip, _abandoned_attempt(cluster.run_id, progress))
+        _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
+        return Opening(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
 
     def seal(self, attempt: int, applied: int) -> Script:
-        assert self._office
-        return self._with_blobs(self._office.seal(attempt, applied))
+        assert self._client
+        return self._with_blobs(self._client.seal(attempt, applied))
 
     def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
         try:
-            if self._office:
-                self._office.finish(attempt, outcomes)
+            if self._client:
+                self._client.finish(attempt, outcomes)
         except SteeringError as error:
             logger.warning("the steps of the last commands may not be saved: %s", error)
 
@@ -81,23 +92,79 @@ class Source:
         return script
 
     def _load_blob(self, blob: Blob) -> bytes:
-        if self._office:
-            return download_blob(self._office.cluster, blob)
+        if self._client:
+            return download_blob(self._client.cluster, blob)
         return read_blob_beside(Path(self._replay or ""), blob)
 
 
-def open_run(comm: Communicator, source: Source, resume: bytes | None, skip: Iterable[int]) -> Opening:
-    """Collective. Raises UsageError on all ranks if the attempt can't start."""
+# By run: this process's last attempt, and the step that it began from.
+_attached: dict[str, tuple[weakref.ref[Source], int, int]] = {}
+
+
+def open_run(
+    comm: Communicator,
+    resume: bytes | None,
+    replay: str | Path | None,
+    skip: Iterable[int],
+    folder: str | Path | None,
+    node: str | None,
+) -> tuple[Opening, Source, str]:
+    """Collective. Also gives this rank's node. Raises UsageError on all ranks if the attempt can't start."""
+    # Open MPI passes the environment only to ranks on its own machine, and rank 0 need not be one of those.
+    folder = (folder if comm.rank == 0 else None) or os.environ.get("LIVESTEER_DIR")
+    named = from_first(comm, os.fsencode(os.path.abspath(folder)) if folder else None)
+    source = Source(named and os.fsdecode(named[1]), replay) if comm.rank == 0 else Source(None, None)
+    if not (named or replay) and comm.rank == 0 and "OMPI_COMM_WORLD_SIZE" in os.environ:
+        logger.warning("no rank has LIVESTEER_DIR, so the run is not steered; Open MPI needs `-x LIVESTEER_DIR`")
+
+    def begin() -> Opening:
+        return source.open(None if resume is None else _read_progress(resume), _indices(skip))
+
+    node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
+    if named and (cluster := _on_first_rank(comm, source.describe).cluster):
+        node = _place(comm, cluster, node)
+    return _on_first_rank(comm, begin), source, node
+
+
+def _on_first_rank(comm: Communicator, work: Callable[[], Opening]) -> Opening:
     data = None
     if comm.rank == 0:
         try:
-            data = codec.encode(source.open(None if resume is None else _read_progress(resume), _indices(skip)))
+            data = codec.encode(work())
         except (SteeringError, OSError) as error:
             data = codec.encode(Opening(Script(""), error=str(error)))
     opening: Opening = codec.decoder(Opening).decode(comm.broadcast(data, 0))
     if opening.error:
         raise UsageError(opening.error)
     return opening
+
+
+def _for_ranks(cluster: Cluster) -> Cluster:
+    return replace(cluster, secret="", stations=[], log=LogPlace())
+
+
+def _place(comm: Communicator, cluster: Cluster, host: str) -> str:
+    """The run's name for this rank's node. A container has a host name of its own, but sees its agent's folder."""
+    node = cluster.find_node(host)
+    if node is None:
+        here = [it for it in cluster.nodes if cluster.node_dir(it).exists()]
+        node = here[0] if len(here) == 1 else None
+    if stray := from_first(comm, None if node else host.encode(errors="replace")):
+        raise UsageError(
+            f"rank {stray[0]} is on {stray[1].decode()!r}, which is not among the run's nodes, so no agent would serve "
+            f"it; set its LIVESTEER_NODE to a name from the run's list, such as {''.join(cluster.nodes[:1])}"
+        )
+    return node or host
+
+
+def _abandoned_attempt(run_id: str, progress: Progress | None) -> int:
+    """This process's earlier attempt, if it has given that up without closing it. Otherwise 0."""
+    if run_id not in _attached:
+        return 0
+    gc.collect()
+    reference, attempt, first_step = _attached[run_id]
+    earlier = reference()
+    return attempt if earlier is None or earlier.abandoned or (progress and progress.step > first_step) else 0
 
 
 def _read_progress(data: bytes) -> Progress:

@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import logging
-import os
-import socket
 from binascii import crc_hqx
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -53,14 +51,13 @@ def attach(
 
     `folder` holds the run's cluster.json, and defaults to $LIVESTEER_DIR; with neither, the run is not steered.
     `node` defaults to $LIVESTEER_NODE, then to the host's name. No steering process has to be running, unless the
-    run has been started before: then a gateway must answer, so that its commands can be applied again.
+    run has been started before: then a gateway must answer, so that its commands can be applied again. A run has one
+    live attempt, so `attach` is refused while an earlier one is still running.
     `resume` is what `checkpoint` returned. `replay` is a log file, to apply with no steering network.
     `skip` names commands, by index, to leave behind. Only rank 0's `resume`, `replay`, `skip` and `folder` count.
     """
     ranks = adapt(comm)
-    source = Source(folder or os.environ.get("LIVESTEER_DIR"), replay) if ranks.rank == 0 else Source(None, None)
-    opening = open_run(ranks, source, resume, skip)
-    return Steering(ranks, opening, source, node or os.environ.get("LIVESTEER_NODE") or socket.gethostname())
+    return Steering(ranks, *open_run(ranks, resume, replay, skip, folder, node))
 
 
 class Steering:
@@ -99,6 +96,8 @@ class Steering:
     def __exit__(self, kind: type | None, *_: object) -> None:
         if kind is None:  # closing is collective, and the other ranks may not have failed
             self.close()
+        else:
+            self._source.abandoned = True
 
     @property
     def index(self) -> int:

@@ -121,10 +121,12 @@ class Submit(Message):
     blob: Blob | None = None
     acked: int = 0  # the highest index that this client has been acked; a log behind it has lost data
     void: bool = False
+    proof: str = ""  # from the Ack of `acked`
 
 
 class Ack(Message):
     index: int
+    proof: str = ""  # for a command: shows any gateway that the log held it
 
 
 class Await(Message):
@@ -137,6 +139,7 @@ class Await(Message):
     timeout_s: float = 10.0
     client: str = ""
     seq: int = 0
+    proof: str = ""  # from its Ack
 
 
 class Done(Message):

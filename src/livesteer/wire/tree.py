@@ -181,6 +181,7 @@ class Begin(Message):
     progress: Progress | None
     skip: list[int]
     after: int
+    abandons: int = 0  # an attempt of the sender's own, which need not have ended
 
 
 class Seal(Message):
@@ -218,6 +219,7 @@ class Page(Message):
     script: Script
     saved: int
     attempt: int
+    started: bool = False  # the gateway knows that the run has had an attempt
 
 
 class Denied(Message):

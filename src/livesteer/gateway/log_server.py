@@ -7,10 +7,13 @@ import contextlib
 import math
 from typing import TYPE_CHECKING, Any
 
-from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.recorder import Recorder, ask_nodes
+from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.station.feed import BATCH_BYTES, BATCH_MAX
+from livesteer.tree import details
+from livesteer.tree.fanout import Fanout
 from livesteer.wire import tree
 from livesteer.wire.link import Link
 
@@ -19,13 +22,14 @@ if TYPE_CHECKING:
 
 _PAGE_MAX, _PAGE_BYTES = 8192, 8 << 20
 _FINISH_S = 1.0
+_WATCH_S, _WATCH_ROUNDS = 0.25, 5  # a job that has just started, or is just being killed, shows that within these
 _GAP_S, _SHARED_GAP_S = 0.004, 0.05
 _GATHER_STEPS, _GATHER_S_MAX = 0.025, 0.012
 
 
-class Desk:
-    def __init__(self, log: CommandLog, recorder: Recorder, run_id: str) -> None:
-        self._log, self._recorder, self._run_id = log, recorder, run_id
+class LogServer:
+    def __init__(self, cluster: Cluster, log: CommandLog, recorder: Recorder, fanout: Fanout) -> None:
+        self._cluster, self._log, self._recorder, self._fanout = cluster, log, recorder, fanout
         self._wants: dict[int, list[Link]] = {}  # by the index that they hold
         self._due_at = -math.inf
 
@@ -73,6 +77,8 @@ class Desk:
         match request:
             case tree.Begin():
                 await self._recorder.vouch_for_log()
+                if request.abandons != request.after == log.attempt:
+                    await self._refuse_while_running(request.after)
                 return tree.Granted(
                     await log.begin_attempt(request.nonce, request.progress, request.skip, request.after)
                 )
@@ -86,9 +92,9 @@ class Desk:
                 known = await log.outcomes(request.after, count) if count > 0 else []
                 if len(known) < count:
                     entries = entries[: len(known)]
-                return tree.Page(
-                    Script(self._run_id, entries, [it.step or 0 for it in known], log.skipped), saved, log.attempt
-                )
+                script = Script(self._cluster.run_id, entries, [it.step or 0 for it in known], log.skipped)
+                started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.picture.attempt > 0
+                return tree.Page(script, saved, log.attempt, started)
             case tree.Finish():
                 # The agents know more than rank 0 does, such as how many pieces were touched, so they go first.
                 last = request.outcomes[-1].index if request.outcomes else 0
@@ -96,3 +102,25 @@ class Desk:
                     await asyncio.wait_for(self._recorder.until(lambda: log.saved >= last), _FINISH_S)
                 return tree.Granted(await log.save_outcomes(request.attempt, request.outcomes))
         raise Unavailable(f"{type(request).__name__} is not a request")
+
+    async def _refuse_while_running(self, attempt: int) -> None:
+        """A run has one live attempt. Without proof that this one lives, the next may begin, and fences it off."""
+        picture, running, stepping = self._recorder.picture, False, True
+        for _ in range(_WATCH_ROUNDS):
+            if self._log.sealed or self._log.attempt != attempt:
+                return
+            if running := picture.attempt == attempt and picture.heard == picture.everyone:
+                found, answered = await ask_nodes(self._fanout, attempt, details.PATH, {}, self._cluster.silence_s)
+                if any(it["ranks_running"] < it["ranks"] for it in (found or {}).values()):
+                    return
+                running = answered == picture.everyone
+            mark = picture.mark
+            await asyncio.sleep(_WATCH_S)
+            stepping &= picture.attempt == attempt and picture.mark != mark  # one report may merely have been late
+        if running or stepping:
+            nodes = sorted(member.node for member in picture.members)
+            raise BadRequest(
+                f"attempt {attempt} of this run is still running, on {', '.join(nodes[:3])}{'...' * (len(nodes) > 3)}. "
+                "A run steers one simulation, attached once: end that job or close its steering first. Give each "
+                "member of an ensemble a run of its own, and attach coupled models once, on all their ranks"
+            )

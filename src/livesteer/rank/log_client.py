@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import math
 import os
 import secrets
+from contextlib import suppress
 from pathlib import Path
 from time import monotonic, sleep
 from typing import Any
@@ -14,24 +16,26 @@ from livesteer.model.entries import Outcome, Progress, Script
 from livesteer.model.errors import Unavailable, UsageError
 from livesteer.wire import codec, link, tree
 
-RESUME_S, CLOSE_S = 60.0, 4.0
+RESUME_S, CLOSE_S, FIRST_S = 60.0, 4.0, 0.5
 _BEYOND_ANY_LOG = 1 << 52
 _verdicts = codec.decoder(tree.Verdict)
 
 
-class Office:
+class LogClient:
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         self.cluster, self.folder = cluster, folder
         self._turn = 0
 
-    def begin(self, progress: Progress | None, skip: list[int]) -> tuple[int, Script]:
+    def begin(self, progress: Progress | None, skip: list[int], abandons: int) -> tuple[int, Script]:
         """This attempt's number, and the entries that it must apply at their saved steps."""
-        if progress is None and not skip and self._claim_first_attempt():
+        if progress is None and not skip and self._mark_started() and not self._known_to_have_started():
             return 1, Script(self.cluster.run_id)
         attempt, nonce = 0, secrets.token_hex(8)
         while not attempt:
             newest = self._call(tree.Fetch(_BEYOND_ANY_LOG), RESUME_S, patient=True).attempt
-            attempt = self._call(tree.Begin(nonce, progress, skip, newest), RESUME_S, patient=True).number
+            attempt = self._call(tree.Begin(nonce, progress, skip, newest, abandons), RESUME_S, patient=True).number
+        with suppress(OSError):
+            self._mark_started()
         return attempt, self._fetch(progress.index if progress else 0, None, RESUME_S)
 
     def seal(self, attempt: int, applied: int) -> Script:
@@ -41,8 +45,15 @@ class Office:
     def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
         self._call(tree.Finish(attempt, outcomes), CLOSE_S)
 
-    def _claim_first_attempt(self) -> bool:
-        """The first attempt has nothing to replay, so it needs no gateway."""
+    def _known_to_have_started(self) -> bool:
+        """This may be a copy of the run's folder that lacks the mark. A gateway that answers at once knows better."""
+        for _ in self.cluster.gateways[:2]:
+            with suppress(Unavailable):
+                return bool(self._call(tree.Fetch(_BEYOND_ANY_LOG), FIRST_S, tries_max=1).started)
+        return False
+
+    def _mark_started(self) -> bool:
+        """False if the folder has the mark already. The first attempt has nothing to replay, so needs no gateway."""
         try:
             os.close(os.open(self.folder / f"started-{self.cluster.run_id}", os.O_CREAT | os.O_EXCL, 0o600))
         except FileExistsError:
@@ -62,11 +73,11 @@ class Office:
             if len(script.entries) >= wanted:
                 return script
 
-    def _call(self, request: tree.Message, timeout_s: float, patient: bool = False) -> Any:
+    def _call(self, request: tree.Message, timeout_s: float, patient: bool = False, tries_max: float = math.inf) -> Any:
         """Try the gateways in turn. Unless `patient`, give up early if nothing listens at any of them."""
         gateways, started, refusals = self.cluster.gateways, monotonic(), 0
-        reason, patience_s = "no time", 2.0
-        while (left_s := started + timeout_s - monotonic()) > 0:
+        reason, patience_s, last_turn = "no time", 2.0, self._turn + tries_max
+        while (left_s := started + timeout_s - monotonic()) > 0 and self._turn < last_turn:
             address = gateways[self._turn % len(gateways)].tree
             try:
                 messages = [tree.Hello(self.cluster.secret, ""), request]

@@ -1,0 +1,67 @@
+"""Acks as evidence. Each is signed, so a client can prove to any gateway that the log once held its command.
+
+A gateway whose log lacks such a command has an old copy. It takes no more commands from anyone, since it would give
+their indices out twice. A claim with no valid signature affects only the client that makes it.
+"""
+
+from __future__ import annotations
+
+import hmac
+from hashlib import blake2b
+from typing import TYPE_CHECKING
+
+from livesteer.gateway.recorder import Recorder
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Command
+from livesteer.model.errors import BadRequest, Unavailable
+from livesteer.wire import api, codec
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+_decode_command = codec.decoder(Command).decode
+
+
+class Tickets:
+    def __init__(self, cluster: Cluster, log: CommandLog, recorder: Recorder) -> None:
+        self._key = blake2b(f"{cluster.run_id} {cluster.secret}".encode(), person=b"acks", digest_size=32).digest()
+        self._log, self._recorder = log, recorder
+
+    def sign(self, index: int, client: str, seq: int) -> str:
+        """Names the command, so it can be checked by itself."""
+        claim = f"{index}:{seq}:{client}"
+        return f"{blake2b(claim.encode(), key=self._key, digest_size=12).hexdigest()}:{claim}"
+
+    async def weigh(self, proof: str) -> None:
+        """Distrust the log if it lacks the command that this proves it had."""
+        try:
+            _, index, seq, client = proof.split(":", 3)
+            genuine = hmac.compare_digest(proof.encode(), self.sign(int(index), client, int(seq)).encode())
+        except ValueError:
+            return
+        if genuine and not await self._holds(int(index), client, int(seq)):
+            self._recorder._break(f"a client holds the ack of a command {index} that it lacks")
+
+    async def check(self, request: api.Await) -> None:
+        """Raises unless the log holds the command that is awaited."""
+        log, index, recorder = self._log, request.index, self._recorder
+        if request.client:
+            if not await self._holds(index, request.client, request.seq):
+                await self.weigh(request.proof)
+                raise Unavailable(f"the log no longer holds command {index}; it has been lost or rolled back")
+            return
+        if index > log.head:
+            await log.refresh()
+        if not 1 <= index <= log.head:
+            if recorder.broken or not (recorder.picture.heard or log.sealed):
+                raise Unavailable(recorder.broken or f"command {index} is not in the log, which may be behind")
+            raise BadRequest(f"there is no command {index}; the log has {log.head}")
+
+    async def _holds(self, index: int, client: str, seq: int) -> bool:
+        log = self._log
+        if index > log.head:
+            await log.refresh()
+        if not 1 <= index <= log.head:
+            return False
+        found = _decode_command((await log.entries(index - 1, 1))[0].body)
+        return (found.client, found.seq) == (client, seq)
