@@ -19,19 +19,22 @@ from livesteer.model.spec import ObjectSpec
 ORIGIN, END, DENSITY, COUNT, SPACING = range(5)
 
 Cells = tuple[int, int, int, int, int, int]  # a box of finest cells: low corner, then exclusive high corner
+Ratio = int | tuple[int, ...]
 
 
 class Grid:
     """A 2-D mesh is treated as one cell thick."""
 
-    def __init__(self, domain: tuple[float, ...], cells: tuple[int, ...], levels: int, ratio: int) -> None:
+    def __init__(self, domain: tuple[float, ...], cells: tuple[int, ...], levels: int, ratio: Ratio) -> None:
         self.dim = dim = len(cells)
         self.low, self.high = tuple(map(float, domain[:dim])), tuple(map(float, domain[dim:]))
-        self.scales = np.array([ratio ** (levels - 1 - level) for level in range(levels)])  # finest cells to a cell
-        self.counts = tuple(int(count) * ratio ** (levels - 1) for count in cells)
+        self.ratios = tuple(ratio) if isinstance(ratio, Sequence) else (ratio,) * (levels - 1)  # each level to the next
+        self.refinement = np.cumprod([1, *self.ratios])  # a level's cells to one of level 0
+        self.scales = self.refinement[-1] // self.refinement  # finest cells to one of a level's
+        self.counts = tuple(int(count) * math.prod(self.ratios) for count in cells)
         extent = np.subtract(self.high, self.low)
         self.density = tuple((self.counts / extent).tolist())
-        self.spacing = extent / np.outer(self.scales[::-1], cells)  # (levels, dim)
+        self.spacing = extent / np.outer(self.refinement, cells)  # (levels, dim)
         self.axes = np.ones((SPACING + levels, 3))
         self.axes[ORIGIN] = 0
         self.axes[:, :dim] = [self.low, self.high, self.density, self.counts, *self.spacing]

@@ -44,7 +44,7 @@ logger = logging.getLogger(__name__)
 
 
 class Answer(Struct, gc=False):
-    """All that has come for one question. `partials` refer to the buffers that were split, and `size` is their bytes."""
+    """All that has come for one question. `partials` refer to the buffers that were split; `size` is their bytes."""
 
     area: int
     error: str
@@ -148,7 +148,7 @@ def split(answers: Sequence[Buffer]) -> dict[int, Answer]:
 
 
 def finish(spec: ObjectSpec, path: str, plan: Plan, answer: Answer | None, whole: bool) -> dict[str, Any] | Again:
-    """The reply's result, or the plan of another round. Raises BadRequest with a node's error, or what the view does."""
+    """The reply's result, or the plan of another round. Raises a node's error as BadRequest, or the view's own."""
     if answer and answer.error:
         raise BadRequest(answer.error)
     partials = list(map(codec.decode, answer.partials)) if answer else []
