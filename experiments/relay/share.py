@@ -39,7 +39,7 @@ def trial(collective_s: float, cpu_s: float, rate: int) -> tuple[list[float], fl
         return (world.now - began) / (world.job.step - first)
 
     shape = Shape(1, 1, 4, 4, step_s=0.01, collective_s=collective_s, toy=Knobbed, checkpoint_every=1 << 30)
-    with World(shape, 1) as world, watch(Applier, "_begin", before=spend), watch(Ballot, "relay", before=spend):
+    with World(shape, 1) as world, watch(Applier, "run", before=spend), watch(Ballot, "relay", before=spend):
         world.boot()
         user = world.user("ann").ready()
         quiet_s = step_s(5, 1)

@@ -54,7 +54,7 @@ def _trial(seed: int, shape: Shape, duration: float, command_ms: float, query_ms
     with (
         World(shape, seed) as world,
         watch(Steering, "apply", after=applied),
-        watch(Applier, "_begin", before=lambda *_: spend(command_ms)),
+        watch(Applier, "run", before=lambda *_: spend(command_ms)),
         watch(Answerer, "answer", before=lambda _, ask: spend(query_ms * bool(ask.serial))),
     ):
         world.boot()

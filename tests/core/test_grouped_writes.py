@@ -1,17 +1,14 @@
-"""Writes that are made together keep the log's order, and their own outcomes."""
+"""The writes of one batch keep the log's order, and their own outcomes."""
 
 import numpy as np
 import pytest
 
 import livesteer
-from livesteer.commands.batch import Batch
-from livesteer.frames.control import FATES
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Script
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import Opening, Source
-from tests.core.test_runs import chained
-from tests.simulator.seams import watch
+from tests.core.test_ledger import chained
 
 
 def scene(folder, *writes, elsewhere=()):
@@ -51,17 +48,9 @@ def test_writes_through_two_names_keep_their_order(tmp_path, lent, name, field):
     assert (meshes["water"]["a"] == 320).all() and (meshes[name][field] == 320).all()
 
 
-def test_fields_that_are_interleaved_in_one_array_are_still_batched(tmp_path):
-    steering, meshes = scene(tmp_path, *[("water", "add", field, 1.0) for field in "ababab"])
-    cells, batches = np.zeros((1, 4, 4, 2)), []
-    meshes["water"]["a"], meshes["water"]["b"] = cells[..., 0], cells[..., 1]
-    with watch(Batch, "write", after=lambda _, pieces: batches.append(pieces)):
-        advance(steering)
-    assert batches == [[1, 1, 1]] * 2 and (cells == 3).all()
-
-
-def test_a_write_that_misses_this_rank_does_not_fail_with_its_batch(tmp_path):
+def test_a_write_that_misses_this_rank_does_not_fail_with_the_others(tmp_path):
     steering, meshes = scene(tmp_path, *[("water", "add", "a", 1.0)] * 4, elsewhere=(0, 2))
     meshes["water"]["a"].flags.writeable = False
     advance(steering)
-    assert [FATES[it] for it in steering._writer.control.outcomes["fate"][1:5]] == ["applied", "failed"] * 2
+    rings = steering._writer.control.receipts
+    assert [rings.read(0, index).fate for index in range(1, 5)] == ["missed", "failed"] * 2

@@ -70,8 +70,9 @@ def run(tmp_path, monkeypatch):
     made = Run(tmp_path)
     for module in (costs, voter):
         monkeypatch.setattr(module, "monotonic", lambda: made.now)
-    for clock in ("monotonic", "perf_counter", "thread_time"):
+    for clock in ("perf_counter", "thread_time"):
         monkeypatch.setattr(f"livesteer.rank.steering.{clock}", lambda: made.now)
+    monkeypatch.setattr("livesteer.rank.commands.thread_time", lambda: made.now)
     made.start()
     for _ in range(100):
         made.advance()

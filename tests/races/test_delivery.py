@@ -9,9 +9,7 @@ from unittest.mock import Mock, patch
 import numpy as np
 import pytest
 
-from livesteer.agent.answers import Answerer
 from livesteer.agent.frames import NodeFrames
-from livesteer.agent.staging import Stager
 from livesteer.frames import mailbox
 from livesteer.model import bits
 from livesteer.model.entries import Command, Entry, chain, genesis
@@ -23,11 +21,10 @@ from livesteer.tree import outcomes
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import codec, tree
 from livesteer.wire.link import Link
+from livesteer.wire.receipts import Receipt, Receipts
 from tests.races.support import outcome
 from tests.simulator.seams import watch
 from tests.simulator.toy import REJECTED_EVERY, Toy
-
-NO_RECEIPTS = "livesteer.agent.outcomes.RECEIPTS_MAX"
 
 
 def chained(count, forked_at=0):
@@ -41,7 +38,7 @@ def chained(count, forked_at=0):
 def frontiers(holdings, forked_at=0):
     """After each ballot of two ranks, given how far each holds when it votes."""
     logs = chained(400), chained(400, forked_at)
-    ledgers = [Ledger(0, genesis("run"), lambda blob: True) for _ in logs]
+    ledgers = [Ledger(0, genesis("run"), lambda index, blobs: True) for _ in logs]
     ballots, found = [Ballot(ledger, Alone()) for ledger in ledgers], []
     for haves in holdings:
         for ledger, log, have in zip(ledgers, logs, haves, strict=True):
@@ -61,26 +58,6 @@ def test_what_any_rank_held_a_ballot_ago_applies_once_all_hold_it():
 @pytest.mark.parametrize("forked_at", range(1, 31))
 def test_the_frontier_never_reaches_a_fork(forked_at):
     assert max(frontiers([(3, 10), (7, 12), (17, 14), (24, 30), (30, 30)], forked_at)) < forked_at
-
-
-def test_a_burst_reaches_an_agent_on_shared_cores_as_one_message(boot):
-    world, staged = boot(step_s=0.5, shared_cores=True, nodes=1, stations=1), []
-    user = world.user("ann").ready()
-    world.run(3)
-    with watch(Stager, "stage", before=lambda _, entries, *how: staged.append(len(entries))):
-        for _ in range(3):
-            sent = user.send()
-            world.run(0.003)
-        outcome(world, sent)
-    assert staged == [3]
-
-
-def test_one_gateway_asks_for_outcomes_however_many_have_clients_waiting(boot):
-    world, asked = boot(gateways=3, step_s=0.5, nodes=1, stations=1), []
-    users = [world.user(f"user{number}", (number,)).ready() for number in range(3)]
-    with watch(Answerer, "answer", before=lambda _, ask: asked.append(ask.view)), patch(NO_RECEIPTS, 0):
-        steps = {outcome(world, sent).step for sent in [user.send() for user in users]}
-    assert asked == [outcomes.PATH] * len(steps) and len(steps) < 3
 
 
 def test_a_trickle_of_commands_takes_no_word_from_an_agent_but_its_reports(boot):
@@ -115,7 +92,7 @@ def test_no_timer_wakes_an_agent_while_steps_finish(boot):
         thaw()
 
 
-def test_a_check_that_raised_is_asked_about_for_its_text(boot):
+def test_a_check_that_raised_is_reported_with_its_text(boot):
     world = boot()
     user = world.user("ann").ready()
     found = [outcome(world, user.send("stir_checked")) for _ in range(REJECTED_EVERY)]
@@ -123,10 +100,14 @@ def test_a_check_that_raised_is_asked_about_for_its_text(boot):
 
 
 def test_receipts_that_overlap_are_not_added():
-    one, both = (tree.Receipt(7, bits.pack(ranks), 99, 4, 5, 1) for ranks in (0b01, 0b11))
-    other = tree.Receipt(7, bits.pack(0b10), 99, 4, 3, 2)
-    assert outcomes.add_receipts([{7: one}, {7: other}], 6, 7) == [tree.Receipt(7, both.ranks, 99, 4, 8, 3)]
-    assert outcomes.add_receipts([{7: one}, {7: both}], 6, 7) == []
+    def take(ranks, pieces):
+        sums.take(Receipts(1, bits.pack(ranks), [Receipt(0, 7, 7, 99, 4, 0.4, "applied", True, pieces)]))
+        added, total = sums.held[0, 7]
+        return added, total.pieces
+
+    sums = outcomes.ReceiptSums(Mock(attempt=1))
+    given = [(0b001, 5), (0b010, 3), (0b010, 3), (0b110, 4), (0b111, 9)]
+    assert [take(*it) for it in given] == [(0b001, 5), (0b011, 8), (0b011, 8), (0b011, 8), (0b111, 9)]
 
 
 def test_a_frozen_agent_is_sent_only_a_batchs_worth_of_entries():

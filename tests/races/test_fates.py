@@ -56,7 +56,8 @@ class CheckpointsAlone(Gauged):
             self.failed = {*getattr(self, "failed", ()), (self.step, *self._failed())}
 
     def _failed(self):
-        return codec.decoder(Progress).decode(self.steering.checkpoint()).failed
+        outcomes = codec.decoder(Progress).decode(self.steering.checkpoint()).outcomes
+        return [it.index for it in outcomes if it.status == "failed"]
 
 
 def test_one_rank_may_take_a_checkpoint_without_the_others(boot):

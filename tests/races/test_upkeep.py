@@ -9,6 +9,7 @@ from livesteer.model.entries import Entry
 from livesteer.station.feed import BATCH_BYTES
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
+from livesteer.wire.receipts import Receipt
 from tests.simulator.seams import watch
 from tests.simulator.world import Shape, World
 
@@ -52,11 +53,11 @@ def test_no_receipt_speaks_for_a_rank_that_was_found_in_the_middle_of_a_report()
             if not late:
                 late.append(FrameWriter(world.cluster.node_dir("node0"), 1, 1, 2))
                 late[0].appear(0, 0)
-                first.record(Entry(1, b"", bytes(range(32))), 0, "applied", 5, "")
+                first.control.receipts.write([Receipt(0, 1, 1, 99, 0, 0.0, "applied", True, 5)])
                 first.publish(1, None, [])
                 first.announce(1)
 
         with watch(NodeFrames, "scan", after=overtake), watch(Uplink, "send", before=lambda _, it: said.append(it)):
             world.run(1)
         reports = [it for it in said if isinstance(it, tree.Report)]
-        assert reports and [(it.vitals.applied, it.receipts) for it in reports] == [(0, [])] * len(reports)
+        assert reports and [(it.vitals.applied, it.receipts) for it in reports] == [(0, None)] * len(reports)

@@ -190,5 +190,5 @@ def _marks(world: World) -> list[Any]:
         watch(Draft, "submit", before=submitted),
         watch(Answerer, "take_parts", after=answered),
         watch(Flights, "_retry", before=lambda *_: mark("query retried")),
-        watch(Recorder, "_break", before=lambda *_: mark("log distrusted")),
+        watch(Recorder, "distrust", before=lambda *_: mark("log distrusted")),
     ]

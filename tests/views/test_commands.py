@@ -14,7 +14,7 @@ from msgspec.structs import astuple, replace
 
 from livesteer import commands
 from livesteer.commands import handlers, kernels
-from livesteer.commands.batch import Batch
+from livesteer.commands.batch import WRITE, Batch, pack_write
 from livesteer.commands.boxes import Centres
 from livesteer.commands.values import added, replaced
 from livesteer.model import jit, params
@@ -26,7 +26,6 @@ from livesteer.model.pieces import interior
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.stacks import stacks
-from livesteer.wire.runs import WRITE, pack_write
 from tests.views.meshes import Cloud, Mesh, carried
 
 

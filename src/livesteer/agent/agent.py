@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import zlib
-from functools import partial
 from time import monotonic, perf_counter
 from typing import Any
 
@@ -14,7 +13,7 @@ from livesteer.agent.answers import Answerer
 from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
-from livesteer.agent.outcomes import answer_outcomes, read_receipts
+from livesteer.agent.outcomes import ReceiptReader
 from livesteer.agent.processes import count_running, rank_state
 from livesteer.agent.staging import Stager
 from livesteer.frames import control, mailbox
@@ -22,10 +21,11 @@ from livesteer.frames.fence import full_fence
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
-from livesteer.tree import details, outcomes
+from livesteer.tree import details
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 from livesteer.wire.link import Link, set_apart
+from livesteer.wire.receipts import Rewind
 
 _RATIONED_S = 1.0
 _SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
@@ -60,7 +60,7 @@ class Agent:
         self.meter = Meter(self._box, cluster.shared_cores)
         self._stager = Stager(self._box)
         self.answerer = Answerer(self.node, self.frames)
-        self.answerer.services[outcomes.PATH] = partial(answer_outcomes, self.frames)
+        self._receipts = ReceiptReader(self.frames)
         self.answerer.services[details.PATH] = self._details
         self._bulk = BulkPort(cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer)
         self.bulk_address = await self._bulk.start(self.listen)
@@ -176,9 +176,10 @@ class Agent:
         before = self._vitals
         # While steps finish, proofs and held entries can wait for the next frame.
         proof = before and (needs_proof or self._stall) and (vitals.proved > before.proved or vitals.held > before.held)
-        if summaries or not before or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
+        receipts = self._receipts.take()
+        moved = not before or (before.applied, before.ended) != (vitals.applied, vitals.ended)
+        if summaries or proof or moved or receipts:
             self._vitals = vitals
-            receipts = read_receipts(frames, before.applied, applied) if before else []
             self._uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
 
     def _want(self) -> None:
@@ -195,6 +196,9 @@ class Agent:
             self._take_asks(message.asks, link.bytes_behind > 0)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
+        elif isinstance(message, Rewind):
+            self._receipts.rewind(message)
+            self._look()
         elif isinstance(message, tree.Settings):
             self._box.floats[mailbox.BUDGET] = message.budget or 0.0
             self._box.serve(message.attempt)
@@ -202,7 +206,7 @@ class Agent:
 
     def _take_entries(self, message: tree.Entries) -> None:
         self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S  # whoever steers will want to look
-        staged = self._stager.stage(message.entries, not self.meter.shared)
+        staged = self._stager.stage(message.entries)
         self._bulk.staged(message.entries)
         if not staged:  # asking again before the next look would spin, and no command should pay for these tries
             self._wanted = None

@@ -33,16 +33,16 @@ class Stager:
         while self._staged and self._staged[0].index <= have:
             self._bytes -= len(self._staged.popleft().body)
 
-    def stage(self, entries: list[Entry], in_runs: bool = False) -> bool:
-        """False if shared memory is full. Making runs saves the ranks' time only if the agent is not on their cores."""
+    def stage(self, entries: list[Entry]) -> bool:
+        """False if shared memory is full."""
         entries = [entry for entry in entries if entry.index > self.last]
         if not entries or entries[0].index != self.last + 1:
             return True
         box = self._box
         spent = box.ints[mailbox.END] > _RESTART_BYTES and not self._staged
-        if spent or not box.append(entries, in_runs):
+        if spent or not box.append(entries):
             box.restart()
-            if not box.append([*self._staged, *entries], in_runs):
+            if not box.append([*self._staged, *entries]):
                 self._staged.clear()  # start again from what the ranks hold
                 self.last = self._bytes = 0
                 return False

@@ -9,6 +9,7 @@ Where the simulation has loaded Numba, `kernels` does the work.
 from __future__ import annotations
 
 import math
+import struct
 from collections.abc import Sequence
 from functools import cached_property
 from typing import Any, ClassVar
@@ -21,12 +22,18 @@ from livesteer.commands.values import Target, added, limits, replaced
 from livesteer.model.compiled import if_numba_is_loaded
 from livesteer.model.grid import grid_of
 from livesteer.model.spec import Field
-from livesteer.wire.runs import WRITE
 
+WRITE = struct.Struct("8d")
 CHUNK_BYTES = 1 << 17  # stays in a core's cache, and is small enough that malloc keeps its pages
 _PAIRS_MAX = 1 << 16  # of a box and a patch, in one search
 _OVERLAP_WORK: Any = 1000  # tells interleaved fields apart, and gives up on odd strides
 _FEW_ROWS = 3  # for so few, a call each is quicker than indexing by an array
+
+
+def pack_write(bounds: Sequence[float], adds: bool, value: float) -> bytes:
+    if len(bounds) == 4:
+        return WRITE.pack(bounds[0], bounds[1], -math.inf, bounds[2], bounds[3], math.inf, value, adds)
+    return WRITE.pack(*bounds, value, adds)
 
 
 class _Write(Struct, frozen=True, gc=False):

@@ -12,13 +12,12 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.commands.batch import Batch
+from livesteer.commands.batch import Batch, pack_write
 from livesteer.commands.values import Target, added, replaced
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.spec import Field
 from livesteer.model.stacks import Stack, stacks
-from livesteer.wire.runs import pack_write
 
 Change = Callable[[Field, np.ndarray, Any], np.ndarray]  # from old values and the command's, to new ones
 

@@ -8,13 +8,13 @@ from __future__ import annotations
 
 import mmap
 import struct
-from typing import Any, get_args
+from typing import Any
 from zlib import crc32
 
 import numpy as np
 from msgspec import Raw, Struct
 
-from livesteer.model.entries import BACKLOG_MAX, Fate
+from livesteer.frames import receipts
 
 ARENA_BYTES = 5 << 36  # address space only: pages are allocated buffer by buffer
 SLOTS = 1024
@@ -22,10 +22,7 @@ RESERVES = 4  # for each of RESERVED_SPANS: buffers that lie ready to stand in f
 RESERVED_SPANS = tuple(1 << bits for bits in range(22, 36, 2))  # smaller buffers take no time to make
 LASTING_PIN_S = 1.0  # a gather's pin always has this long left, and a quick query's never
 FRAME_RING = 4
-OUTCOME_RING = 2 * BACKLOG_MAX
-ERROR_RING, ERROR_BYTES = 32, 256
 PROBLEM_BYTES = 1024
-FATES = (*get_args(Fate), "failed elsewhere")
 
 # Integer words.
 SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)
@@ -38,10 +35,8 @@ QUERIES, BULK = ALLOWANCES = (22, 26)
 LIMIT_S, RATE, FULL_S, PRICE = range(4)
 SHARES = 30  # of step time, lately: one word for each of the budget's KINDS
 
-_OUTCOME = np.dtype([("hash", "<i8"), ("step", "<i8"), ("pieces", "<i4"), ("fate", "<i4")])
-OUTCOME_ROW = struct.Struct("<6s2xqii")  # the same, for packing: a short hash is a digest's first bytes
 _PROBLEM = struct.Struct("<II")  # its length and checksum
-_SIZES = [512, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, OUTCOME_RING * _OUTCOME.itemsize, ERROR_RING * ERROR_BYTES]
+_SIZES = [512, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, receipts.BYTES]
 _SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8, PROBLEM_BYTES]
 CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536
 
@@ -82,7 +77,7 @@ class Control:
     def __init__(self, fd: int) -> None:
         memory = memoryview(mmap.mmap(fd, CONTROL_BYTES))
         ends = np.cumsum(_SIZES).tolist()
-        words, frames, generations, pins, outcomes, errors, offsets, pages, reserves, self._problem = (
+        words, frames, generations, pins, rings, offsets, pages, reserves, self._problem = (
             memory[end - size : end] for size, end in zip(_SIZES, ends, strict=True)
         )
         self.ints = words.cast("q")
@@ -90,8 +85,7 @@ class Control:
         self.frames = frames.cast("q")  # per frame: serial, slot, generation, offset, length
         self.generations = generations.cast("q")
         self.pins = pins.cast("d")  # by slot: keep the buffer until this monotonic time
-        self.outcomes = np.frombuffer(outcomes, _OUTCOME)  # by index, modulo the ring
-        self._errors = errors
+        self.receipts = receipts.ReceiptRings(rings)
         self.offsets = offsets.cast("q")  # by slot
         self.pages = pages.cast("q")  # by slot: the bytes that have been allocated, by either side; only a hint
         self._reserves = reserves.cast("q")  # slots, plus 1
@@ -119,22 +113,7 @@ class Control:
         data = bytes(self._problem[_PROBLEM.size : _PROBLEM.size + length])
         return data.decode(errors="ignore") if crc32(data) == checksum else ""
 
-    def write_error(self, index: int, text: str) -> None:
-        start = index % ERROR_RING * ERROR_BYTES
-        data = f"{index} {text}".encode(errors="replace")
-        self._errors[start : start + ERROR_BYTES] = data[:ERROR_BYTES].ljust(ERROR_BYTES)
-
-    def read_error(self, index: int) -> str:
-        start = index % ERROR_RING * ERROR_BYTES
-        written, _, text = bytes(self._errors[start : start + ERROR_BYTES]).decode(errors="ignore").partition(" ")
-        return text.rstrip() if written == str(index) else ""
-
 
 def span_of(size: int) -> int:
     """The address range of a buffer: a power of 4, so that it can grow in place after a regrid."""
     return 1 << ((max(size, 65536) - 1).bit_length() + 1 & ~1)
-
-
-def short_hash(digest: bytes) -> int:
-    """48 bits of a hash, which a float64 holds exactly."""
-    return int.from_bytes(digest[:6], "little")

@@ -1,6 +1,6 @@
 """The agent's file: a few words for the ranks to read, and the entries that it has staged.
 
-Entries are appended in lists or runs, each after its length and its checksum. When room runs out the agent starts a
+Entries are appended in lists, each after its length and its checksum. When room runs out the agent starts a
 new epoch and writes from the beginning. A rank discards what it has read if the epoch changed meanwhile, and any record
 that fails its checksum, and tries again at the next step.
 
@@ -20,12 +20,12 @@ from zlib import crc32
 from livesteer.frames.fence import fence
 from livesteer.model.entries import ENTRY_BYTES_MAX, Entry
 from livesteer.wire import codec
-from livesteer.wire.runs import RUN_BYTES, Run, runs_of
 
 STAGE_BYTES = 8 << 20
 _HEAD_BYTES = 4096
+_LIST_BYTES = ENTRY_BYTES_MAX // 4
 _RECORD = struct.Struct("<II")
-_decode_record = codec.decoder(Run | list[Entry]).decode
+_decode_record = codec.decoder(list[Entry]).decode
 
 # Integer words.
 EPOCH, END, STAGED, ARMED, ATTEMPT = range(5)
@@ -51,7 +51,6 @@ class Mailbox:
             raise
         self.ints, self.floats = words.cast("q"), words.cast("d")
         self._epoch = self._cursor = 0
-        self._last_hash = b""
         self._attempt = attempt
         self.serve(attempt)
 
@@ -74,9 +73,9 @@ class Mailbox:
         self.ints[EPOCH] += 1
         fence()
 
-    def append(self, entries: list[Entry], in_runs: bool = False) -> bool:
+    def append(self, entries: list[Entry]) -> bool:
         """For the agent: stage entries, unless there is no room for them."""
-        records = map(codec.encode, runs_of(entries, self._last_hash) if in_runs else _lists(entries))
+        records = map(codec.encode, _lists(entries))
         data = b"".join([_RECORD.pack(len(record), crc32(record)) + record for record in records])
         end = self.ints[END]
         try:
@@ -86,10 +85,10 @@ class Mailbox:
             return False
         fence()
         self.ints[END] = end + len(data)
-        self.ints[STAGED], self._last_hash = entries[-1].index, entries[-1].hash
+        self.ints[STAGED] = entries[-1].index
         return True
 
-    def read(self, bytes_max: int) -> list[Run | Entry]:
+    def read(self, bytes_max: int) -> list[Entry]:
         """For a rank: the records that follow those it last read."""
         if self._epoch != self.ints[EPOCH]:
             self._epoch, self._cursor = self.ints[EPOCH], 0
@@ -102,7 +101,7 @@ class Mailbox:
         fence()
         if self._epoch != self.ints[EPOCH] or self.superseded:
             return []
-        records: list[Run | Entry] = []
+        records: list[Entry] = []
         at = 0
         while at + _RECORD.size <= len(data):
             length, checksum = _RECORD.unpack_from(data, at)
@@ -110,8 +109,7 @@ class Mailbox:
                 break
             at += _RECORD.size + length
             if crc32(record := data[at - length : at]) == checksum and record:
-                decoded = _decode_record(record)
-                records += decoded if isinstance(decoded, list) else [decoded]
+                records += _decode_record(record)
         self._cursor = self._cursor + at if records else 0
         return records
 
@@ -120,6 +118,6 @@ class Mailbox:
 
 
 def _lists(entries: list[Entry]) -> list[list[Entry]]:
-    """No longer than runs, so that any of them fits in one read."""
+    """Short enough that any of them fits in one read."""
     ends = accumulate([len(entry.body) for entry in entries])
-    return [list(some) for _, some in groupby(entries, lambda _: next(ends) // RUN_BYTES)]
+    return [list(some) for _, some in groupby(entries, lambda _: next(ends) // _LIST_BYTES)]

@@ -7,19 +7,15 @@ import os
 from collections import deque
 from pathlib import Path
 
-import numpy as np
-
 from livesteer.frames import control, mailbox
 from livesteer.frames.control import Control, Head
 from livesteer.frames.fence import fence, full_fence
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.pool import Buffer, Pool
-from livesteer.model.entries import ONLY_HERE, Entry, Fate
 from livesteer.wire import codec
 
 FRAMES_KEPT = 2
-_NUMBERS = {fate: number for number, fate in enumerate(control.FATES)}
 _SUPERSEDED = (
     "rank %d is no longer steered: another job has taken the run over, as attempt %d. This job takes no more commands, "
     "and its checkpoints can't be resumed once the other has applied any; end one of the two"
@@ -48,7 +44,6 @@ class FrameWriter:
             self.folder.leave()
             raise
         self.ints, self.floats = self.control.ints, self.control.floats
-        self._outcomes = self.control.outcomes.view(np.uint8).data
         self.ints[control.SIZE], self.ints[control.PID] = size, os.getpid()
         self._draft = draft
 
@@ -86,16 +81,6 @@ class FrameWriter:
             self.pool.older = self._kept[0]
         self.pool.trim()
         return head is not None
-
-    def record(self, entry: Entry, step: int, fate: Fate, pieces: int, error: str, only_here: bool = False) -> None:
-        at, pieces = entry.index % control.OUTCOME_RING, 0 if pieces < 0 else pieces if pieces < 2**31 else 2**31 - 1
-        row, number = control.OUTCOME_ROW, _NUMBERS[fate] + ONLY_HERE * only_here
-        row.pack_into(self._outcomes, at * row.size, entry.hash, int(step), pieces, number)
-        if error:
-            self.control.write_error(entry.index, error)
-
-    def amend(self, index: int, fate: str) -> None:
-        self.control.outcomes["fate"][index % control.OUTCOME_RING] = _NUMBERS[fate]
 
     def announce(self, applied: int) -> None:
         """Say that there is news. Only the rank that the agent is waiting for wakes it."""

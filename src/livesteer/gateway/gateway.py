@@ -14,20 +14,23 @@ from livesteer.gateway.blob_server import BlobServer
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.commands import Commands
+from livesteer.gateway.feed import LogFeed
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
-from livesteer.gateway.recorder import Recorder, ask_nodes
+from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.tickets import Tickets
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.tree import details
+from livesteer.tree.ask_nodes import ask_nodes
 from livesteer.tree.children import Child, Children
 from livesteer.tree.fanout import Fanout
 from livesteer.wire import api, codec, tree
 from livesteer.wire.link import Link
+from livesteer.wire.receipts import Receipts
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -51,13 +54,14 @@ class Gateway:
         self.picture = Picture(self.children, cluster)
         self.fanout = Fanout(self.children)
         self.queries = Queries(cluster, self.picture, self.fanout, self.counters)
-        self.recorder = Recorder(log, self.picture, self.fanout, 2 * cluster.silence_s, len(cluster.gateways) == 1)
+        self.recorder = Recorder(log, self.picture, self.children, len(cluster.gateways) == 1)
         self.gathers = Gathers(cluster, self.picture, self.queries, self.fanout, self.counters)
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
         self._tickets = Tickets(cluster, log, self.recorder)
         self.commands = Commands(log, self.picture, self.recorder, self.counters, self.blobs, self._tickets)
         self._log_server = LogServer(cluster, log, self.recorder, self.fanout)
+        self._feed = LogFeed(log, self.recorder, self.spawn)
         log.on_change = self._log_changed
         self._log_changed()
         await self.children.listen(cluster.gateways[self.index].tree, self.listen)
@@ -121,7 +125,7 @@ class Gateway:
         self.picture.take_rosters()
         self.fanout.child_changed(child)
         self.queries.picture_changed()
-        self.recorder.poke()
+        self.recorder.roster_changed()
 
     def reported(self, child: Child) -> None:
         before, shown = self.picture.vitals, self.picture.mark
@@ -140,8 +144,9 @@ class Gateway:
                 self.queries.pace.pause(message.pause_s)
             self.fanout.take(child, message)
         elif isinstance(message, tree.Want):
-            self._log_server.want(child.link, message.after)
-            self._feed()
+            self._feed.want(child.link, message.after)
+        elif isinstance(message, Receipts):
+            self.recorder.take(message)
 
     def _called(self, link: Link, request: Any) -> None:
         if isinstance(request, tree.Bulk):
@@ -150,16 +155,12 @@ class Gateway:
             self.spawn(self._log_server.serve(link, request))
 
     def _log_changed(self) -> None:
-        self._feed()
+        self._feed.log_changed()
         self.recorder.poke()
         if (settings := tree.Settings(self.log.attempt, self.log.budget)) != self._settings:
             self._settings = settings
             for child in self.children.by_name.values():
                 child.link.send(settings)
-
-    def _feed(self) -> None:
-        for after, stations in self._log_server.ripe():
-            self.spawn(self._log_server.feed(after, stations))
 
     async def _serve(self, caller: Caller, request: Any, respond: Respond, timeout_s: float) -> None:
         try:

@@ -24,10 +24,10 @@ import msgspec
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
-from livesteer.gateway.recorder import ask_nodes
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.params import check
+from livesteer.tree.ask_nodes import ask_nodes
 from livesteer.tree.fanout import Fanout
 from livesteer.views.gather import KEEP, LATE_STEPS, PIN, Offer, PinView
 from livesteer.wire import api, bulk, tree

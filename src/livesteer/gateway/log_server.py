@@ -1,18 +1,17 @@
-"""Serves the log to the tree: entries for stations, and the start and end of an attempt for rank 0."""
+"""Serves the log to rank 0, at the start and the end of an attempt."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-import math
 from typing import TYPE_CHECKING, Any
 
-from livesteer.gateway.recorder import Recorder, ask_nodes
+from livesteer.gateway.recorder import Recorder
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
-from livesteer.station.feed import BATCH_BYTES, BATCH_MAX
 from livesteer.tree import details
+from livesteer.tree.ask_nodes import ask_nodes
 from livesteer.tree.fanout import Fanout
 from livesteer.wire import tree
 from livesteer.wire.link import Link
@@ -23,44 +22,11 @@ if TYPE_CHECKING:
 _PAGE_MAX, _PAGE_BYTES = 8192, 8 << 20
 _FINISH_S = 1.0
 _WATCH_S, _WATCH_ROUNDS = 0.25, 5  # a job that has just started, or is just being killed, shows that within these
-_GAP_S, _SHARED_GAP_S = 0.004, 0.05
-_GATHER_STEPS, _GATHER_S_MAX = 0.025, 0.012
 
 
 class LogServer:
     def __init__(self, cluster: Cluster, log: CommandLog, recorder: Recorder, fanout: Fanout) -> None:
         self._cluster, self._log, self._recorder, self._fanout = cluster, log, recorder, fanout
-        self._wants: dict[int, list[Link]] = {}  # by the index that they hold
-        self._due_at = -math.inf
-
-    def want(self, station: Link, after: int) -> None:
-        self._wants[after] = [*(link for link in self._wants.get(after, ()) if not link.closed), station]
-
-    def ripe(self) -> list[tuple[int, list[Link]]]:
-        """Take the wants that the log can now meet."""
-        ready = [] if self._recorder.broken else [after for after in self._wants if after < self._log.head]
-        return [(after, self._wants.pop(after)) for after in ready]
-
-    async def feed(self, after: int, stations: list[Link]) -> None:
-        if (delay_s := self._delay_s()) > 0 and self._log.head - after < BATCH_MAX:
-            await asyncio.sleep(delay_s)
-        while not all(link.closed for link in stations):
-            try:
-                entries = await self._log.entries(after, BATCH_MAX, BATCH_BYTES)
-            except SteeringError:
-                await asyncio.sleep(0.1)
-                continue
-            for link in stations:
-                link.send(tree.Entries(after, entries))
-            return
-
-    def _delay_s(self) -> float:
-        """Each message wakes every agent. Where that costs the ranks, the rest of a burst is waited for."""
-        now, vitals = asyncio.get_running_loop().time(), self._recorder.picture.vitals
-        if now > self._due_at:
-            gather_s = min(vitals.step_s * _GATHER_STEPS, _GATHER_S_MAX) if vitals.shared else 0.0
-            self._due_at = max(now + gather_s, self._due_at + (_SHARED_GAP_S if vitals.shared else _GAP_S))
-        return self._due_at - now
 
     async def serve(self, link: Link, request: Any) -> None:
         try:

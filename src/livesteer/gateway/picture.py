@@ -56,6 +56,11 @@ class Picture:
         return any(member.stall for member in self.members if member.state == "ok")
 
     @property
+    def dead(self) -> bool:
+        """Whether a rank is known to have died, so that this attempt will apply nothing more."""
+        return any(member.stall == "dead" for member in self.members if member.state == "ok")
+
+    @property
     def settled(self) -> bool:
         """Whether every node that is there has had the time to report to this gateway."""
         now, silence_s = self._clock(), self._cluster.silence_s
@@ -95,11 +100,6 @@ class Picture:
             name: sum(it.counts.get(spec.key, 0) for it in holdings) if spec.domain else 1
             for name, spec in self.specs.items()
         }
-
-    def receipts(self, after: int, last: int) -> list[tree.Receipt]:
-        """For all of these entries and from all ranks, or else none."""
-        found, everyone = self._children.receipts(after, last), self.everyone
-        return found if len(found) == last - after and all(bits.unpack(it.ranks) == everyone for it in found) else []
 
     def take_rosters(self) -> None:
         children = self._children

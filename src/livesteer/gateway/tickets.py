@@ -40,7 +40,7 @@ class Tickets:
         except ValueError:
             return
         if genuine and not await self._holds(int(index), client, int(seq)):
-            self._recorder._break(f"a client holds the ack of a command {index} that it lacks")
+            self._recorder.distrust(f"a client holds the ack of a command {index} that it lacks")
 
     async def check(self, request: api.Await) -> None:
         """Raises unless the log holds the command that is awaited."""

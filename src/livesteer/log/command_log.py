@@ -129,6 +129,17 @@ class CommandLog:
     def skipped(self) -> list[int]:
         return sorted(self._state.control.skipped)
 
+    @property
+    def scheduled(self) -> set[int]:
+        """The entries whose actions have yet to run."""
+        return self._state.scheduled
+
+    def action_of(self, index: int) -> Outcome | None:
+        """What became of the action that this entry scheduled, if it scheduled one."""
+        if index in self._state.scheduled:
+            return Outcome(index, None, "scheduled", action=True)
+        return self._state.actions.get(index)
+
     async def entries(self, after: int, count_max: int, bytes_max: float = ENTRY_BYTES_MAX) -> list[Entry]:
         """The entries that follow `after`. The first is returned whatever its size."""
         return await self._history.entries(after, count_max, bytes_max)

@@ -16,7 +16,7 @@ from msgspec import Struct
 from livesteer.model.entries import Entry, Outcome, chain, genesis
 from livesteer.model.errors import Unavailable
 
-FORMAT = 1
+FORMAT = 2  # 1 had no groups or schedules
 TAG_BYTES = 8
 
 
@@ -53,9 +53,9 @@ class Control(Struct, frozen=True, omit_defaults=True):
         """A saved outcome, as it stands after the forks."""
         for first, last, step in self.moved:
             if first <= outcome.index <= last:
-                outcome = msgspec.structs.replace(outcome, step=step)
+                outcome = msgspec.structs.replace(outcome, step=step, time=None)
         if outcome.index in self.skipped:
-            return Outcome(outcome.index, outcome.step, "skipped", 0)
+            return Outcome(outcome.index, outcome.step, "skipped", 0, time=outcome.time)
         return outcome
 
 
@@ -68,6 +68,7 @@ class Record(Struct, frozen=True, array_like=True):
     verdicts: list[Verdict]
     outcomes: list[Outcome]
     control: Control | None = None
+    actions: list[Outcome] = []  # each replaces what was known of the action that its entry scheduled
 
     def entries(self) -> Iterator[Entry]:
         index, hash = self.head, self.hash

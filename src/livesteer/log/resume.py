@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livesteer.log.history import History
 from livesteer.log.rules import Draft
-from livesteer.model.entries import BACKLOG_MAX, Fate, Outcome, Progress
+from livesteer.model.entries import BACKLOG_MAX, Outcome, Progress
 from livesteer.model.errors import BadRequest
 
 NONCES_MAX = 16
@@ -34,16 +34,26 @@ async def begin_attempt(draft: Draft, history: History, nonce: str, progress: Pr
         await _check_entries(history, progress)
         _check_skips(progress, skipped)
         unsaved = await _check_steps(history, progress)
-        if last := await _last_at_same_step(history, progress):
+        if last := await _last_at_same_step(history, progress, skipped):
             moved += ((progress.index + 1, last, progress.step + 1),)
     if len(skipped) > SKIPPED_MAX or len(moved) > MOVES_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
     draft.save(control.attempt, unsaved)
+    _reopen_actions(draft, progress, skipped)
     nonces = (*control.nonces, nonce)[-NONCES_MAX:]
     draft.control = replace(
         control, attempt=control.attempt + 1, nonces=nonces, sealed=False, skipped=skipped, moved=moved
     )
     return draft.control.attempt
+
+
+def _reopen_actions(draft: Draft, progress: Progress | None, skipped: frozenset[int]) -> None:
+    """Actions that ran, or were cancelled, after the checkpoint are still to come in the new attempt."""
+    for index in sorted({*draft.state.scheduled, *draft.state.actions}):
+        if index in skipped:
+            draft.actions[index] = Outcome(index, None, "skipped", action=True)
+        elif progress is None or index > progress.index or index in progress.schedules:
+            draft.actions[index] = Outcome(index, None, "scheduled", action=True)
 
 
 def _contradiction(why: str) -> BadRequest:
@@ -68,23 +78,22 @@ def _check_skips(progress: Progress, skipped: frozenset[int]) -> None:
 
 async def _check_steps(history: History, progress: Progress) -> list[Outcome]:
     """Returns the outcomes that only the checkpoint knows."""
-    saved, steps = history.state.saved, dict(progress.recent)
+    saved, known = history.state.saved, progress.known_outcomes()
+    steps = {it.index: it.step for it in known if not it.action}
     async for outcome in _outcomes(history, min(steps, default=progress.index + 1) - 1):
         if outcome.index > progress.index:
             break
-        if steps.get(outcome.index, outcome.step) != outcome.step:
+        if outcome.status != "skipped" and steps.get(outcome.index, outcome.step) != outcome.step:
             raise _contradiction(
                 f"it applied command {outcome.index} at step {steps[outcome.index]}, and the log says {outcome.step}"
             )
     lacking = range(saved + 1, progress.index + 1)
     if any(index not in steps for index in lacking):
         raise _contradiction(f"neither says at which steps commands {saved + 1} to {progress.index} applied")
-    fates: dict[int, Fate] = dict.fromkeys(progress.rejected, "rejected")
-    fates.update(dict.fromkeys(progress.failed, "failed"))
-    return [Outcome(index, steps[index], fates.get(index, "applied")) for index in lacking]
+    return [it for it in known if it.action or it.index > saved]
 
 
-async def _last_at_same_step(history: History, progress: Progress) -> int:
+async def _last_at_same_step(history: History, progress: Progress, skipped: frozenset[int]) -> int:
     """The last entry that the checkpoint lacks although it was saved at the checkpoint's step, or 0.
 
     Closing a run applies entries after its last checkpoint, at the same step. The resumed run can't apply them
@@ -93,6 +102,8 @@ async def _last_at_same_step(history: History, progress: Progress) -> int:
     last = 0
     async for outcome in _outcomes(history, progress.index):
         assert outcome.step is not None
+        if outcome.index in skipped:
+            continue
         if outcome.step > progress.step:
             break
         if outcome.step < progress.step:

@@ -73,17 +73,19 @@ class Draft:
         self.head, self.saved, self.control = state.head, state.saved, state.control
         self._verdicts: list[Verdict] = []
         self._outcomes: list[Outcome] = []
+        self.actions: dict[int, Outcome] = {}
         self._seqs: dict[str, int] = {}
         self._receipts: dict[tuple[str, int], Receipt] = {}
 
     def record(self, writer: int, even_if_empty: bool = False) -> bytes | None:
         state = self.state
         control = None if self.control == state.control else self.control
-        if not (self._verdicts or self._outcomes or control or even_if_empty):
+        if not (self._verdicts or self._outcomes or self.actions or control or even_if_empty):
             return None
         hash = state.hash if self._verdicts else b""
+        actions = list(self.actions.values())
         return records.seal_bytes(
-            Record(state.link, writer, state.head, state.saved, hash, self._verdicts, self._outcomes, control)
+            Record(state.link, writer, state.head, state.saved, hash, self._verdicts, self._outcomes, control, actions)
         )
 
     def submit(self, submission: Submission) -> int:
@@ -137,15 +139,24 @@ class Draft:
         return submission.body
 
     def save(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
-        """Saves those that extend the saved prefix."""
+        """Saves the outcomes of entries that extend the saved prefix, and those of actions that are news."""
         self._fence(attempt)
         for outcome in outcomes:
-            if outcome.index == self.saved + 1 <= self.head and outcome.step is not None:
+            if outcome.action:
+                self._save_action(outcome)
+            elif outcome.index == self.saved + 1 <= self.head and outcome.step is not None:
                 if outcome.status == "not_applied":
                     break
                 self._outcomes.append(outcome)
                 self.saved += 1
         return self.saved
+
+    def _save_action(self, action: Outcome) -> None:
+        state, index = self.state, action.index
+        known = self.actions.get(index) or state.actions.get(index)
+        waiting = known.status == "scheduled" if known else index in state.scheduled
+        if index <= self.head and (action.status != "scheduled" if waiting else known is None):
+            self.actions[index] = action
 
     def seal(self, attempt: int) -> int:
         self._fence(attempt)

@@ -14,10 +14,11 @@ from msgspec import Struct
 
 from livesteer.log import records
 from livesteer.log.records import TAG_BYTES, Control, Record, Refusal, Verdict
-from livesteer.model.entries import Entry, genesis
+from livesteer.model.entries import Entry, Outcome, genesis
 from livesteer.wire.api import PIPELINE_MAX
 
 CLIENTS_MAX = 16_384
+ACTIONS_MAX = 16_384  # that have run or been cancelled; the history shows only the schedule of an older one
 CLIENT_BYTES_MAX = 8 << 20
 SNAPSHOT_EVERY_BYTES = 4 << 20
 RECORD_WEIGHT = 1024  # what a record counts for beyond its bytes: a snapshot at least every 4,096 records
@@ -72,6 +73,8 @@ class State(Struct):
     client_bytes: int = 0
     unsnapped_bytes: int = 0  # 0 just after a record whose writer owes a snapshot
     clients: dict[str, Client] = {}  # an OrderedDict, least recently active first
+    scheduled: set[int] = set()  # entries whose actions have yet to run
+    actions: dict[int, Outcome] = {}  # of the others, by entry, oldest first
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # finding a plain dict's first key slows down as keys are dropped
@@ -100,11 +103,23 @@ class State(Struct):
         if entries:
             self.hash = entries[-1].hash
         self.saved += len(record.outcomes)
+        for action in record.actions:
+            self._note_action(action)
         self.control = record.control or self.control
         self.unsnapped_bytes += len(stored) + RECORD_WEIGHT
         if self.unsnapped_bytes >= SNAPSHOT_EVERY_BYTES:
             self.unsnapped_bytes = 0
         return record, entries
+
+    def _note_action(self, action: Outcome) -> None:
+        self.actions.pop(action.index, None)
+        if action.status == "scheduled":
+            self.scheduled.add(action.index)
+            return
+        self.scheduled.discard(action.index)
+        self.actions[action.index] = action
+        if len(self.actions) > ACTIONS_MAX:
+            del self.actions[next(iter(self.actions))]
 
     def _remember(self, verdict: Verdict, index: int) -> None:
         client = self.clients.pop(verdict.client, None) or Client()

@@ -8,12 +8,14 @@ that were hashed, and never encoded again.
 from __future__ import annotations
 
 from hashlib import blake2b
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 from msgspec import Struct
 
 ENTRY_BYTES_MAX = 256 * 1024
-BACKLOG_MAX = 4096  # entries whose step is not saved yet; ranks remember twice as many outcomes
+BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
+SCHEDULES_MAX = 1000  # whose actions have yet to run
+GROUP, SCHEDULE, CANCEL = "all", "schedule", "cancel"  # the commands of the run itself, whose key is empty
 WAIT_FOR_TURN_S = 0.25  # the longest that a gateway keeps a command out of the log before it refuses it
 
 
@@ -27,7 +29,11 @@ class Blob(Struct, frozen=True):
 
 
 class Command(Struct, frozen=True, omit_defaults=True):
-    """The body of an entry. `args` have been checked against the declaration, and are in wire form."""
+    """The body of an entry. `args` have been checked against the declaration, and are in wire form.
+
+    `parts` are the commands of a group, or the action of a schedule, whose `args` give `at_step` or `at_time`.
+    A cancellation's `args` give the `index` of its schedule.
+    """
 
     key: str
     name: str
@@ -38,8 +44,14 @@ class Command(Struct, frozen=True, omit_defaults=True):
     logged_at: float = 0.0  # Unix time
     effects: tuple[str, ...] = ()
     checked: bool = False
-    stock: bool = False  # it can't fail, so ranks need not compare how it went
+    stock: bool = False
     blob: Blob | None = None
+    parts: tuple[Command, ...] = ()
+
+    @property
+    def uploads(self) -> list[Blob]:
+        """Its large arrays, and those of its parts."""
+        return ([self.blob] if self.blob else []) + [blob for part in self.parts for blob in part.uploads]
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -48,16 +60,18 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     hash: bytes
 
 
-Fate = Literal["applied", "deleted", "rejected", "failed", "skipped", "not_applied"]
-ONLY_HERE = 8  # is added to the number of a rank's fate, while it doesn't know whether another's handler raised
+# Where ranks differ, a command's fate is the earliest of theirs in this list.
+Fate = Literal["skipped", "cancelled", "rejected", "failed", "applied", "missed", "deleted", "scheduled", "not_applied"]
+FATES: tuple[Fate, ...] = get_args(Fate)
 
 
 class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
-    """What became of an entry.
+    """What became of an entry or, if `action` is true, of the action that the entry scheduled.
 
-    deleted: no rank had its target. rejected: its check failed, so no rank applied it. failed: its handler raised
-    on `ranks`. skipped: a resume left it behind. not_applied: the run ended first; this one is never saved.
-    `pieces` is None when some node could not be asked.
+    missed: it ran, and touched no cell or point. deleted: no rank had its target. rejected: its check failed, so no
+    rank applied it. failed: its handler raised on `ranks`. skipped: a resume left it behind. not_applied: the run ended
+    first; this one is never saved. An action may also be scheduled, which means still to run, or cancelled.
+    `pieces` is None when some node could not be heard.
     """
 
     index: int
@@ -66,6 +80,8 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     pieces: int | None = None
     ranks: tuple[int, ...] = ()
     error: str = ""
+    time: float | None = None  # the model time of `step`
+    action: bool = False
 
 
 class Progress(Struct, frozen=True):
@@ -75,13 +91,23 @@ class Progress(Struct, frozen=True):
     step: int  # the last boundary; -1 before the first
     index: int
     hash: bytes
-    recent: list[tuple[int, int]] = []  # (index, step) of the newest entries: all that may be unsaved, in order
+    recent: list[tuple[int, int]] = []  # format 1: (index, step) of the newest entries
     skipped: list[int] = []
     incarnations: dict[str, int] = {}
     values: dict[str, dict[str, Any]] = {}  # of parameters objects, by key
-    rejected: list[int] = []  # those of the recent entries whose checks failed
-    failed: list[int] = []  # those whose handlers raised
-    format: int = 1
+    rejected: list[int] = []  # format 1: those of the recent entries whose checks failed
+    failed: list[int] = []  # format 1: those whose handlers raised
+    format: int = 2
+    outcomes: list[Outcome] = []  # all that may be unsaved: of actions, then of entries, each in order
+    schedules: dict[int, Command] = {}  # whose actions have yet to run, by index
+    time: float | None = None
+
+    def known_outcomes(self) -> list[Outcome]:
+        """`outcomes`, from a checkpoint of either format."""
+        fates: dict[int, Fate] = dict.fromkeys(self.rejected, "rejected")
+        fates.update(dict.fromkeys(self.failed, "failed"))
+        fates.update(dict.fromkeys(self.skipped, "skipped"))
+        return self.outcomes or [Outcome(index, step, fates.get(index, "applied")) for index, step in self.recent]
 
 
 class Script(Struct, frozen=True):
@@ -100,3 +126,8 @@ def genesis(run_id: str) -> bytes:
 
 def chain(previous: bytes, body: bytes) -> bytes:
     return blake2b(previous + body, digest_size=16).digest()
+
+
+def short_hash(digest: bytes) -> int:
+    """48 bits of a hash, which a float64 holds exactly."""
+    return int.from_bytes(digest[:6], "little")

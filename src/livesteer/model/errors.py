@@ -40,6 +40,12 @@ class Unavailable(SteeringError):
     code = "unavailable"
 
 
+class RankDied(Unavailable):
+    """The simulation has stopped for good, so asking again won't help until it is resumed."""
+
+    code = "rank_died"
+
+
 class Incomplete(SteeringError):
     """Part of the simulation did not answer. `reply` holds what arrived and what is missing."""
 

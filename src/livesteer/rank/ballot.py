@@ -6,6 +6,8 @@ ballot therefore also compares hashes at the lowest and the highest index of the
 above that. If a rank still lacks entries that another held a ballot ago, its agent is probably silent, and the
 holder relays them over the simulation's communicator.
 
+The ballot also compares how far the ranks have applied, so that nothing else has to be right for them to stay alike.
+
 Only combined values steer any branch that leads to a collective, so all ranks take the same one.
 """
 
@@ -15,6 +17,7 @@ import math
 from bisect import bisect_right
 
 from livesteer.model.entries import Entry
+from livesteer.model.errors import UsageError
 from livesteer.rank.comm import Communicator
 from livesteer.rank.ledger import Ledger
 from livesteer.wire import codec
@@ -23,7 +26,7 @@ RELAY_BYTES_MAX = 128 * 1024
 _RANKS_MAX = 1 << 20
 _PATIENCE_MAX = 256
 _RUNGS = (0, 1, 2, 3, 4, 5, 6, 8, 12, 32, 256)
-_ABSTAIN = [math.inf] * (6 + 2 * len(_RUNGS))
+_ABSTAIN = [math.inf] * (8 + 2 * len(_RUNGS))
 _decode_entries = codec.decoder(list[Entry]).decode
 
 
@@ -35,12 +38,12 @@ class Ballot:
         self.frontier = self.highest = self._lowest = ledger.have
         self.forked = False
         self._holder = 0
-        self._behind = self._relays = 0
+        self._behind = self._relays = self._cast_batches = 0
 
     def cast(self) -> list[float]:
         ledger = self._ledger
-        have, newest = ledger.have, ledger.have_short
-        votes: list[float] = [have, -(have * _RANKS_MAX + self._comm.rank), newest, -newest]
+        have, newest, applied, self._cast_batches = ledger.have, ledger.have_short, ledger.applied, ledger.batches
+        votes: list[float] = [have, -(have * _RANKS_MAX + self._comm.rank), applied, -applied, newest, -newest]
         if have > self.frontier:
             for index in self._rungs_up_to(have):
                 there = ledger.short_hash_at(index)
@@ -49,13 +52,18 @@ class Ballot:
 
     def count(self, votes: list[float]) -> bool:
         """Move the frontier. True if all ranks must now call `relay`."""
-        lowest = int(votes[0])
+        if votes[2] != -votes[3]:
+            raise UsageError(
+                f"some ranks have applied {votes[2]:.0f} commands and others {-votes[3]:.0f}; "
+                "call agree, apply and react alike on all of them"
+            )
+        lowest, self._ledger.batches_everywhere = int(votes[0]), self._cast_batches
         highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
         if lowest > self.frontier:
-            agreed, at = lowest, 2
+            agreed, at = lowest, 4
             if lowest < highest:
                 rungs = self._rungs_up_to(lowest)
-                agreed, at = rungs[-1], 2 + 2 * len(rungs)
+                agreed, at = rungs[-1], 4 + 2 * len(rungs)
             if votes[at] != -votes[at + 1]:
                 self.forked = True
                 self._ledger.forget_after(self.frontier)

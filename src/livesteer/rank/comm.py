@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from time import monotonic, thread_time
 from typing import Any, Protocol
 
 import numpy as np
@@ -67,16 +68,23 @@ class Mpi:
 
 
 class Counting:
-    """Counts the reductions that go through it."""
+    """Counts and times the reductions that go through it."""
 
     def __init__(self, comm: Communicator) -> None:
         self.rank, self.size, self.broadcast = comm.rank, comm.size, comm.broadcast
         self.reductions = 0
+        self.blocked_s = self.cpu_s = 0.0  # MPI spins while it waits
         self._comm = comm
 
     def minimum(self, values: np.ndarray) -> None:
-        self.reductions += 1
+        blocked_at, started = monotonic(), thread_time()
         self._comm.minimum(values)
+        self.count(monotonic() - blocked_at, thread_time() - started)
+
+    def count(self, blocked_s: float, cpu_s: float) -> None:
+        self.reductions += 1
+        self.blocked_s += blocked_s
+        self.cpu_s += cpu_s
 
 
 def adapt(comm: Any) -> Communicator:

@@ -1,8 +1,8 @@
-"""Lets every rank know of a handler that raised, in case its node can't be asked, or only a checkpoint remembers.
+"""The ranks decide each command's fate together, so that any one of them, or a checkpoint, can tell it.
 
-It takes a reduction for each batch with one of the simulation's own commands. That can't be left to the next ballot,
-since a rank may take a checkpoint before then, alone. So it is started at once, and where the communicator allows,
-it is finished only when it can hold nobody up, or a checkpoint needs it.
+It takes one reduction for each batch. That can't be left to the next ballot, since a rank may take a checkpoint before
+then, alone. So it is started at once, and where the communicator allows, it is finished only when it can hold nobody
+up, or a checkpoint needs it. Until then a receipt speaks only for its own rank, and says so.
 
 Under MPI it blocks. MPI moves a reduction on only inside its own calls, and the other ranks may be outside them,
 waiting for that very checkpoint.
@@ -11,58 +11,107 @@ waiting for that very checkpoint.
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from livesteer.model.entries import Fate
+from livesteer.frames.receipts import KEPT, ReceiptRings
+from livesteer.model.entries import FATES, Fate, Outcome
 from livesteer.rank.comm import Communicator
+from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
-_WORST_FIRST: tuple[Fate, ...] = ("failed", "applied", "deleted")
+_RANKS_MAX = 1 << 20
+
+
+def vote_for(fate: Fate, rank: int) -> int:
+    """The least of these names the fate that holds, and the first rank that had it."""
+    return FATES.index(fate) * _RANKS_MAX + rank
+
+
+def read_vote(vote: float) -> tuple[Fate, int]:
+    place, rank = divmod(int(vote), _RANKS_MAX)
+    return FATES[place], rank
 
 
 class _Comparison(NamedTuple):
-    own: list[tuple[int, Fate]]
-    worst: np.ndarray
+    batch: int
+    receipts: list[Receipt]
+    votes: np.ndarray
     request: Any
 
 
 class Fates:
-    def __init__(self, comm: Communicator) -> None:
+    """`known` are a checkpoint's outcomes, which later checkpoints pass on."""
+
+    def __init__(self, comm: Communicator, rings: ReceiptRings | None, known: list[Outcome]) -> None:
+        self.unwritten: list[Receipt] = []  # which wait for the model time
         self.under_way: deque[_Comparison] = deque()
-        self._batch: list[tuple[int, Fate]] = []
-        self._comm = comm
+        self._comm, self._rings = comm, rings
         self._start = getattr(comm, "start_minimum", None) if getattr(comm, "overlaps", False) else None
+        self._undecided: list[Receipt] = []
+        self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
+        for outcome in known:
+            self._kept[ACTIONS if outcome.action else ENTRIES].append(outcome)
 
-    @property
-    def overlap(self) -> bool:
-        """Whether a comparison may outlast its boundary, so that agents can see a fate before it is known to hold."""
-        return self._start is not None
+    def note(self, receipt: Receipt) -> None:
+        self.unwritten.append(receipt)
+        self._kept[receipt.series].append(receipt)
+        if not receipt.decided:
+            self._undecided.append(receipt)
 
-    def note(self, index: int, fate: Fate) -> None:
-        self._batch.append((index, fate))
-
-    def compare(self) -> bool:
+    def compare(self, batch: int) -> bool:
         """Collective, after a batch. True if the ranks had to meet."""
-        own, self._batch = self._batch, []
+        own, self._undecided, rank = self._undecided, [], self._comm.rank
         if not own:
             return False
-        worst = np.array([_WORST_FIRST.index(fate) for _, fate in own], np.float64)
-        if not self._start:
-            self._comm.minimum(worst)
-        self.under_way.append(_Comparison(own, worst, self._start and self._start(worst)))
-        return not self._start
+        votes = np.array([vote_for(it.fate, rank) for it in own], np.float64)
+        if self._start:
+            self.under_way.append(_Comparison(batch, own, votes, self._start(votes)))
+            return False
+        self._comm.minimum(votes)
+        _decide(own, votes)
+        return True
 
-    def settled(self, needed: int) -> Iterator[tuple[int, Fate, Fate]]:
-        """Each index, with its fate here and its worst anywhere. It waits for those up to `needed`, and no others."""
+    def settle(self, batch: int) -> None:
+        """Take in what has been compared. It waits for other ranks only for the batches up to this one."""
         while self.under_way:
-            own, worst, request = self.under_way[0]
-            if request is not None:
-                if own[0][0] <= needed:
-                    request.Wait()
-                elif not request.Test():
-                    return
+            first = self.under_way[0]
+            if first.batch <= batch:
+                first.request.Wait()
+            elif not first.request.Test():
+                return
             self.under_way.popleft()
-            for (index, fate), place in zip(own, worst.tolist(), strict=True):
-                yield index, fate, _WORST_FIRST[int(place)]
+            _decide(first.receipts, first.votes)
+            if self._rings:
+                for receipt in first.receipts:
+                    self._rings.amend(receipt)
+
+    def write(self, time: float | None) -> None:
+        """Let the agent read the receipts that are new."""
+        receipts, self.unwritten = self.unwritten, []
+        for receipt in receipts:
+            if receipt.time is None:
+                receipt.time = time
+        if self._rings:
+            self._rings.write(receipts)
+
+    def outcomes(self) -> list[Outcome]:
+        """The newest, as all ranks know them once they are settled: of actions, then of entries."""
+        return [_shared(it) for series in (ACTIONS, ENTRIES) for it in self._kept[series]]
+
+
+def _decide(receipts: list[Receipt], votes: np.ndarray) -> None:
+    for receipt, vote in zip(receipts, votes.tolist(), strict=True):
+        (receipt.fate, rank), receipt.decided = read_vote(vote), True
+        if receipt.fate == "failed":
+            receipt.raised = (*receipt.raised, rank)
+
+
+def _shared(it: Receipt | Outcome) -> Outcome:
+    """Without what only this rank knows. The last rank in `raised` is the first on which anything raised."""
+    if isinstance(it, Outcome):
+        return it
+    if it.raised:
+        it = replace(it, raised=it.raised[-1:], error="" if it.fate == "failed" else it.error)
+    return it.outcome(whole=False)

@@ -7,9 +7,11 @@ import logging
 import operator
 import os
 import socket
+import tempfile
 import weakref
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import IO
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -43,7 +45,8 @@ class Source:
     def __init__(self, folder: str | Path | None, replay: str | Path | None) -> None:
         self._folder, self._replay = folder, replay
         self._client: LogClient | None = None
-        self._blobs: dict[str, bytes] = {}
+        self._spool: IO[bytes] | None = None  # a file with no name, for arrays that wait for their commands
+        self._spooled: dict[str, tuple[int, int]] = {}  # by digest: where, and how long
         self.abandoned = False  # the simulation has left its `with` block by an exception
 
     def describe(self) -> Opening:
@@ -81,20 +84,31 @@ class Source:
             logger.warning("the steps of the last commands may not be saved: %s", error)
 
     def read_blob(self, blob: Blob) -> bytes:
-        return self._blobs.pop(blob.digest)
+        if not self._spool:
+            return read_blob_beside(Path(self._replay or ""), blob)
+        start, size = self._spooled[blob.digest]
+        self._spool.seek(start)
+        return self._spool.read(size)
 
     def _with_blobs(self, script: Script) -> Script:
-        """Get the script's blobs now, while a failure can still be told to all ranks."""
-        decode = codec.decoder(Command).decode
-        for entry in script.entries:
-            if (blob := decode(entry.body).blob) and blob.digest not in self._blobs:
-                self._blobs[blob.digest] = self._load_blob(blob)
+        """Make sure of the script's arrays now, while a failure can still be told to all ranks."""
+        decode, skipped = codec.decoder(Command).decode, set(script.skipped)
+        needed = [decode(entry.body).uploads for entry in script.entries if entry.index not in skipped]
+        for blob in {blob.digest: blob for blobs in needed for blob in blobs}.values():
+            if not self._client:
+                self.read_blob(blob)
+            elif blob.digest not in self._spooled:
+                self._keep(blob.digest, download_blob(self._client.cluster, blob))
         return script
 
-    def _load_blob(self, blob: Blob) -> bytes:
-        if self._client:
-            return download_blob(self._client.cluster, blob)
-        return read_blob_beside(Path(self._replay or ""), blob)
+    def _keep(self, digest: str, data: bytes) -> None:
+        try:
+            self._spool = self._spool or tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
+            self._spooled[digest] = self._spool.seek(0, os.SEEK_END), len(data)
+            self._spool.write(data)
+            self._spool.flush()
+        except OSError as error:
+            raise UsageError(f"cannot keep the arrays of logged commands in {self._folder}: {error}") from error
 
 
 # By run: this process's last attempt, and the step that it began from.
@@ -172,7 +186,7 @@ def _read_progress(data: bytes) -> Progress:
         progress: Progress = codec.decoder(Progress).decode(data)
     except (TypeError, *codec.DECODE_ERRORS) as error:
         raise UsageError(f"resume must be the bytes that checkpoint() returned: {error}") from error
-    if progress.format != 1:
+    if progress.format > 2:
         raise UsageError(f"the checkpoint has format {progress.format}, from a later release; upgrade livesteer")
     return progress
 

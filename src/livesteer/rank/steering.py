@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 import logging
-from binascii import crc_hqx
+import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from time import monotonic, perf_counter, thread_time
+from time import perf_counter, thread_time
 from typing import Any, TypeVar
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -17,25 +16,21 @@ from livesteer.frames import control
 from livesteer.frames.folder import sweep
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
-from livesteer.model.entries import Progress, Script, genesis
-from livesteer.model.errors import SteeringError, UsageError
+from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, Param, name_in
-from livesteer.rank.applier import Applier
-from livesteer.rank.comm import Communicator, Counting, adapt
+from livesteer.rank.comm import Communicator, adapt
+from livesteer.rank.commands import Commands
 from livesteer.rank.costs import Costs
 from livesteer.rank.declare import compare, declaring, model_time, spatial_spec
-from livesteer.rank.fates import Fates
 from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
 from livesteer.rank.opening import Opening, Source, open_run
 from livesteer.rank.publisher import Publisher
 from livesteer.rank.voter import Voter
-from livesteer.wire import codec
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
 # On most steps `apply`, `publish` and the solver's own binding have little to do. They are not timed, but reckoned.
 _BOUNDARY_CASTS = 3
-_NOTHING: frozenset[str] = frozenset()
 
 
 def attach(
@@ -65,27 +60,22 @@ class Steering:
 
     def __init__(self, comm: Communicator, opening: Opening, source: Source, node: str) -> None:
         run_id = opening.script.run_id
-        self._progress = progress = opening.progress or Progress(run_id, -1, 0, genesis(run_id))
-        self.step, self.attempt = progress.step, opening.attempt
         self._comm, self._source, self._run_id = comm, source, run_id
         self._writer = self._open_writer(opening, node)
         self._publisher, self._pool = Publisher(self._writer), self._writer.pool if self._writer else None
-        self._commands_comm = Counting(comm)
-        self._applier = Applier(progress, self._commands_comm, Fates(comm), self._writer)
-        self._applier.load(opening.script, source.read_blob)
-        self._ledger = self._applier.ledger
+        self._commands = Commands(comm, opening, source, self._writer)
+        self._ledger, progress = self._commands.ledger, self._commands.resumed
+        self.step, self.attempt = progress.step, opening.attempt
         self._costs = Costs(self._writer, opening.budget, first=comm.rank == 0)
         self._voter = Voter(self._ledger, comm, self._writer, self._costs)
         self._objects: dict[str, Steerable] = {}
         self._incarnations = dict(progress.incarnations)
         self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
         self._parameters_elsewhere: set[str] = set()
-        self._reactions: dict[str, Callable[[], Any]] = {}
-        self._reactions_max: dict[str, int] = {}
         self._time = 0.0
         self._last, self._has_work = self._ledger.applied, False  # as `_weigh_ballot` found
         self._layouts: dict[str, Any] = {}  # as they were at the last boundary
-        self._shown = self._announced = self._ledger.applied
+        self._shown = 0  # the commands' changes, as the last frame had them
         self._begun = self._agreed = self._may_keep = self._quiet = self._closed = False
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
@@ -109,7 +99,7 @@ class Steering:
 
         It is the same on all ranks.
         """
-        return not self._agreed or (not self._quiet and self._has_work)
+        return not self._agreed or self._commands.expecting or (not self._quiet and self._has_work)
 
     def mesh(
         self,
@@ -165,7 +155,7 @@ class Steering:
         self._saved_values = {key: it for key, it in self._saved_values.items() if name_in(key) != name}
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
         if gone := self._objects.pop(name, None):
-            del self._applier.targets[gone.key]
+            del self._commands.targets[gone.key]
             self._publisher.forget(gone.key)
             self._layouts.pop(gone.key, None)
 
@@ -174,8 +164,8 @@ class Steering:
 
         Once it has run `per_step` times at a step, that step's commands end.
         """
-        self._reactions[effect], self._reactions_max[effect] = reaction, per_step
-        self._voter.habits = crc_hqx(codec.encode(sorted(self._reactions_max.items())), 0)
+        self._commands.react(effect, reaction, per_step)
+        self._voter.habits = self._commands.habits
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
         """Borrow an array that can be published with no copy.
@@ -213,11 +203,11 @@ class Steering:
         self._costs.time_call(perf_counter() - started)
         return value
 
-    def apply(self, step: int) -> frozenset[str]:
+    def apply(self, step: int, time: float | None = None) -> frozenset[str]:
         """Apply the commands that all ranks hold, and return their effects. Collective.
 
         Call it once a step, when the step is accepted and can't be rolled back. The answer is the same on all
-        ranks, and includes "applied" if any command ran.
+        ranks, and includes "applied" if any command ran. `time` is the model time that `publish` will be given.
         """
         if self._closed or step <= self.step:
             raise UsageError(
@@ -228,8 +218,9 @@ class Steering:
         self._costs.steps += 1
         self.step, self._begun, agreed, self._agreed = step, True, self._agreed, False
         self._may_keep, self._costs.aftermath.started_at = False, None
+        time = time if time is None or type(time) is float else model_time(time)
         if agreed and self._quiet:
-            return _NOTHING
+            return self._apply_commands(time, 0)
         voter, self._quiet = self._voter, False
         # Settled here, since an `agree` before `publish` may end a period when the solver has bound nothing.
         self._may_keep = self._has_work if agreed else voter.vote_alone(step)
@@ -238,20 +229,8 @@ class Steering:
         if voter.any_declared:
             voter.declared = voter.any_declared = False
             self._parameters_elsewhere |= compare(self._comm, self._objects.values())
-        if self._applier.fates.under_way:
-            started = thread_time()
-            self._applier.settle_fates(voter.applied_by_all)
-            self._costs.commands_s += thread_time() - started
-        last = self._last
-        voter.rationed = last < voter.ballot.frontier and not self._applier.due
-        if last <= self._ledger.applied and not self._applier.due:
-            if self._costs.budget.begun:
-                self._costs.aftermath.start(effects=False)
-            return _NOTHING
-        effects = self._apply_batch(last, closing=False)
-        self._costs.aftermath.expected = declared = bool(effects - {"applied"})
-        self._costs.aftermath.start(declared)
-        return effects
+        voter.rationed = self._last < voter.ballot.frontier and not self._commands.replaying
+        return self._apply_commands(time, self._last)
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
@@ -259,8 +238,9 @@ class Steering:
             raise UsageError(f"publish({step}) must follow apply({step})")
         self._time = time if type(time) is float else model_time(time)
         regridded, ended = False, self._costs.budget.begun
-        if not self._quiet or self._ledger.applied != self._announced:
-            self._show()
+        news = self._commands.publish(self._time)
+        if news or not self._quiet:
+            self._show(news)
         for it in self._objects.values():
             it.touched()
             if not it.compared:
@@ -272,31 +252,12 @@ class Steering:
 
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
-        ledger, applier = self._ledger, self._applier
-        if ledger.applied > (applier.recent[-1].index if applier.recent else self._progress.index):
-            raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
         if self._comm.rank == 0 and (lacking := sorted(self._parameters_elsewhere - self._objects.keys())):
             raise UsageError(
                 f"rank 0 lacks the parameters {lacking[0]!r}, so it can't save them; declare them there too"
             )
-        applier.settle_fates(ledger.applied)
         values = self._saved_values | {it.key: it.values for it in self._objects.values() if isinstance(it, Parameters)}
-        recent = [(outcome.index, outcome.step or 0) for outcome in applier.recent]
-        rejected = [outcome.index for outcome in applier.recent if outcome.status == "rejected"]
-        return codec.encode(
-            Progress(
-                self._run_id,
-                int(self.step),
-                ledger.applied,
-                ledger.applied_hash,
-                recent,
-                sorted(applier.skipped),
-                self._incarnations,
-                values,
-                rejected=rejected,
-                failed=[outcome.index for outcome in applier.recent if outcome.status == "failed"],
-            )
-        )
+        return self._commands.checkpoint(self._incarnations, values)
 
     def close(self) -> None:
         """End the run: apply at the last step what has been acked, and show it. Collective.
@@ -307,22 +268,14 @@ class Steering:
             return
         self._closed = True
         self._voter.finish()
-        sealed = self.attempt > 0 and self._begun and self._apply_remaining()
-        self._applier.settle_fates(self._ledger.applied)
-        if self._applier.due and self._comm.rank == 0:
-            logger.warning(
-                "the run ends before step %d, so its state lacks command %d and those after; resume it to apply them",
-                self._applier.due[0],
-                self._ledger.applied + 1,
-            )
+        self._commands.close()
         if self._begun and self.attempt:
             self._keep_frame()
             self._comm.minimum(np.zeros(1))
         if writer := self._writer:
             writer.ints[control.PROVED], writer.ints[control.ENDED] = self._voter.published, 1
             writer.announce(self._ledger.applied)
-        if sealed:
-            self._source.finish(self.attempt, list(self._applier.recent))
+        self._commands.finish()
         self._publisher.close()
         self._pool = None
         if writer:
@@ -333,78 +286,45 @@ class Steering:
         budget, last, applied = self._costs.budget, self._voter.ballot.frontier, self._ledger.applied
         if last > applied:
             last = min(last, applied + budget.commands_affordable(self._costs.batch_s))
-        self._last, self._has_work = last, budget.begun or bool(self._applier.due) or last > applied
-        if not self._has_work and applied != self._shown:
+        self._last, self._has_work = last, budget.begun or self._commands.replaying or last > applied
+        if not self._has_work and self._commands.changes != self._shown:
             self._has_work = budget.frame_possible(news=True)
 
-    def _apply_batch(self, last: int, closing: bool) -> frozenset[str]:
-        applier, ledger, costs, comm = self._applier, self._ledger, self._costs, self._commands_comm
-        effects: set[str] = set()
-        left: dict[str, int] = {}
-        first, spent_s, comm.reductions = ledger.applied, 0.0, 0
-        editing_s, started = self._publisher.take_editing_s(), thread_time()
-        while applier.is_due(self.step) or (not applier.due and ledger.applied < last):
-            caused = applier.apply_until(self.step, last, self._reactions)
-            effects.update(caused)
-            if (
-                comm.reductions
-                and not closing
-                and comm.reductions * costs.collective_s > costs.budget.commands.credit_s
-            ):
-                last = 0  # each check takes a reduction, which can cost far more than its command
-            for effect in caused:
-                if effect in self._reactions:
-                    spent_s += thread_time() - started
-                    self._reactions[effect]()
-                    left[effect] = left.get(effect, self._reactions_max[effect]) - 1
-                    last, started = last if closing or left[effect] > 0 else 0, thread_time()
-        spent_s += thread_time() - started
-        self._publisher.take_editing_s()  # what commands copied is in their own time
-        started, blocked_at = thread_time(), monotonic()
-        if applier.fates.compare():
-            applier.settle_fates(ledger.applied)
-            self._voter.blocked_s += monotonic() - blocked_at
-            costs.collectives += 1
-        else:
-            spent_s += thread_time() - started
-        costs.budget.count_commands(ledger.applied - first)
-        costs.commands_s += spent_s
-        costs.frames_s += editing_s
-        costs.collectives += comm.reductions
-        return frozenset(effects)
+    def _apply_commands(self, time: float | None, last: int) -> frozenset[str]:
+        costs, commands, changes = self._costs, self._commands, self._commands.changes
+        costs.frames_s += self._publisher.take_editing_s()
+        affordable = costs.budget.commands.credit_s / costs.collective_s if costs.collective_s else math.inf
+        effects = commands.apply(self.step, time, last, max(affordable, 0.0))
+        if commands.changes != changes:
+            self._publisher.take_editing_s()  # what commands copied is in their own time
+            spent = commands.take_spent()
+            costs.budget.count_commands(spent.commands)
+            costs.commands_s += spent.cpu_s
+            costs.collectives += spent.reductions
+            self._voter.blocked_s += spent.blocked_s
+            costs.aftermath.expected = bool(effects - {"applied"})
+            costs.aftermath.start(costs.aftermath.expected)
+        elif costs.budget.begun:
+            costs.aftermath.start(effects=False)
+        return effects
 
-    def _apply_remaining(self) -> bool:
-        data = None
-        if self._comm.rank == 0:
-            try:
-                data = codec.encode(self._source.seal(self.attempt, self._ledger.applied))
-            except SteeringError as error:
-                logger.warning("closing without the log: %s", error)
-                data = codec.encode(None)
-        script = msgspec.msgpack.decode(self._comm.broadcast(data, 0), type=Script | None)
-        if script is None:
-            return False
-        self._applier.load(script, self._source.read_blob)
-        self._apply_batch(self._ledger.have, closing=True)
-        return True
-
-    def _show(self) -> None:
-        costs, applied = self._costs, self._ledger.applied
+    def _show(self, news: bool) -> None:
+        costs = self._costs
         costs.aftermath.stop(costs.budget.commands.full_s)
         costs.frames_s += self._publisher.take_editing_s()  # kept frames cause it, so fewer frames are the cure
-        if self._may_keep and not self._quiet and costs.budget.frame_due(applied != self._shown):
+        if self._may_keep and not self._quiet and costs.budget.frame_due(self._commands.changes != self._shown):
             self._keep_frame()
-        elif self._writer and applied != self._announced:
-            self._writer.announce(applied)
-        self._announced, self._may_keep = applied, False
+        elif self._writer and news:
+            self._writer.announce(self._ledger.applied)
+        self._may_keep = False
 
     def _keep_frame(self) -> None:
         voter, started = self._voter, self._frame_clock_s()
         voter.published += 1
-        self._shown = self._ledger.applied
-        self._publisher.publish(voter.published, int(self.step), self._time, self._shown, self._objects.values(), False)
+        self._shown, applied = self._commands.changes, self._ledger.applied
+        self._publisher.publish(voter.published, int(self.step), self._time, applied, self._objects.values(), False)
         if self._writer:
-            self._writer.announce(self._shown)
+            self._writer.announce(applied)
         if voter.published > 3:  # the first frames fault their pages in
             self._costs.frames_s += self._frame_clock_s() - started
 
@@ -416,7 +336,9 @@ class Steering:
         if spec.name in self._objects:
             raise UsageError(f"an object named {spec.name!r} exists already; delete it first")
         spec = replace(spec, incarnation=self._incarnations.get(spec.name, 0))
-        made = self._objects[spec.name] = self._applier.targets[spec.key] = kind(spec, self._comm.rank, self._publisher)
+        made = self._objects[spec.name] = self._commands.targets[spec.key] = kind(
+            spec, self._comm.rank, self._publisher
+        )
         self._publisher.redeclare()
         return made
 

@@ -14,9 +14,11 @@ from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
 from livesteer.tree.children import Child, Children
 from livesteer.tree.fanout import Fanout
+from livesteer.tree.outcomes import ReceiptRelay
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 from livesteer.wire.link import Link
+from livesteer.wire.receipts import Receipts, Rewind
 
 
 class Station:
@@ -24,6 +26,7 @@ class Station:
         self._cluster, self._index, self._listen = cluster, index, listen
         self._children = Children(cluster, self, orphaned=self._orphaned)
         self._feed = Feed()
+        self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
         self._roster = tree.Roster(0, 0, [], [])
         self._vitals = tree.Vitals()
@@ -55,6 +58,7 @@ class Station:
         elif self._settings and not child.roster.attempt:
             child.link.send(self._settings)
         self._roster_stale = True
+        self._receipts.roster_changed()
         self.reported(child)
 
     def reported(self, child: Child) -> None:
@@ -67,6 +71,8 @@ class Station:
             self._relay.take(child, message)
         elif isinstance(message, tree.Want):
             self._feed.want(child.link, message.after)
+        elif isinstance(message, Receipts):
+            self._receipts.take(message)
 
     def _orphaned(self) -> bool:
         """A gateway that restarts is back at once, and all agents shouldn't move for that."""
@@ -84,6 +90,8 @@ class Station:
             self._relay.ask(link, message.asks)
         elif isinstance(message, tree.Entries):
             self._feed.take(link, message)
+        elif isinstance(message, Rewind):
+            self._receipts.rewind(message)
         elif isinstance(message, tree.Settings) and message != self._settings:
             if self._settings and message.attempt < self._settings.attempt:
                 return  # from a gateway that lags; agents must know of an attempt before they get its entries
@@ -110,8 +118,7 @@ class Station:
         proof = vitals.proved > before.proved and vitals.proved >= max(heard, default=0)
         if summaries or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
             self._vitals = vitals
-            receipts = children.receipts(before.applied, vitals.applied)
-            self._tell(tree.Report(children.attempt, summaries, vitals, receipts))
+            self._tell(tree.Report(children.attempt, summaries, vitals))
 
     def _send_roster(self) -> None:
         """In a long step every agent reports a stall. That is only for status, so such changes go up together."""
@@ -150,7 +157,7 @@ class Station:
                 summaries.append(tree.Summary(holdings[0].mark, bits.pack(ranks), packed, dict(counts)))
         return summaries
 
-    def _tell(self, message: tree.Message) -> None:
+    def _tell(self, message: Any) -> None:
         for uplink in self._uplinks:
             uplink.send(message)
 

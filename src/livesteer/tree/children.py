@@ -12,13 +12,11 @@ from msgspec.structs import replace
 
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster, split_address
-from livesteer.tree import outcomes
 from livesteer.tree.pulse import Pulse
 from livesteer.wire import codec, tree
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 
 SUMMARIES_KEPT = 4
-_RECEIPTS_KEPT = 4 * outcomes.RECEIPTS_MAX
 _DROP_AFTER_SILENCES = 5
 _GREETING_S, _STRANGERS_MAX = 10.0, 4096
 _upward = codec.decoder(tree.Upward)
@@ -41,7 +39,6 @@ class Child:
         self.ranks = self.ranks_ok = 0
         self.vitals = tree.Vitals()
         self.holdings: dict[int, Holding] = {}  # by serial, oldest first
-        self.receipts: dict[int, tree.Receipt] = {}  # by index, oldest first
         self.newest = 0
         self.silent = False
         self.quiet = False  # it has left a question unanswered, and sent no parts since; sooner known than silence
@@ -144,11 +141,6 @@ class Children:
             newest.saves_s,
         )
 
-    def receipts(self, after: int, last: int) -> list[tree.Receipt]:
-        if not 0 < last - after <= _RECEIPTS_KEPT:
-            return []
-        return outcomes.add_receipts([child.receipts for child in self.current if child.heard], after, last)
-
     def _accept(self) -> Link:
         link = Link(_upward, self._greet, lambda link: self._forget_stranger(link), accepted=True)
         self._strangers[link] = self._loop.time()
@@ -193,7 +185,7 @@ class Children:
 
     def _take_roster(self, child: Child, roster: tree.Roster) -> None:
         if roster.attempt != child.roster.attempt:
-            child.holdings, child.receipts, child.newest, child.vitals = {}, {}, 0, tree.Vitals()
+            child.holdings, child.newest, child.vitals = {}, 0, tree.Vitals()
         if roster.objects is None:
             roster.objects = child.roster.objects
         child.roster, child.ranks, child.ranks_ok = roster, 0, 0
@@ -217,10 +209,8 @@ class Children:
             child.newest = max(child.newest, summary.mark.serial)
         while len(child.holdings) > SUMMARIES_KEPT:
             del child.holdings[min(child.holdings)]
-        for receipt in report.receipts:
-            child.receipts[receipt.index] = receipt
-        while len(child.receipts) > _RECEIPTS_KEPT:
-            del child.receipts[next(iter(child.receipts))]
+        if report.receipts:
+            self._owner.received(child, report.receipts)
         child.vitals = report.vitals
         if report.attempt == self.attempt:
             self._owner.reported(child)

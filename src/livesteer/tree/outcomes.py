@@ -1,85 +1,76 @@
-"""What became of entries.
-
-That is a question, which goes through the tree like any other view. But asking wakes every agent, so reports bring
-receipts for the usual case: a few entries, nothing raised, and every rank heard.
-"""
+"""Adds up children's receipts, so that a parent holds one for each command however many nodes are below it."""
 
 from __future__ import annotations
 
-from typing import Any
+from collections.abc import Callable, Iterable
 
-import numpy as np
-
-from livesteer.frames.control import FATES
+from livesteer.frames.receipts import KEPT
 from livesteer.model import bits
-from livesteer.model.entries import ONLY_HERE, Outcome
-from livesteer.model.view import View
-from livesteer.wire.tree import Receipt
+from livesteer.tree.children import Children
+from livesteer.wire.receipts import Receipt, Receipts, Rewind
 
-PATH = "livesteer.tree.outcomes:Outcomes"
-RECEIPTS_MAX = 16  # in a report
-_RANKS_NAMED_MAX = 64
+Key = tuple[int, int]  # a receipt's series and number
+_HELD_MAX = 2 * sum(KEPT)
 
 
-class Outcomes(View):
-    """A partial has columns `hash`, `step` and `pieces`, a bit for each fate seen in `fates`, and `troubles`:
-    [index, rank, text] wherever a check or a handler raised."""
+class ReceiptSums:
+    """Each rank is counted once: a receipt that overlaps the sum so far is left out. A rewind then starts afresh."""
 
-    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
-        troubles: dict[int, list[Any]] = {}
-        for trouble in sorted(trouble for partial in partials for trouble in partial["troubles"]):
-            troubles.setdefault(trouble[0], []).append(trouble)
-        return {
-            "hash": partials[0]["hash"],
-            "step": partials[0]["step"],
-            "pieces": np.sum([partial["pieces"] for partial in partials], axis=0, dtype=np.int64),
-            "fates": np.bitwise_or.reduce([partial["fates"] for partial in partials]),
-            "troubles": [trouble for found in troubles.values() for trouble in found[:_RANKS_NAMED_MAX]],
-        }
+    def __init__(self, children: Children) -> None:
+        self.held: dict[Key, tuple[int, Receipt]] = {}  # with the ranks that have been added
+        self._children, self._attempt = children, 0
 
+    def take(self, message: Receipts) -> list[Key]:
+        self.follow_attempt()
+        if message.attempt != self._attempt:
+            return []
+        ranks, keys = bits.unpack(message.ranks), []
+        for receipt in message.receipts:
+            keys.append(key := (receipt.series, receipt.number))
+            added, total = self.held.get(key, (0, receipt))
+            if not added & ~ranks:
+                self.held[key] = ranks, receipt
+            elif not added & ranks:
+                total.absorb(receipt)
+                self.held[key] = added | ranks, total
+        while len(self.held) > _HELD_MAX:
+            del self.held[next(iter(self.held))]
+        return keys
 
-def add_receipts(kept: list[dict[int, Receipt]], after: int, last: int) -> list[Receipt]:
-    """Sums over children, for the entries up to `last`. There are none if any rank would be counted twice."""
-    sums = []
-    for index in range(after + 1, last + 1):
-        ranks = pieces = fates = 0
-        found = [receipts[index] for receipts in kept if index in receipts]
-        for receipt in found:
-            if ranks & (theirs := bits.unpack(receipt.ranks)):
-                return []
-            ranks, pieces, fates = ranks | theirs, pieces + receipt.pieces, fates | receipt.fates
-        if found:
-            sums.append(Receipt(index, bits.pack(ranks), found[0].hash, found[0].step, pieces, fates))
-    return sums
+    def follow_attempt(self) -> None:
+        if self._attempt != self._children.attempt:
+            self._attempt, self.held = self._children.attempt, {}
 
-
-def as_partial(receipts: list[Receipt]) -> dict[str, Any]:
-    columns = ("hash", "step", "pieces", "fates")
-    return {name: np.array([getattr(it, name) for it in receipts]) for name in columns} | {"troubles": []}
+    def rewind(self, message: Rewind) -> None:
+        """Ask every child again."""
+        self.held.clear()
+        for child in self._children.current:
+            child.link.send(message)
 
 
-def read_outcomes(merged: dict[str, Any], after: int, whole: bool) -> list[Outcome]:
-    """If some ranks weren't heard, an entry that met no target on the others may have met one there.
+class ReceiptRelay:
+    """A station's part: it passes a sum on as soon as every rank that it can hear is in it."""
 
-    Its handler may also have raised there, so the list then ends before an entry that the ranks have yet to compare.
-    """
-    outcomes = []
-    troubles: dict[int, list[tuple[int, str]]] = {}
-    for index, rank, text in merged["troubles"]:
-        troubles.setdefault(index, []).append((rank, text))
-    columns = zip(merged["step"].tolist(), merged["pieces"].tolist(), merged["fates"].tolist(), strict=True)
-    order = ("skipped", "rejected", "failed", "failed elsewhere", "applied", "deleted")
-    for index, (step, pieces, fates) in enumerate(columns, after + 1):
-        if whole:
-            fates |= fates >> ONLY_HERE
-        fate: Any = next((fate for fate in order if fates >> FATES.index(fate) & 1), None)
-        if fate is None:
-            break
-        found = troubles.get(index, [])
-        error = next((text for _, text in found if text), "")
-        if fate == "failed elsewhere":
-            fate, error = "failed", "the handler raised on a rank that could not be asked"
-        if fate == "deleted" and not whole:
-            error = "no reachable rank had the target; ranks that could not be asked may have applied it"
-        outcomes.append(Outcome(index, step, fate, pieces if whole else None, tuple(rank for rank, _ in found), error))
-    return outcomes
+    def __init__(self, children: Children, send_up: Callable[[Receipts], None]) -> None:
+        self._children, self._send_up = children, send_up
+        self._sums = ReceiptSums(children)
+        self.rewind = self._sums.rewind
+
+    def take(self, message: Receipts) -> None:
+        self._pass_on(self._sums.take(message))
+
+    def roster_changed(self) -> None:
+        self._sums.follow_attempt()
+        self._pass_on(list(self._sums.held))
+
+    def _pass_on(self, keys: Iterable[Key]) -> None:
+        held, heard = self._sums.held, 0
+        for child in self._children.current:
+            heard |= child.heard
+        ready: dict[int, list[Receipt]] = {}
+        for key in keys:
+            if key in held and not heard & ~held[key][0]:
+                ranks, receipt = held.pop(key)
+                ready.setdefault(ranks, []).append(receipt)
+        for ranks, receipts in ready.items():
+            self._send_up(Receipts(self._children.attempt, bits.pack(ranks), receipts))

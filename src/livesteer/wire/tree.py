@@ -12,6 +12,7 @@ from enum import IntEnum
 from msgspec import Raw, Struct
 
 from livesteer.model.entries import Entry, Outcome, Progress, Script
+from livesteer.wire.receipts import Receipts, Rewind
 
 WATCHED_S = 60.0  # after an Ask or Entries, in which the ranks keep as many steps as they can afford
 
@@ -86,22 +87,11 @@ class Vitals(Struct, frozen=True, array_like=True):
         return self.applied, self.held, self.ended, self.forked
 
 
-class Receipt(Struct, frozen=True, array_like=True, gc=False):
-    """What some ranks made of an entry, if no check or handler raised on them."""
-
-    index: int
-    ranks: bytes
-    hash: int
-    step: int
-    pieces: int
-    fates: int  # a bit for each that was seen
-
-
 class Report(Message):
     attempt: int
     summaries: list[Summary]
     vitals: Vitals
-    receipts: list[Receipt] = []  # for what has been applied since the last report; any may be left out
+    receipts: Receipts | None = None  # an agent's; a station sends its own apart
 
 
 class Ask(Struct, array_like=True):
@@ -227,6 +217,6 @@ class Denied(Message):
     final: bool
 
 
-Upward = Hello | Beat | Roster | Report | Parts | Want | Begin | Seal | Fetch | Finish | Bulk
-Downward = Beat | Asks | Entries | Settings
+Upward = Hello | Beat | Roster | Report | Receipts | Parts | Want | Begin | Seal | Fetch | Finish | Bulk
+Downward = Beat | Asks | Entries | Rewind | Settings
 Verdict = Granted | Page | Denied

@@ -1,15 +1,13 @@
-"""A rank trusts the runs that its agent has checked, so they must hold exactly what checking each entry would."""
+"""A rank holds exactly the entries that continue its chain, however the mailbox delivers them."""
 
 import os
-from functools import partial
 from itertools import product
 
 import pytest
 from msgspec.structs import replace
 
-from livesteer.frames.control import short_hash
 from livesteer.frames.mailbox import END, Mailbox
-from livesteer.model.entries import ENTRY_BYTES_MAX, Blob, Command, Entry, chain, genesis
+from livesteer.model.entries import ENTRY_BYTES_MAX, Blob, Command, Entry, chain, genesis, short_hash
 from livesteer.rank.ledger import Ledger
 from livesteer.wire import codec
 
@@ -28,21 +26,19 @@ def chained(commands):
 
 
 def log(odd_one=None):
-    """Two runs of writes, with another command between them."""
     commands = [write(-1.0 if index == odd_one else 1.0) for index in range(1, COUNT + 1)]
     commands[4] = Command("water#0", "scale", {"by": odd_one == 5})
     return chained(commands)
 
 
-@pytest.fixture(params=[True, False], ids=["in runs", "in lists"])
-def box(tmp_path, request):
+@pytest.fixture
+def box(tmp_path):
     box = Mailbox(tmp_path)
-    box.append = partial(box.append, in_runs=request.param)
     yield box
     box.close()
 
 
-def ledger_with(relayed=(), hold_blob=lambda blob: True):
+def ledger_with(relayed=(), hold_blob=lambda index, blobs: True):
     ledger = Ledger(0, genesis("run"), hold_blob)
     assert ledger.take(list(relayed))
     return ledger
@@ -63,7 +59,6 @@ def test_entries_are_held_once_wherever_messages_and_relays_end(box):
     for cut, relayed in product(range(COUNT), range(COUNT + 1)):
         ledger = ledger_with(log()[:relayed])
         assert ledger.take(through(box, log()[:cut], log()[cut:])) and held(ledger) == log()
-        assert len(ledger.pending) <= 5
         assert [ledger.short_hash_at(it.index) for it in log()] == [short_hash(it.hash) for it in log()]
 
 
@@ -77,7 +72,7 @@ def test_holding_stops_at_a_corrupt_entry(box, part):
         assert held(ledger) == log()[:bad]
 
 
-def test_a_sound_run_from_another_history_does_not_continue_this_one(box):
+def test_sound_entries_from_another_history_do_not_continue_this_one(box):
     for fork in range(1, COUNT):
         for relayed in range(fork, COUNT):
             ledger = ledger_with(log()[:relayed])
@@ -85,18 +80,11 @@ def test_a_sound_run_from_another_history_does_not_continue_this_one(box):
             assert held(ledger) == log()[:relayed]
 
 
-def test_an_agent_may_change_its_way_between_two_reads(box):
-    box.restart()
-    for first in range(0, COUNT, 2):
-        assert box.append(log()[first : first + 2], in_runs=first % 4 == 0)
-    ledger = ledger_with()
-    assert ledger.take(box.read(2 * ENTRY_BYTES_MAX)) and held(ledger) == log()
-
-
-def test_a_run_can_be_applied_and_forgotten_in_parts():
+def test_entries_can_be_applied_and_forgotten_in_parts():
     for applied, kept in product(range(1, 4), range(3, COUNT + 1)):
         ledger = ledger_with(log())
-        ledger.advance(applied)
+        for _ in range(applied):
+            ledger.advance()
         assert held(ledger) == log()[applied:]
         ledger.forget_after(kept)
         assert held(ledger) == log()[applied:kept] and ledger.applied_hash == log()[applied - 1].hash
@@ -110,8 +98,7 @@ def test_no_changed_byte_of_the_mailbox_is_believed(box, tmp_path):
             before = os.pread(file.fileno(), 1, at)
             os.pwrite(file.fileno(), bytes([before[0] ^ 1]), at)
             box.rewind()
-            runs = box.read(2 * ENTRY_BYTES_MAX)
-            assert len(runs) < len(sound) and all(run in sound for run in runs)
+            assert sound and box.read(2 * ENTRY_BYTES_MAX) == []
             os.pwrite(file.fileno(), before, at)
 
 
@@ -136,5 +123,5 @@ def test_large_entries_still_fit_a_read(box):
 def test_an_entry_with_an_upload_waits_for_it(box, command):
     blob = Blob("ids", "0" * 64, "i8", (1 << 20,))
     entries = chained([command, replace(command, blob=blob), command])
-    ledger = ledger_with(hold_blob=lambda blob: False)
+    ledger = ledger_with(hold_blob=lambda index, blobs: False)
     assert not ledger.take(through(box, entries)) and held(ledger) == entries[:1]

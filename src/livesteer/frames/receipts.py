@@ -1,0 +1,80 @@
+"""The part of a rank's file that holds its newest receipts, for its agent to read.
+
+Gateways let no more entries be unsaved than a ring holds, so a receipt is overwritten only after the log has it.
+"""
+
+from __future__ import annotations
+
+import math
+import struct
+
+from livesteer.frames.fence import fence
+from livesteer.model.entries import BACKLOG_MAX, FATES
+from livesteer.wire.receipts import Receipt
+
+KEPT = (BACKLOG_MAX, 2048)  # by series
+_ROW = struct.Struct("<qqqqdiiB7x")  # number, index, hash, step, time, pieces, a rank that raised or -1, flags
+_FLAGS_AT, _RAISED_AT = 48, 44
+_DECIDED, _HAS_TEXT = 0x80, 0x40
+_TEXTS, _TEXT_BYTES, _COUNTS_BYTES = 32, 256, 16
+_STARTS = (_COUNTS_BYTES, _COUNTS_BYTES + KEPT[0] * _ROW.size)
+_TEXTS_AT = _STARTS[1] + KEPT[1] * _ROW.size
+_NUMBERS = {fate: number for number, fate in enumerate(FATES)}
+BYTES = _TEXTS_AT + _TEXTS * _TEXT_BYTES
+
+
+class ReceiptRings:
+    def __init__(self, memory: memoryview) -> None:
+        self.newest = memory[:_COUNTS_BYTES].cast("q")  # by series
+        self._memory = memory
+        self._texts = 0
+
+    def write(self, receipts: list[Receipt]) -> None:
+        newest = self.newest.tolist()
+        for it in receipts:
+            time, pieces = math.inf if it.time is None else it.time, min(max(it.pieces, 0), 2**31 - 1)
+            row = (it.number, it.index, it.hash, it.step, time, pieces, it.raised[0] if it.raised else -1, _flags(it))
+            _ROW.pack_into(self._memory, _place(it.series, it.number), *row)
+            if it.error:
+                self._texts += 1
+                at = _TEXTS_AT + self._texts % _TEXTS * _TEXT_BYTES
+                text = f"{it.series}.{it.number} {it.error}".encode(errors="replace")
+                self._memory[at : at + _TEXT_BYTES] = text[:_TEXT_BYTES].ljust(_TEXT_BYTES)
+            newest[it.series] = it.number
+        fence()
+        self.newest[1], self.newest[0] = newest[1], newest[0]  # whoever finds a schedule also finds its action
+
+    def amend(self, it: Receipt) -> None:
+        """Give a receipt, if it has been written, the fate that the ranks have decided since."""
+        if 0 <= self.newest[it.series] - it.number < KEPT[it.series]:
+            at = _place(it.series, it.number)
+            struct.pack_into("<i", self._memory, at + _RAISED_AT, it.raised[0] if it.raised else -1)
+            fence()
+            self._memory[at + _FLAGS_AT] = _flags(it)
+
+    def read(self, series: int, number: int) -> Receipt | None:
+        """None if it is not there."""
+        found, index, digest, step, time, pieces, raised, flags = _ROW.unpack_from(self._memory, _place(series, number))
+        if found != number:
+            return None
+        time, fate = None if time == math.inf else time, FATES[flags & ~(_DECIDED | _HAS_TEXT)]
+        receipt = Receipt(series, number, index, digest, step, time, fate, flags >= _DECIDED, pieces)
+        if raised >= 0:
+            receipt.raised = (raised,)
+        if flags & _HAS_TEXT:
+            receipt.error = self._text(f"{series}.{number} ".encode())
+        return receipt
+
+    def _text(self, label: bytes) -> str:
+        for at in range(_TEXTS_AT, BYTES, _TEXT_BYTES):
+            if self._memory[at : at + len(label)] == label:
+                return bytes(self._memory[at + len(label) : at + _TEXT_BYTES]).decode(errors="ignore").rstrip()
+        return ""
+
+
+def _place(series: int, number: int) -> int:
+    return _STARTS[series] + number % KEPT[series] * _ROW.size
+
+
+def _flags(it: Receipt) -> int:
+    return _NUMBERS[it.fate] | _DECIDED * it.decided | _HAS_TEXT * bool(it.error)

@@ -1,0 +1,44 @@
+"""Sends committed entries to the stations that want them, as soon as the log has them."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import TYPE_CHECKING, Any
+
+from livesteer.gateway.recorder import Recorder
+from livesteer.model.errors import SteeringError
+from livesteer.station.feed import BATCH_BYTES, BATCH_MAX
+from livesteer.wire import tree
+from livesteer.wire.link import Link
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+_RETRY_S = 0.1
+
+
+class LogFeed:
+    def __init__(self, log: CommandLog, recorder: Recorder, spawn: Callable[[Coroutine[Any, Any, None]], None]) -> None:
+        self._log, self._recorder, self._spawn = log, recorder, spawn
+        self._wants: dict[int, list[Link]] = {}  # by the index that they hold
+
+    def want(self, station: Link, after: int) -> None:
+        self._wants[after] = [*(link for link in self._wants.get(after, ()) if not link.closed), station]
+        self.log_changed()
+
+    def log_changed(self) -> None:
+        if not self._recorder.broken:
+            for after in [after for after in self._wants if after < self._log.head]:
+                self._spawn(self._send(after, self._wants.pop(after)))
+
+    async def _send(self, after: int, stations: list[Link]) -> None:
+        while not all(link.closed for link in stations):
+            try:
+                entries = await self._log.entries(after, BATCH_MAX, BATCH_BYTES)
+            except SteeringError:
+                await asyncio.sleep(_RETRY_S)
+                continue
+            for link in stations:
+                link.send(tree.Entries(after, entries))
+            return

@@ -1,0 +1,108 @@
+"""Gathers the stations' receipts until they can be saved, and asks again for any that were lost on their way.
+
+A receipt can be saved once every rank that can be heard is in it, and either the ranks have decided its fate or none
+is missing. So nothing is ever concluded from a node's silence.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from typing import TYPE_CHECKING
+
+from livesteer.frames.receipts import KEPT
+from livesteer.gateway.picture import Picture
+from livesteer.model.entries import Outcome
+from livesteer.tree.children import Children
+from livesteer.tree.outcomes import ReceiptSums
+from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt, Receipts, Rewind
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+_BATCH_MAX = 2048
+_PATIENCE_S_MIN, _PATIENCE_S_MAX = 0.01, 0.25
+
+
+class ReceiptCollector:
+    def __init__(self, log: CommandLog, picture: Picture, children: Children) -> None:
+        self.rewinds = 0
+        self._log, self._picture, self._sums = log, picture, ReceiptSums(children)
+        self._loop = asyncio.get_running_loop()
+        self._attempt = self._actions_saved = self._actions_seen = 0
+        self._links_changed = False  # since the last rewind, while an action could have run
+        self._timer: asyncio.TimerHandle | None = None
+        self._patience_s = _PATIENCE_S_MIN
+
+    def take(self, message: Receipts) -> None:
+        self._follow_attempt()
+        for series, number in self._sums.take(message):
+            if series == ACTIONS:
+                self._actions_seen = max(self._actions_seen, number)
+        self._actions_saved = max(self._actions_saved, self._actions_seen - KEPT[ACTIONS])
+
+    def roster_changed(self) -> None:
+        self._follow_attempt()
+        self._links_changed = bool(self._log.scheduled)
+
+    def ready(self) -> tuple[list[Receipt], list[Outcome]]:
+        """The receipts that follow those which are saved, with their outcomes: of actions, then of entries."""
+        after, held, picture = self._after(), self._sums.held, self._picture
+        for key in [key for key in held if key[1] <= after[key[0]]]:
+            del held[key]
+        receipts, outcomes = [], []
+        for series in (ACTIONS, ENTRIES):
+            for number in range(after[series] + 1, after[series] + _BATCH_MAX):
+                if not self._is_ready(series, number):
+                    break
+                ranks, receipt = held[series, number]
+                receipts.append(receipt)
+                outcomes.append(receipt.outcome(whole=ranks == picture.everyone))
+        return receipts, outcomes
+
+    def saved(self, attempt: int, receipts: list[Receipt]) -> None:
+        if attempt == self._attempt:
+            self._actions_saved = max([self._actions_saved, *[it.number for it in receipts if it.series == ACTIONS]])
+
+    def watch(self) -> None:
+        """Call it after any change. If receipts are lacking and still are in a moment, all nodes are asked again."""
+        if not self._lacking():
+            self._patience_s = _PATIENCE_S_MIN
+        elif not self._timer:
+            self._timer = self._loop.call_later(self._patience_s, self._ask_again, self._after())
+
+    def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+
+    def _follow_attempt(self) -> None:
+        self._sums.follow_attempt()
+        if self._attempt != self._picture.attempt:
+            self._attempt, self._actions_saved, self._actions_seen = self._picture.attempt, 0, 0
+
+    def _after(self) -> tuple[int, int]:
+        return self._log.saved, self._actions_saved
+
+    def _is_ready(self, series: int, number: int) -> bool:
+        ranks, receipt = self._sums.held.get((series, number), (0, None))
+        if receipt is None or self._picture.heard & ~ranks:
+            return False
+        return receipt.decided or ranks == self._picture.everyone
+
+    def _lacking(self) -> bool:
+        picture, after = self._picture, self._after()
+        if not picture.heard or picture.attempt != self._log.attempt:
+            return False
+        known = (picture.vitals.applied, self._actions_seen)
+        return self._links_changed or any(
+            known[series] > after[series] and not self._is_ready(series, after[series] + 1)
+            for series in (ENTRIES, ACTIONS)
+        )
+
+    def _ask_again(self, after: tuple[int, int]) -> None:
+        self._timer = None
+        if self._lacking() and after == self._after():
+            self.rewinds += 1
+            self._links_changed = False
+            self._sums.rewind(Rewind(self._attempt, after))
+            self._patience_s = min(3 * self._patience_s, _PATIENCE_S_MAX)
+        self.watch()

@@ -1,0 +1,59 @@
+"""The schedules whose actions have yet to run. All ranks hold the same ones, so they need not ask each other."""
+
+from __future__ import annotations
+
+import math
+from typing import NamedTuple
+
+from livesteer.model.entries import SCHEDULES_MAX, Command
+
+
+class Moment(NamedTuple):
+    """A boundary. Its `time` is None for as long as the simulation has not given it."""
+
+    step: int
+    time: float | None
+
+    def reaches(self, schedule: Command) -> bool:
+        if "at_step" in schedule.args:
+            return bool(self.step >= schedule.args["at_step"])
+        return self.time is not None and bool(self.time >= schedule.args["at_time"])
+
+
+class Schedules:
+    def __init__(self, waiting: dict[int, Command]) -> None:
+        self.waiting = dict(waiting)  # by index
+        self._find_next()
+
+    def objection(self, schedule: Command, before: Moment) -> str:
+        """Why it can't be kept, if `before` was the last boundary."""
+        if before.reaches(schedule):
+            time = "" if before.time is None else f", at time {before.time:.15g}"
+            return f"that moment has passed: the run had finished step {before.step}{time}"
+        if len(self.waiting) >= SCHEDULES_MAX:
+            return f"{SCHEDULES_MAX} actions are scheduled already; cancel some, or wait until they have run"
+        return ""
+
+    def add(self, index: int, schedule: Command) -> None:
+        self.waiting[index] = schedule
+        self._find_next()
+
+    def remove(self, index: int) -> Command | None:
+        schedule = self.waiting.pop(index, None)
+        self._find_next()
+        return schedule
+
+    def due(self, now: Moment) -> list[int]:
+        """Those for a step and then those for a time, each the earliest first, and equal ones in the log's order."""
+        if now.step < self._next_step and (now.time is None or now.time < self._next_time):
+            return []
+        return sorted((index for index, it in self.waiting.items() if now.reaches(it)), key=self._order)
+
+    def _order(self, index: int) -> tuple[float, float, int]:
+        args = self.waiting[index].args
+        return args.get("at_step", math.inf), args.get("at_time", math.inf), index
+
+    def _find_next(self) -> None:
+        moments = [self._order(index) for index in self.waiting]
+        self._next_step = min([it[0] for it in moments], default=math.inf)
+        self._next_time = min([it[1] for it in moments], default=math.inf)

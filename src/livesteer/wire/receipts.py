@@ -1,0 +1,66 @@
+"""Receipts: how the outcomes of commands travel from the ranks to the log.
+
+There are two series, each numbered from 1. An entry's receipt has the entry's index for its number. The receipts of
+scheduled actions are numbered anew in each attempt, with one for each change: scheduled, and then run or cancelled.
+"""
+
+from __future__ import annotations
+
+from msgspec import Struct
+
+from livesteer.model.entries import FATES, Fate, Outcome
+
+ENTRIES, ACTIONS = SERIES = (0, 1)
+_RANKS_NAMED_MAX = 64
+
+
+class Receipt(Struct, array_like=True, gc=False):
+    """What some ranks made of one command."""
+
+    series: int
+    number: int
+    index: int
+    hash: int  # the entry's short hash
+    step: int
+    time: float | None
+    fate: Fate
+    decided: bool  # the ranks have compared their fates, so this one holds for all of them
+    pieces: int = 0
+    raised: tuple[int, ...] = ()  # ranks on which the check or the handler did
+    error: str = ""
+
+    def absorb(self, other: Receipt) -> None:
+        """Add what other ranks made of the same command."""
+        if other.decided or (not self.decided and FATES.index(other.fate) < FATES.index(self.fate)):
+            self.fate, self.decided = other.fate, other.decided
+        self.pieces += other.pieces
+        if other.raised:
+            self.raised = tuple(sorted({*self.raised, *other.raised})[:_RANKS_NAMED_MAX])
+        if other.error and (not self.error or other.raised[:1] == self.raised[:1]):
+            self.error = other.error
+
+    def outcome(self, whole: bool) -> Outcome:
+        """`whole` says that every rank has been added."""
+        error = self.error
+        if self.raised and not error:
+            error = f"the handler raised on rank {self.raised[0]}, whose output says why"
+        elif self.fate == "missed" and not error:
+            error = "it touched no cell or point; check its region, which must hold a cell's centre, or its ids"
+        step, time = (None, None) if self.fate == "scheduled" else (self.step, self.time)
+        pieces = self.pieces if whole else None
+        return Outcome(self.index, step, self.fate, pieces, self.raised, error, time, self.series == ACTIONS)
+
+
+class Receipts(Struct, tag=True, array_like=True):
+    """Sent up as soon as all the ranks below that can be heard have applied the commands."""
+
+    attempt: int
+    ranks: bytes
+    receipts: list[Receipt]
+
+
+class Rewind(Struct, tag=True, array_like=True):
+    """From a gateway that lacks some: send again the receipts after these numbers, one for each series."""
+
+    attempt: int
+    after: tuple[int, int]
