@@ -18,9 +18,8 @@ import shutil
 import tempfile
 import threading
 import time
-from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, aclosing, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -32,58 +31,17 @@ import psutil
 import livesteer
 import livesteer.aio
 from bench.desk import livesteer_system
+from bench.gatherer import RETRY_S, Gatherer
 from bench.load import CONNECT_S, run_load
+from bench.overhead import Span
 from bench.record import Header
 from bench.setting import WARM_UP_STEPS, Setting
-from bench.spans import Span, lost_time
+from bench.spans import lost_time
 from bench.waits import Steps, Waits, spread
 from bench.workload import Load
 
-RETRY_S, WARM_UP_S = 0.1, 3.0
+WARM_UP_S = 3.0
 SCATTER_SHAPE, SCATTER_S_MAX = (4096, 8192), 600.0
-
-
-@dataclass
-class Gatherer:
-    """Gathers, each checked as it comes."""
-
-    witness: bool
-    streams: int | None = None
-    begun: int = 0
-    chunks: list[tuple[float, int]] = field(default_factory=list)  # when each came, and its bytes
-    whole: list[dict[str, float]] = field(default_factory=list)
-    failures: Counter[str] = field(default_factory=Counter)
-    faults: list[str] = field(default_factory=list)
-
-    async def once(self, water: Any) -> None:
-        began, size, tables = time.perf_counter(), 0, []
-        self.begun += 1
-        field = "age" if self.witness else "level"
-        async with aclosing(water.stream(field, streams=self.streams, progress=False)) as chunks:
-            async for chunk in chunks:
-                self.chunks.append((time.time(), chunk.value.nbytes))
-                size += chunk.value.nbytes
-                tables.append(chunk.patches)
-                if chunk.step != chunks.step or (self.witness and (chunk.value != chunk.step).any()):
-                    self.faults.append(f"a chunk from {chunk.node} is not all from step {chunks.step}")
-        seconds = time.perf_counter() - began
-        if not tiles(water.spec, np.concatenate(tables)):
-            self.faults.append(f"the patches of step {chunks.step} don't tile the domain")
-        self.whole.append({"bytes": size, "seconds": seconds, "resumed": chunks.resumed})
-
-    async def attempt(self, water: Any) -> None:
-        try:
-            await self.once(water)
-        except livesteer.SteeringError as error:
-            self.failures[f"gather {error.code}: {str(error)[:60]}"] += 1
-            await asyncio.sleep(RETRY_S)
-
-    async def until(self, water: Any, end: float) -> None:
-        """Back to back. The one that is under way at this Unix time is given up."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(end - time.time()):
-                while True:
-                    await self.attempt(water)
 
 
 @dataclass
@@ -136,14 +94,6 @@ def warm_up(connection: Path, budget: float | None) -> None:
             run.set_budget(budget)
         while run["water"].layout(limit=1).step <= WARM_UP_STEPS:
             time.sleep(RETRY_S)
-
-
-def tiles(spec: Any, patches: np.ndarray) -> bool:
-    """Whether the areas add up, and no two patches have the same corner."""
-    scale = spec.ratio ** (spec.levels - 1 - patches["level"])[:, None]
-    width, height = (cells * spec.ratio ** (spec.levels - 1) for cells in spec.cells)
-    lo, hi = patches["lo"] * scale, patches["hi"] * scale
-    return (hi - lo).prod(1).sum() == width * height and len(np.unique(lo[:, 1] * width + lo[:, 0])) == len(lo)
 
 
 @contextmanager

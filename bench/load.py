@@ -28,6 +28,7 @@ SAVE_EVERY_S = 0.25
 CONNECT_S = 120.0
 CONFIRM_S = 30.0
 HOLD_STEPS = 20
+SPIN_S = 0.001
 # A runaway client goes on sending when nothing comes back, so the generator needs a bound of its own.
 IN_FLIGHT_MAX = 20_000
 
@@ -46,7 +47,13 @@ def ask(water: Any, question: Question, timeout_s: float) -> Awaitable[Any]:
     return getattr(water, kind)(field, timeout=timeout_s, **region)
 
 
-def send(run: Any, order: Order, timeout_s: float) -> Awaitable[Any]:
+def send(run: Any, order: Order, timeout_s: float, solver: str = "saltmarsh") -> Awaitable[Any]:
+    if solver == "stencil":
+        if order.kind == "breach":
+            return run["burner"].set(power=order.mark, timeout=timeout_s)
+        return getattr(run["plate"], order.kind)("temperature", order.mark, region=order.box, timeout=timeout_s)
+    if order.kind == "reset":
+        return run["water"].reset(region=order.box, timeout=timeout_s)
     if order.kind == "breach":
         return run["breach"].set(inflow=order.mark, timeout=timeout_s)
     if order.kind == "refine":
@@ -54,11 +61,17 @@ def send(run: Any, order: Order, timeout_s: float) -> Awaitable[Any]:
     return getattr(run["water"], order.kind)("inflow", order.mark, region=order.box, timeout=timeout_s)
 
 
+async def sleep_until(due: float) -> None:
+    """The loop's timers are good only to a millisecond, so it spins through the last of the wait."""
+    while (early_s := due - time.time()) > 0:
+        await asyncio.sleep(early_s - SPIN_S if early_s > SPIN_S + 0.001 else 0)
+
+
 class Sender:
     """One process's clients."""
 
     def __init__(self, load: Load, grid: Grid, clients: Sequence[int], writer: Writer) -> None:
-        self.load, self.writer = load, writer
+        self.load, self.grid, self.writer = load, grid, writer
         self.runs: dict[int, Any] = {}
         self.numbers = dict.fromkeys(clients, 0)
         self.in_flight: set[asyncio.Task[None]] = set()
@@ -78,10 +91,11 @@ class Sender:
         parent.send(None)
         start = await asyncio.to_thread(parent.recv)
         saver = asyncio.create_task(self._save())
+        if self.load.mix == "subscriptions":
+            await sleep_until(start)
+            self.in_flight |= {asyncio.create_task(self._follow(client, start)) for client in self.runs}
         for at, client, what in self.timed:
-            due = start + at
-            while (early := due - time.time()) > 0:
-                await asyncio.sleep(early)
+            await sleep_until(due := start + at)
             if len(self.in_flight) >= IN_FLIGHT_MAX:
                 await asyncio.wait(self.in_flight, return_when=asyncio.FIRST_COMPLETED)
             job = self._ask(client, what, due) if isinstance(what, Question) else self._order(client, what, due)
@@ -101,7 +115,7 @@ class Sender:
     async def _ask(self, client: int, question: Question, due: float) -> None:
         asked = Asked(client, question, due, time.time())
         try:
-            reply = await ask(self.runs[client]["water"], question, self.load.timeout_s)
+            reply = await ask(self.runs[client][self.load.mesh], question, self.load.timeout_s)
         except livesteer.SteeringError as error:
             asked.done, asked.status, asked.error = time.time(), error.code, str(error)[:200]
         else:
@@ -109,11 +123,21 @@ class Sender:
             asked.answer = compact(question.kind, reply)
         self.writer.add(asked)
 
+    async def _follow(self, client: int, start: float) -> None:
+        question, asked_at = Schedule(self.load, self.grid, client).followed(), time.time()
+        mesh, end = self.runs[client][self.load.mesh], Header(self.load, self.grid, start).measured[1]
+        async for reply in mesh.subscribe("window", question.field, region=question.box, shape=question.shape):
+            asked = Asked(client, question, asked_at, asked_at, time.time(), "ok", "", reply.attempt, reply.step)
+            asked.index, asked.answer, asked_at = reply.index, compact("window", reply), asked.done
+            self.writer.add(asked)
+            if asked.done > end:
+                break
+
     async def _order(self, client: int, order: Order, due: float) -> None:
         self.numbers[client] += 1
         ordered = Ordered(client, self.numbers[client], order, due)
         try:
-            ticket = await send(self.runs[client], order, CONFIRM_S)
+            ticket = await send(self.runs[client], order, CONFIRM_S, self.load.solver)
             ordered.acked, ordered.status, ordered.index = time.time(), "acked", ticket.index
             outcome = await ticket.wait(timeout=CONFIRM_S)
             ordered.confirmed, ordered.status, ordered.step = time.time(), outcome.status, outcome.step
@@ -134,10 +158,10 @@ def _work(connection: Path, path: Path, header: Header, clients: list[int], core
         writer.close()
 
 
-async def _read_grid(connection: Path, witness: bool) -> Grid:
+async def _read_grid(connection: Path, load: Load) -> Grid:
     async with livesteer.aio.connect(connection, timeout=CONNECT_S) as run:
-        spec = run["water"].spec
-    if witness and "age" not in spec.fields:
+        spec = run[load.mesh].spec
+    if load.witness and "age" not in spec.fields:
         raise ValueError("this run has no field 'age'; start Saltmarsh with --witness")
     return Grid(tuple(spec.domain), tuple(spec.cells))
 
@@ -166,15 +190,16 @@ def run_load(
     cores: Sequence[int] = (),
     meanwhile: Callable[[Header], None] | None = None,
     connected: Callable[[], None] | None = None,
+    lead_s: float = 0.0,
 ) -> Record:
     """Send the load, record it in a new folder, and return the record.
 
-    `connected` is called once all clients are ready, and holds up the start. `meanwhile` is called as the load starts.
+    `connected` is called once all clients are ready, and holds up the start. `meanwhile` is called `lead_s` before it.
     """
     if any(folder.glob("*.record")):
         raise ValueError(f"{folder} already holds a record; name another folder")
     folder.mkdir(parents=True, exist_ok=True)
-    header = Header(load, uvloop.run(_read_grid(connection, load.witness)), 0.0)
+    header = Header(load, uvloop.run(_read_grid(connection, load)), 0.0)
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__])
     workers, pipes, writer = [], [], Writer(folder / "load.record")
@@ -191,9 +216,7 @@ def run_load(
             pipe.recv()
         if connected:
             connected()
-        header.start = time.time() + 0.05
-        if load.turn_s:
-            header.start += -header.start % (2 * load.turn_s)
+        header.start = time.time() + 0.05 + lead_s
         writer.add(header)
         writer.flush()
         for pipe in pipes:

@@ -1,11 +1,8 @@
-"""Tables and the plot."""
+"""Tables."""
 
 from __future__ import annotations
 
-import math
-import statistics
 from collections.abc import Iterable
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -15,8 +12,15 @@ from rich.table import Table
 from rich.text import Text
 
 WAIT_COLUMNS = ("count", "failed", "p50_ms", "p90_ms", "p99_ms", "max_ms")
-TURN_COLUMNS = ("load", "bare_ms", "steered_ms", "added", "within", "shown", "offered", "served", "stale", "p99")
-TURN_COLUMNS += ("served_p99", "refusal_p99", "ack_p99", "applied_p99", "applied", "gather_gb_s")
+_ROW = "{:<11} {:<10} {:>5} {:>6} {:>11} {:>9} {:>7} {:>7} {:>13} {:>11} {:>5}"
+HEADING = _ROW.format(
+    "case", "load", "step", "served", "p50/p99", "added", "ack", "confirm", "CPU us g/s/a", "MB g/s/a", "wrong"
+)
+_EXTRAS = {
+    "gather_gb_s": "gathered {} GB/s",
+    "runaway_per_s": "the runaway got {}/s",
+    "field_copies": "{} fields of memory over bare",
+}
 
 
 def print_table(heads: Iterable[str], rows: Iterable[Iterable[Any]]) -> None:
@@ -38,97 +42,61 @@ def print_waits(summary: dict[str, Any]) -> None:
         print(f"  failed {count} times: {cause}")
 
 
-def percent(figure: dict[str, float | None] | None) -> str:
-    if not figure:
-        return "-"
-    return f"{figure['mean']:+.1f}%" + ("" if figure["within"] is None else f" ± {figure['within']:.1f}")
+def brief(figure: float | None) -> str:
+    return "-" if figure is None else f"{figure:.1f}" if abs(figure) < 20 else f"{figure:.0f}"
 
 
-def print_desk(summary: dict[str, Any]) -> None:
-    print_waits(summary)
-    rows = ([role, *figures.values()] for role, figures in summary["roles"].items())
-    print_table(["each process", "CPU, % of a core", "anonymous MB", "PSS MB"], rows)
-    times = ", ".join(f"{kind} {statistics.fmean(ms):.2f} ms" for kind, ms in summary["step_ms"].items())
-    print(f"Mean step at --work {summary['setting']['work']}, {summary['ranks_per_core']:g} ranks a core: {times}.")
-    if overhead := summary["overhead_percent"]:
-        print("Step time, with 95% intervals: " + ", ".join(f"{name} {percent(it)}" for name, it in overhead.items()))
+def row_line(row: dict[str, Any]) -> str:
+    """Times are the median and the p99, in ms. CPU a query and memory are by gateway, station and agent."""
+
+    def pair(label: str) -> str:
+        return f"{brief(row.get(label + 'p50'))}/{brief(row.get(label + 'p99'))}"
+
+    def roles(figures: dict[str, float]) -> str:
+        return "/".join(str(figures.get(role, "-")) for role in ("gateway", "station", "agent"))
+
+    return _ROW.format(
+        row["case"],
+        row["load"],
+        brief(row.get("bare_ms", row.get("step_ms"))),
+        "-" if row.get("served") is None else f"{row['served']:g}",
+        pair(""),
+        f"{row['added']:+.1f}±{row['within']:.1f}" if "added" in row else "-",
+        pair("ack_"),
+        pair("confirm_"),
+        roles(row.get("cpu_us", {})),
+        roles(row.get("memory_mb", {})),
+        row["check"]["wrong"],
+    )
 
 
-def print_series(series: dict[str, list[dict[str, Any]]]) -> None:
-    heads = ["system", "asked/s", "served/s", "p50_ms", "p99_ms", "step_ms", "added", "steering", "checked", "wrong"]
-    rows = [
-        [
-            name,
-            f"{one['rate']:g}",
-            round(one["served_per_s"]),
-            one["waits"]["queries"]["p50_ms"],
-            one["p99_ms"],
-            statistics.fmean(one["step_ms"]["steered"]),
-            *(percent(one["overhead_percent"].get(kind)) for kind in ("added", "steering")),
-            one["check"]["checked"],
-            one["check"]["wrong"],
-        ]
-        for name, summaries in series.items()
-        for one in summaries
-    ]
-    print_table(heads, rows)
+def row_notes(row: dict[str, Any]) -> list[str]:
+    """What `row_line` leaves out."""
+    notes = [text.format(row[name]) for name, text in _EXTRAS.items() if name in row]
+    if "whole_added" in row:
+        notes.append(f"whole runs added {row['whole_added']:+.1f}±{brief(row['whole_within'])}")
+    if row.get("failures"):
+        notes.append(f"served {row['served_per_s']:g}/s at a p99 of {brief(row['served_p99'])}")
+        notes += [f"{count} x {cause}" for cause, count in list(row["failures"].items())[:2]]
+    if (served := row.get("in_turns", {}).get("served")) not in (None, 100):
+        notes.append(f"{served:g}% served in turns")
+    if (late_ms := row.get("p99_by_kind", {}).get("late send") or 0) > max(2, (row.get("served_p99") or 0) / 2):
+        notes.append(f"the load was sent up to {late_ms:.0f} ms late")
+    return notes + [f"MISS: {miss}" for miss in row.get("misses", ())] + [f"WRONG: {it}" for it in row["faults"][:2]]
 
 
-def print_turns(row: dict[str, Any], heading: bool) -> None:
-    """One line, as soon as it is known."""
-    cells = ["-" if row.get(name) is None else row[name] for name in TURN_COLUMNS]
-    for line in [TURN_COLUMNS] * heading + [cells]:
-        print(*(f"{cell!s:>{max(len(name), 8)}}" for name, cell in zip(TURN_COLUMNS, line, strict=True)), flush=True)
+def print_row(row: dict[str, Any], notes: bool = True) -> None:
+    print(row_line(row), flush=True)
+    if notes and (some := row_notes(row)):
+        print("    " + "; ".join(some), flush=True)
 
 
-def print_stage(rows: list[dict[str, Any]]) -> None:
-    """What `print_turns` has left out."""
-    lines = []
-    for row in rows:
-        steered, bare = (row["cpu_percent"].get(kind, {}) for kind in ("steered", "bare"))
-        for name, figures in steered.items():
-            idle = bare.get(name, dict.fromkeys(figures, "-"))
-            lines.append([row["load"], name, *figures.values(), *idle.values(), row["memory_mb"].get(name, "-")])
-    print_table(["load", "CPU, % of a core", "median", "most", "bare median", "bare most", "most MB"], lines)
-    for row in rows:
-        if after := row.get("waits", {}).get("waits", {}).get("after upheaval"):
-            print(f"{row['load']}: in the second after an upheaval, the p99 was {after['p99_ms']:.1f} ms")
-        for gather in row.get("gathers", ()):
-            print(f"{row['load']}: {gather['bytes'] / 1e9:.2f} GB in {gather['seconds']:.1f} s")
-        for cause, count in row["failures"].items():
-            print(f"{row['load']}: failed {count} times: {cause}")
+def as_json(value: Any) -> str:
+    """An infinite wait becomes null."""
+    return msgspec.json.encode(value, enc_hook=str).decode()
 
 
 def print_last_lines(summary: dict[str, Any], **figures: float) -> None:
-    """For scripts: a line of JSON, in which an infinite wait is null, and then name=value pairs."""
-    print(msgspec.json.encode(summary).decode())
+    """For scripts: a line of JSON, and then name=value pairs."""
+    print(as_json(summary))
     print(" ".join(f"{name}={value:g}" for name, value in figures.items()))
-
-
-def plot_series(series: dict[str, list[dict[str, Any]]], title: str, path: Path) -> None:
-    from matplotlib.figure import Figure
-    from matplotlib.ticker import NullFormatter, ScalarFormatter
-
-    figure = Figure(figsize=(10, 4), layout="constrained")
-    waits, overheads = figure.subplots(1, 2, sharex=True)
-    finite = [one["p99_ms"] for summaries in series.values() for one in summaries if math.isfinite(one["p99_ms"])]
-    top = 3 * max([*finite, 50])
-    for name, summaries in series.items():
-        rates = [one["rate"] for one in summaries]
-        p99 = [one["p99_ms"] if math.isfinite(one["p99_ms"]) else math.nan for one in summaries]
-        colour = waits.plot(rates, p99, "o-", label=name)[0].get_color()
-        failed = [rate for rate, wait in zip(rates, p99, strict=True) if math.isnan(wait)]
-        waits.plot(failed, [top] * len(failed), "x", color=colour)
-        added = [one["overhead_percent"].get("steering", {"mean": math.nan, "within": None}) for one in summaries]
-        errors = [one["within"] or 0 for one in added]
-        overheads.errorbar(rates, [one["mean"] for one in added], errors, fmt="o-", color=colour, capsize=3)
-    waits.set(xscale="log", yscale="log", ylabel="query p99, ms (x: over 1% failed)")
-    overheads.set(ylabel="step time added by steering, %")
-    for axes, limit in ((waits, 50), (overheads, 5)):
-        axes.axhline(limit, color="grey", linestyle=":")
-        axes.set_xlabel("requests a second")
-        axes.set_xticks(sorted({one["rate"] for summaries in series.values() for one in summaries}))
-        axes.xaxis.set(major_formatter=ScalarFormatter(), minor_formatter=NullFormatter())
-    waits.legend()
-    figure.suptitle(title)
-    figure.savefig(path, dpi=130)

@@ -1,4 +1,4 @@
-"""The conditions of a benchmark: the simulation's size, and which cores each role gets."""
+"""The conditions of a benchmark on one machine: the simulation's size, and which cores each role gets."""
 
 from __future__ import annotations
 
@@ -7,15 +7,18 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from bench.usage import private_mb
 from bench.waits import Steps
+from livesteer.launch.simulation import under_mpi
 
-CALIBRATIONS_MAX, CALIBRATION_S, CALIBRATION_TOLERANCE = 5, 1.5, 0.05
 WARM_UP_STEPS = 4
+UPHEAVAL_REGRIDS = 2
 
 
 @dataclass(frozen=True)
@@ -24,12 +27,15 @@ class Setting:
 
     nodes: int = 4
     ranks_per_node: int = 4
+    cores_per_node: int = 0  # that its ranks share; 0 for a core each
     patches: int = 7800
     patch_size: int = 32
     gateways: int = 1
     placement: str = "spare"  # or "shared": agents run on their ranks' cores
     ownership: str = "curve"
     frames: str = "lent"
+    bounds: bool = True
+    in_place: bool = False
     regrid_every: int = 4
     upheaval_every: int = 0
     work: float = 1.0
@@ -38,21 +44,32 @@ class Setting:
     def ranks(self) -> int:
         return self.nodes * self.ranks_per_node
 
+    @property
+    def mpi(self) -> bool:
+        """MPI spins while it waits, so ranks that share cores use Saltmarsh's sockets."""
+        return len(set(self.cores()["ranks"])) == self.ranks
+
+    @property
+    def field_mb(self) -> float:
+        return self.patches * self.patch_size**2 * 8 / 1e6
+
     def cores(self) -> dict[str, list[int]]:
-        """Dealt out in order. On a machine that has too few, they wrap around and are shared."""
-        usable = sorted(os.sched_getaffinity(0))
-        agents = self.nodes if self.placement == "spare" else 0
-        counts = {"ranks": self.ranks, "agents": agents, "stations": 1, "gateways": self.gateways}
-        counts["load"] = max(2, min(8, len(usable) - sum(counts.values())))
-        dealt, taken = {}, 0
+        """One for each process. Where there are too few, the other roles share those that the ranks leave."""
+        usable, each = sorted(os.sched_getaffinity(0)), self.cores_per_node or self.ranks_per_node
+        places = [node * each + rank % each for node in range(self.nodes) for rank in range(self.ranks_per_node)]
+        dealt = {"ranks": [usable[place % len(usable)] for place in places]}
+        left = [core for core in usable if core not in dealt["ranks"]] or usable
+        counts = {"agents": self.nodes * (self.placement == "spare"), "stations": 1, "gateways": self.gateways}
+        counts["load"] = max(1, min(8, len(left) - sum(counts.values())))
+        taken = 0
         for role, count in counts.items():
-            dealt[role] = [usable[(taken + one) % len(usable)] for one in range(count)]
+            dealt[role] = [left[(taken + one) % len(left)] for one in range(count)]
             taken += count
         return dealt
 
     def solver(self, seed: int, **changes: Any) -> dict[str, Any]:
-        """Saltmarsh's options."""
-        return {
+        """Saltmarsh's options. Newer ones are named only if they are used, so that older commits can be timed."""
+        options = {
             "ranks": self.ranks,
             "patches": self.patches,
             "patch_size": self.patch_size,
@@ -60,10 +77,13 @@ class Setting:
             "frames": self.frames,
             "regrid_every": self.regrid_every,
             "upheaval_every": self.upheaval_every,
+            "upheaval_regrids": UPHEAVAL_REGRIDS,
             "work": self.work,
             "seed": seed,
             "pin": tuple(self.cores()["ranks"]),
-        } | changes
+        }
+        options |= {"in_place": True} if self.in_place else {}
+        return options | ({} if self.bounds else {"bounds": False}) | changes
 
 
 @dataclass
@@ -74,6 +94,8 @@ class Served:
     pids: dict[str, list[int]]  # by role
     replay: dict[str, Any] = field(default_factory=dict)  # the options with which Saltmarsh repeats the run
     steer: Callable[[Any], Callable[[Any], None]] | None = None  # for a peer: a record -> the hook that repeats it
+    judge: Callable[[Any], list[tuple[Any, str]]] | None = None  # for another solver: a record -> its wrong answers
+    shared_folder: Path | None = None
 
 
 def flags(options: dict[str, Any]) -> list[str]:
@@ -81,8 +103,8 @@ def flags(options: dict[str, Any]) -> list[str]:
     words = []
     for name, value in options.items():
         flag = "--" + name.replace("_", "-")
-        if name == "steering":
-            words += [] if value else ["--no-steering"]
+        if name in ("steering", "bounds"):
+            words += [] if value else [f"--no-{name}"]
         elif isinstance(value, bool):
             words += [flag] * value
         else:
@@ -90,35 +112,42 @@ def flags(options: dict[str, Any]) -> list[str]:
     return words
 
 
-def run_alone(options: dict[str, Any]) -> tuple[Steps, dict[str, Any]]:
-    """Run Saltmarsh with no steering network. Returns when each step finished, and its last line."""
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("LIVESTEER_")}
-    with tempfile.TemporaryDirectory() as folder:
-        log = Path(folder, "steps")
-        command = [sys.executable, "-m", "saltmarsh", *flags(options | {"step_log": log})]
-        done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
-        if done.returncode:
-            raise ValueError(f"{' '.join(command)} failed:\n{done.stderr[-2000:]}")
-        return Steps.read(log), json.loads(done.stdout.splitlines()[-1])
+def run_bare(setting: Setting, seed: int, **changes: Any) -> tuple[Steps, float]:
+    """Run Saltmarsh with no steering layer. Returns when each step finished, and the MB that its ranks held."""
+    with tempfile.TemporaryDirectory() as name:
+        log, pids, output = (Path(name, file) for file in ("steps", "pids", "output"))
+        options = setting.solver(seed, steering=False, step_log=log, pid_file=pids, **changes)
+        command, memory_mb = [sys.executable, "-m", "saltmarsh", *flags(options)], 0.0
+        command = under_mpi(command, setting.ranks, ["node0"]) if setting.mpi else command
+        with output.open("w") as file, subprocess.Popen(command, stdout=file, stderr=file) as process:
+            while process.poll() is None:
+                time.sleep(0.2)
+                ranks = json.loads(pids.read_text()) if pids.exists() else []
+                memory_mb = max(memory_mb, sum(private_mb(rank["pid"]) for rank in ranks))
+        if process.returncode:
+            raise ValueError(f"{' '.join(command)} failed:\n{output.read_text()[-2000:]}")
+        return Steps.read(log), memory_mb
 
 
-def calibrate(setting: Setting, step_ms: float, seed: int) -> float:
-    """The --work at which a bare step takes `step_ms`. It is 1 if even that is slower."""
+@dataclass(frozen=True)
+class Calibration:
+    """A bare step takes `least_ms` at --work 1, and `sweep_ms` more for each further sweep."""
 
-    def measure(work: float, expected_ms: float) -> float:
-        cycle = setting.regrid_every or 1
-        last = WARM_UP_STEPS + cycle * max(1, round(CALIBRATION_S * 1e3 / expected_ms / cycle))
-        steps, _ = run_alone(setting.solver(seed, steering=False, work=work, steps=last))
-        return steps.mean_ms(WARM_UP_STEPS, last)
+    least_ms: float
+    sweep_ms: float
+    memory_mb: float
 
-    least_ms = measure(1.0, 20.0)
-    work = step_ms / least_ms
-    for _ in range(CALIBRATIONS_MAX):
-        if work <= 1 + CALIBRATION_TOLERANCE:
-            return 1.0
-        took_ms = measure(work, step_ms)
-        if abs(took_ms / step_ms - 1) <= CALIBRATION_TOLERANCE:
-            break
-        # Step time is linear in the work. The limit on the change keeps one noisy reading from throwing it far.
-        work = 1 + (work - 1) * min((step_ms - least_ms) / max(took_ms - least_ms, 1e-3), 4.0)
-    return round(work, 2)
+    @classmethod
+    def measure(cls, setting: Setting, seed: int) -> Calibration:
+        def step_ms(work: float, cycles: int) -> tuple[float, float]:
+            last = WARM_UP_STEPS + cycles * setting.regrid_every
+            steps, memory_mb = run_bare(setting, seed, work=work, steps=last)
+            return steps.mean_ms(WARM_UP_STEPS, last), memory_mb
+
+        run_bare(Setting(1, 1, patches=32, patch_size=4), 0, steps=8, witness=True)  # one process compiles for all
+        (least_ms, memory_mb), (slow_ms, _) = step_ms(1.0, 12), step_ms(9.0, 2)
+        return cls(least_ms, max(slow_ms - least_ms, 0.08) / 8, memory_mb)
+
+    def work_for(self, step_ms: float) -> float:
+        """It is 1 if even that is slower."""
+        return round(1 + max(step_ms - self.least_ms, 0) / self.sweep_ms, 2)

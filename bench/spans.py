@@ -11,11 +11,9 @@ from typing import Any
 
 import numpy as np
 
-from bench.cycles import SHARED_TURN_FACTOR
-from bench.desk import interval
+from bench.overhead import SHARED_TURN_FACTOR, Span, interval
 from bench.waits import Steps
 
-Span = tuple[float, float]
 PLACES = 6  # steps from the start of a span that are reported one by one
 
 

@@ -25,11 +25,23 @@ class Usage:
     def of(cls, pid: int) -> Usage:
         process = psutil.Process(pid)
         with process.oneshot():
-            memory, threads = process.memory_info(), process.num_threads()
             # The scheduler counts nanoseconds, where cpu_times counts ticks of 10 ms.
             tasks = Path(f"/proc/{pid}/task").glob("*/schedstat")
             cpu_s = sum(int(task.read_text().split()[0]) for task in tasks) / 1e9
-            return cls(pid, cpu_s, (memory.rss - memory.shared) / 1e6, process.num_fds(), threads)
+            return cls(pid, cpu_s, private_mb(pid), process.num_fds(), process.num_threads())
+
+
+def private_mb(pid: int) -> float:
+    """Resident and not backed by a file; 0 once the process has ended."""
+    try:
+        memory = psutil.Process(pid).memory_info()
+    except psutil.NoSuchProcess:
+        return 0.0
+    return (memory.rss - memory.shared) / 1e6
+
+
+def folder_mb(folder: Path) -> float:
+    return sum(path.stat().st_blocks for path in folder.rglob("*") if path.is_file()) * 512 / 1e6
 
 
 def pids_by_role(cluster: LocalCluster) -> dict[str, list[int]]:
@@ -45,5 +57,5 @@ def usage_by_role(pids: dict[str, list[int]]) -> dict[str, list[Usage]]:
 
 def shared_segments(cluster: LocalCluster) -> tuple[int, float]:
     """How many files the run has in shared memory, and the megabytes that they occupy."""
-    sizes = [path.stat().st_blocks * 512 for path in Path(cluster.cluster.shm_dir).rglob("*") if path.is_file()]
-    return len(sizes), sum(sizes) / 1e6
+    folder = Path(cluster.cluster.shm_dir)
+    return sum(path.is_file() for path in folder.rglob("*")), folder_mb(folder)

@@ -22,7 +22,9 @@ QUERY_SHARES = {
 }
 COMMAND_SHARES = {"add": 0.5, "set": 0.25, "breach": 0.15, "refine": 0.1}
 STORM_SHARES = {"add": 0.7, "set": 0.3}
-MIXES = ("standard", "storm", "costly", "runaway", "large")
+BUSY_SHARES = {"add": 0.4, "set": 0.2, "breach": 0.1, "refine": 0.15, "reset": 0.15}  # in the mix "commands"
+MIXES = ("standard", "storm", "costly", "runaway", "large", "commands", "subscriptions")
+FOLLOWED_SHAPE = (40, 64)
 LARGE_SHAPE, LARGE_SHARE = (768, 1024), 0.02  # of the windows in the mix "large", which is otherwise the standard one
 STORM_RATE = 2000.0
 BURST_MEAN, BURST_MAX, BURST_GAP_S = 4, 16, 0.002
@@ -45,12 +47,17 @@ class Load(Struct, frozen=True):
     turn_s: float = 0.0  # if set, it is sent only in Saltmarsh's steered turns, and its seconds count only those
     rest_s: float = 0.0  # the end of each such turn, in which nothing is sent
     refine: bool = True  # whether some commands refine, which causes work in the solver
+    solver: str = "saltmarsh"  # or "stencil": examples/stencil.py, which has one field
 
     def clock(self, sending_s: float) -> float:
         """The seconds from the start at which the load has been sending for this long."""
         if not self.turn_s:
             return sending_s
         return sending_s + sending_s // (self.turn_s - self.rest_s) * (self.turn_s + self.rest_s)
+
+    @property
+    def mesh(self) -> str:
+        return "plate" if self.solver == "stencil" else "water"
 
     @property
     def runaway(self) -> int | None:
@@ -106,7 +113,7 @@ class Question(Struct, frozen=True, array_like=True):
 class Order(Struct, frozen=True, array_like=True):
     kind: str
     box: Box
-    mark: float  # the value written, or a refined region's left edge
+    mark: float  # the value written, or the left edge of a region that is refined or reset
 
 
 class Schedule:
@@ -126,6 +133,11 @@ class Schedule:
         if not self.floods:  # in pairs on average, so that one client has several commands in flight
             timed += [(at, self._order()) for at in self._bursts(load.command_rate / load.clients, mean=2)]
         return sorted(((load.clock(at), what) for at, what in timed), key=lambda pair: pair[0])
+
+    def followed(self) -> Question:
+        """The small window that this client subscribes to, in the mix "subscriptions"."""
+        box = self._box(0.03, 0.06)
+        return Question("window", self._field("window", box, False), box, FOLLOWED_SHAPE)
 
     def _bursts(self, rate: float, mean: int = BURST_MEAN) -> list[float]:
         span = self.load.warm_up_s + self.load.duration_s
@@ -176,6 +188,8 @@ class Schedule:
     def _field(self, kind: str, box: Box, costly: bool) -> str:
         if kind == "layout":
             return ""
+        if self.load.solver == "stencil":
+            return "temperature"
         extreme = kind in ("max", "min")
         if self.load.witness and not extreme:
             return "age" if self.random.random() < 0.7 else "inflow"
@@ -187,13 +201,14 @@ class Schedule:
         return "level" if self.random.random() < 0.9 else "inflow"
 
     def _order(self) -> Order:
-        kind = self._pick(STORM_SHARES if self.load.mix == "storm" else COMMAND_SHARES)
-        if kind == "refine" and not self.load.refine:
+        kind = self._pick({"storm": STORM_SHARES, "commands": BUSY_SHARES}.get(self.load.mix, COMMAND_SHARES))
+        if kind == "refine" and not (self.load.refine and self.load.solver == "saltmarsh"):
             return self._order()
-        if kind == "refine":
+        if kind in ("refine", "reset"):
             box = self._box(0.01, 0.02)
             return Order(kind, box, box[0])
-        low, high = {"add": (-10, 25), "set": (0, 50), "breach": (100, 400)}[kind]
+        source = (1, 20) if self.load.solver == "stencil" else (100, 400)
+        low, high = {"add": (-10, 25), "set": (0, 50), "breach": source}[kind]
         mark = int(self.random.integers(low << 30, high << 30)) / 2**30
         return Order(kind, self.lattice.around(self._box(0.02, 0.1)), mark)
 

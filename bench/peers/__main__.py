@@ -13,6 +13,7 @@ import saltmarsh
 from bench.peers.inband import InbandServer, Rank
 from bench.peers.sst import SstRank, SstServer
 from livesteer import views
+from saltmarsh.launcher import under_mpiexec
 
 
 async def serve(kind: type[InbandServer], folder: Path) -> None:
@@ -30,7 +31,8 @@ if __name__ == "__main__":
     rank, server = {"in-band": (Rank, InbandServer), "sst": (SstRank, SstServer)}[system]
     views.warm()
     if role == "ranks":
-        saltmarsh.launch(saltmarsh.Options(**argument | {"pin": tuple(argument["pin"])}), rank(folder))
+        start = saltmarsh.run if under_mpiexec() else saltmarsh.launch
+        start(saltmarsh.Options(**argument | {"pin": tuple(argument["pin"])}), rank(folder))
     else:
         os.sched_setaffinity(0, argument)
         uvloop.run(serve(server, folder))

@@ -21,13 +21,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import psutil
-
 from bench.peers.marsh import Marsh, declare, repeat_commands
 from bench.peers.server import Job, Server, Steer, running
 from bench.setting import Served, Setting
+from livesteer.launch.simulation import under_mpi
 from livesteer.model.pieces import make_pieces
-from livesteer.model.view import load_view
+from livesteer.views import batch
 from livesteer.wire import codec
 from livesteer.wire.link import LENGTH, frame
 
@@ -40,7 +39,6 @@ class Channel:
     """Rank 0's end of its link to the server."""
 
     def __init__(self, folder: Path) -> None:
-        self._stop = folder / "stop"
         with socket.socket(socket.AF_UNIX) as listener:
             listener.bind(str(folder / "ranks.new"))
             listener.listen()
@@ -50,7 +48,6 @@ class Channel:
         self._unread = b""
         self._unsent: queue.Queue[list[bytes]] = queue.Queue(BATCHES_UNSENT_MAX)
         self.send = self._unsent.put
-        self.stopped = self._stop.exists
         sender = threading.Thread(target=self._send_all, daemon=True)
         sender.start()
         server = int.from_bytes(self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 4), sys.byteorder)
@@ -88,11 +85,11 @@ class Rank:
         self._channel: Channel | None = None
         self._pieces: Any = None
 
-    def __call__(self, boundary: Any) -> bool:
+    def __call__(self, boundary: Any) -> None:
         if self.marsh is None:
             self.begin(boundary)
         if boundary.bare_turn:
-            return False
+            return
         comm, channel = boundary.comm, self._channel
         work = [_WORK.decode(body) for body in messages(comm.broadcast(channel and channel.poll(), 0))]
         self.marsh.update(boundary)
@@ -100,12 +97,11 @@ class Rank:
             self.marsh.apply(steer.object, steer.name, steer.args)
             self.index = steer.index
         jobs = [item for item in work if isinstance(item, Job)]
-        gathered = comm.gather(codec.encode(self._evaluate(boundary, jobs))) if jobs else []
+        gathered = comm.gather(self._evaluate(boundary, jobs)) if jobs else []
         self.publish(boundary)
         if channel:
             head = codec.encode([boundary.step, boundary.time, self.index, [job.id for job in jobs]])
             channel.send([head, *gathered])
-        return bool(channel and channel.stopped())
 
     def begin(self, boundary: Any) -> None:
         self.marsh = Marsh(boundary)
@@ -116,14 +112,9 @@ class Rank:
     def publish(self, boundary: Any) -> None:
         """In band, no data leaves the ranks."""
 
-    def _evaluate(self, boundary: Any, jobs: list[Job]) -> list[Any]:
-        pieces = make_pieces(self.marsh.spec, [self.marsh.part()], boundary.step, boundary.time, self._pieces)
-        self._pieces, held = pieces, pieces.cover()
-        touches = (job.cover is None or int.from_bytes(job.cover, "little") & held for job in jobs)
-        return [
-            load_view(job.view).answer(pieces, job.args)[0] if here else None
-            for job, here in zip(jobs, touches, strict=True)
-        ]
+    def _evaluate(self, boundary: Any, jobs: list[Job]) -> bytes:
+        self._pieces = make_pieces(self.marsh.spec, [self.marsh.part()], boundary.step, boundary.time, self._pieces)
+        return batch.answer(b"".join([job.question for job in jobs]), lambda _: self._pieces)
 
 
 class InbandServer(Server):
@@ -137,12 +128,12 @@ class InbandServer(Server):
     @classmethod
     async def open(cls, path: Path) -> Any:
         reader, writer = await asyncio.open_unix_connection(path, limit=64 << 20)
-        return cls(reader, writer, (await cls._read(reader))[0])
+        return cls(reader, writer, codec.decode((await cls._read(reader))[0]))
 
     @staticmethod
-    async def _read(reader: asyncio.StreamReader) -> list[Any]:
+    async def _read(reader: asyncio.StreamReader) -> list[memoryview]:
         (size,) = LENGTH.unpack(await reader.readexactly(4))
-        return [codec.decode(body) for body in messages(await reader.readexactly(size))]
+        return list(messages(await reader.readexactly(size)))
 
     async def prepare(self, folder: Path) -> None:
         """Called before clients are let in."""
@@ -156,13 +147,15 @@ class InbandServer(Server):
     async def follow_ranks(self) -> None:
         with suppress(asyncio.IncompleteReadError, ConnectionError):
             while True:
-                (step, model_time, index, ids), *by_rank = await self._read(self._reader)
+                head, *by_rank = await self._read(self._reader)
+                step, model_time, index, ids = codec.decode(head)
                 self.reached(step)
                 for applied in range(self._index + 1, index + 1):
                     self.applied(applied, step)
                 self._index = index
-                for id, *partials in zip(ids, *by_rank, strict=True):
-                    self.answered(id, [one for one in partials if one is not None], step, model_time, index)
+                found = batch.split(by_rank)
+                for id in ids:
+                    self.answered(id, found.get(id), step, model_time, index)
 
 
 @contextmanager
@@ -170,11 +163,12 @@ def peer_system(name: str, setting: Setting, solver: dict[str, Any], folder: Pat
     """The server and the sending thread may use every core that Livesteer's roles would have had to themselves."""
     cores = setting.cores()
     spare = cores["gateways"] + cores["stations"] + (cores["agents"] if setting.placement == "spare" else [])
-    options = solver | {"steering": False, "steps": 0}
+    options = solver | {"steering": False, "steps": 0, "pid_file": folder / "pids"}
     start = [sys.executable, "-m", "bench.peers", name, str(folder)]
-    commands = [[*start, "ranks", json.dumps(options, default=str)], [*start, "server", json.dumps(spare)]]
-    with running(commands, folder) as (simulation, server):
-        pids = {"rank": [child.pid for child in psutil.Process(simulation).children()], "server": [server]}
+    ranks = [*start, "ranks", json.dumps(options, default=str)]
+    ranks = under_mpi(ranks, setting.ranks, ["node0"]) if setting.mpi else ranks
+    with running([ranks, [*start, "server", json.dumps(spare)]], folder) as (_, server):
+        pids = {"rank": [rank["pid"] for rank in json.loads((folder / "pids").read_text())], "gateway": [server]}
         yield Served(folder / "connection.json", pids, {"steering": False}, repeat_commands)
 
 

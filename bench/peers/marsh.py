@@ -15,22 +15,29 @@ from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 from saltmarsh import Boundary
+from saltmarsh.turns import Timetable
 
 FIELDS = ("level", "u", "v", "inflow")
 
 
 def declare(domain: Any, cells: Any) -> list[ObjectSpec]:
-    """`water` and `breach`, with as much of each as the load uses."""
+    """`water`, `breach` and `turns`, with as much of each as the load uses."""
     fields = {name: Field() for name in FIELDS} | {"speed": Field(derive="saltmarsh.views:speed", inputs=("u", "v"))}
     water = ObjectSpec("water", "mesh", domain=tuple(domain), cells=tuple(cells), levels=5, fields=fields)
     breach = ObjectSpec("breach", "parameters", params={"inflow": Param(0.0, type="float")})
+    timetable = {"seconds": Param(type="float"), "until": Param(type="float"), "control": Param(type="bool")}
     refine = CommandSpec({"region": Param(type="region"), "hold_steps": Param(type="int")})
+    reset = CommandSpec({"region": Param(type="region")})
 
     def complete(spec: ObjectSpec, **own: CommandSpec) -> ObjectSpec:
         stock = {name: declared for name, (declared, _) in commands.stock_commands(spec).items()}
         return replace(spec, views=views.stock_views(spec.kind), commands=stock | own)
 
-    return [complete(water, refine=refine), complete(breach)]
+    return [
+        complete(water, refine=refine, reset=reset),
+        complete(breach),
+        complete(ObjectSpec("turns", "parameters", params=timetable)),
+    ]
 
 
 class Marsh:
@@ -50,7 +57,7 @@ class Marsh:
 
     def part(self) -> MeshPart:
         boundary = self._boundary
-        bounds = {"speed": (None, boundary.model.speed_bounds())}
+        bounds = {"speed": (None, boundary.model.speed_bounds())} if boundary.model.options.bounds else {}
         return MeshPart(boundary.comm.rank, self.layout, {name: boundary.fields[name] for name in FIELDS}, bounds)
 
     def edit(self, field: str, rows: Any) -> np.ndarray:
@@ -60,6 +67,11 @@ class Marsh:
         """Collective."""
         if target == "breach":
             self._boundary.breach["inflow"] = args["inflow"]
+        elif target == "turns":
+            self._boundary.model.timetable = Timetable(**args)
+        elif name == "reset":
+            self._boundary.model.reset(Region.parse(args["region"]))
+            self._boundary.model.refresh_dt(noted=True)
         elif name == "refine":
             self._boundary.model.refine(Region.parse(args["region"]), 1, args["hold_steps"])
             self.update(Boundary(self._boundary.model))

@@ -20,9 +20,10 @@ import psutil
 from msgspec import Struct
 
 from livesteer.model.entries import Command, Outcome
-from livesteer.model.errors import Overloaded, SteeringError
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Again, Plan, load_view
+from livesteer.views import batch
 from livesteer.wire import api, codec
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 
@@ -32,9 +33,7 @@ START_S = 180.0
 
 class Job(Struct, array_like=True, tag=0):
     id: int
-    view: str  # an import path
-    args: dict[str, Any]
-    cover: bytes | None
+    question: bytes
 
 
 class Steer(Struct, array_like=True, tag=1):
@@ -49,7 +48,7 @@ class Server:
 
     def __init__(self, objects: list[ObjectSpec], holders: int) -> None:
         self.objects, self.holders = objects, holders
-        self.waiting: dict[int, tuple[Link, api.Query, Job]] = {}
+        self.waiting: dict[int, tuple[Link, api.Query, str, Plan]] = {}
         self._token, self._ids = secrets.token_hex(16), count(1)
         self._history: list[api.Record] = []
         self._indices: dict[tuple[str, int], int] = {}
@@ -106,13 +105,14 @@ class Server:
                 return api.Session(request.id, "peer", "bench", True, 0)
             case api.Ping():
                 return request
+            case api.Inspect():
+                raise BadRequest("a peer has no status")
         return None
 
     def _ask(self, link: Link, query: api.Query, path: str, plan: Plan) -> None:
-        cover = None if plan.cover is None else plan.cover.to_bytes(512, "little")
-        job = Job(next(self._ids), path, plan.args, cover)
-        self.waiting[job.id] = (link, query, job)
-        self.dispatch(job)
+        id = next(self._ids)
+        self.waiting[id] = (link, query, path, plan)
+        self.dispatch(Job(id, batch.pack(id, self.objects[0].key, path, plan)))
 
     def _submit(self, request: api.Submit) -> int:
         index = self._indices[request.client, request.seq] = len(self._history) + 1
@@ -126,11 +126,11 @@ class Server:
         for link, id in self._awaited.pop(index, ()):
             link.send(api.Done(id, 1, outcome))
 
-    def answered(self, id: int, partials: list[Any], step: int, model_time: float, index: int) -> None:
-        link, query, job = self.waiting.pop(id)
-        result = load_view(job.view).finish(self.objects[0], partials, job.args, True)
+    def answered(self, id: int, answer: batch.Answer | None, step: int, model_time: float, index: int) -> None:
+        link, query, path, plan = self.waiting.pop(id)
+        result = batch.finish(self.objects[0], path, plan, answer, True)
         if isinstance(result, Again):
-            self._ask(link, query, job.view, result.plan)
+            self._ask(link, query, path, result.plan)
         else:
             link.send(api.Reply(query.id, 1, step, model_time, index, result))
 
@@ -151,8 +151,6 @@ def running(commands: list[list[str]], folder: Path) -> Iterator[list[int]]:
                 raise ValueError(f"the peer did not start:\n{(folder / 'output').read_text()[-3000:]}")
             time.sleep(0.05)
         yield [process.pid for process in started]
-        (folder / "stop").touch()
-        started[0].wait(START_S)
     finally:
         for process in started:
             if process.poll() is None:

@@ -26,7 +26,7 @@ from bench.peers.server import Job, Steer
 from bench.setting import Served, Setting
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import make_pieces
-from livesteer.model.view import load_view
+from livesteer.views import batch
 
 RUN_GAP_ROWS = 8  # a gap this short is cheaper to read than to skip
 PARAMETERS = {"RendezvousReaderCount": "1", "OpenTimeoutSecs": "120", "SpeculativePreloadMode": "OFF"}
@@ -62,7 +62,7 @@ class SstRank(Rank):
     def publish(self, boundary: Any) -> None:
         part, stream = self.marsh.part(), self._stream
         layout, (rows, size, _) = part.layout, part.fields["level"].shape
-        columns = np.column_stack([layout.level, layout.lo, layout.row, part.bounds["speed"][1][layout.row]])
+        columns = np.column_stack([layout.level, layout.lo, layout.row, boundary.speed_max])
         table = np.concatenate([[boundary.time, self.index, rows, size], columns.reshape(-1)])
         stream.engine.BeginStep()
         stream.put("table", table)
@@ -143,16 +143,16 @@ class SstServer(InbandServer):
         while await self._wake.wait():
             self._wake.clear()
             jobs, self._queued, step = self._queued, [], self.newest
-            partials = await asyncio.get_running_loop().run_in_executor(self._thread, self._evaluate, jobs, step)
-            for job, partial in zip(jobs, partials, strict=True):
+            found = await asyncio.get_running_loop().run_in_executor(self._thread, self._evaluate, jobs, step)
+            for job in jobs:
                 first = self._readers[0]
-                self.answered(job.id, [] if partial is None else [partial], step, float(first.time), first.index)
+                self.answered(job.id, found.get(job.id), step, float(first.time), first.index)
 
-    def _evaluate(self, jobs: list[Job], step: int) -> list[Any]:
+    def _evaluate(self, jobs: list[Job], step: int) -> dict[int, batch.Answer]:
         for reader in self._readers:
             reader.advance(step)
         if not jobs:
-            return []
+            return {}
         parts = [reader.part() for reader in self._readers]
         owner = np.concatenate([np.full(len(part.layout.row), part.rank) for part in parts])
         row = np.concatenate([part.layout.row for part in parts])
@@ -166,7 +166,7 @@ class SstServer(InbandServer):
         for reader in self._readers:
             reader.fetch({name: [row[needed & (owner == reader.rank)]] for name, needed in wanted.items()})
         pieces = make_pieces(self.objects[0], parts, step, float(self._readers[0].time), None)
-        return [load_view(job.view).answer(pieces, job.args)[0] for job in jobs]
+        return batch.split([batch.answer(b"".join([job.question for job in jobs]), lambda _: pieces)])
 
 
 class Chooser:

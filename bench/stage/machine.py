@@ -1,139 +1,131 @@
-"""One machine of a stage. It starts the roles that the run's folder gives its host, as docs/operating.md says to."""
+"""One machine in one run of a stage. It starts the roles that the run's folder gives its host."""
 
 from __future__ import annotations
 
-import hashlib
 import os
 import select
 import shutil
+import signal
 import socket
 import subprocess
 import sys
 import time
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
-from urllib.parse import urlsplit
 
 import msgspec
 import psutil
 
 from bench.setting import flags
 from bench.stage.reports import Report, join
-from livesteer.model.cluster import Cluster, split_address
+from bench.stage.script import FREEZE_S, Fault, Script
+from bench.usage import private_mb
 
 REPORT_EVERY_S, FAMILY_EVERY_S = 1.0, 10.0
-END_S, LINGER_S = 30.0, 3.0
-
-
-@dataclass(frozen=True)
-class Stage:
-    """Alike on all machines. The last host is the client."""
-
-    cluster: Cluster
-    hosts: list[str]
-    ranks: int
-    placement: str
-    port: int  # the client's; Saltmarsh's coordinator and each machine's ranks have those after it
-    solver: dict[str, Any]
-
-    def __post_init__(self) -> None:
-        placed = {host for hosts in self.role_hosts().values() for host in hosts}
-        if absent := sorted(placed - set(self.hosts)):
-            raise ValueError(f"the run's folder has a role on {absent[0]}, which is not among --hosts")
-        if self.hosts[-1] in self.cluster.nodes:
-            raise ValueError(f"the last of --hosts sends the load, so {self.hosts[-1]} can't be a compute node too")
-        if self.ranks < len(self.cluster.nodes):
-            raise ValueError(f"{self.ranks} ranks are too few for {len(self.cluster.nodes)} nodes")
-
-    @property
-    def token(self) -> bytes:
-        return hashlib.sha256(f"stage {self.cluster.secret}".encode()).digest()
-
-    @property
-    def client(self) -> tuple[str, int]:
-        return self.hosts[-1], self.port
-
-    def role_hosts(self) -> dict[str, list[str]]:
-        cluster = self.cluster
-        return {
-            "agent": cluster.nodes,
-            "gateway": [split_address(place.public)[0] for place in cluster.gateways],
-            "log": [urlsplit(peer).hostname or "" for peer in cluster.log.peers],
-            "station": [split_address(address)[0] for address in cluster.stations],
-        }
+END_S, LINGER_S = 10.0, 1.5
+FIRST_RANK_PORT = 10  # after the client's
 
 
 class Machine:
-    def __init__(self, stage: Stage, index: int, run: Path, data: Path, out: Path) -> None:
-        """`run` is this machine's own copy of the run's folder."""
-        self.stage, self.index, self.host = stage, index, stage.hosts[index]
-        self._run, self._data, self._out = run, data, out
+    def __init__(self, script: Script, number: int, index: int, data: Path, out: Path) -> None:
+        """`data` holds this machine's own copy of the run's folder."""
+        self.script, self.index, self.host = script, index, script.hosts[index]
+        self._run, self._token = script.runs[number], script.token(number)
+        self._data, self._out = data, out
         self._started: dict[str, subprocess.Popen[bytes]] = {}
         self._families: dict[str, list[psutil.Process]] = {}
         self._families_at = 0.0
-        self._step_log, self._steps_sent = data / "steps", 0
+        self._steps_sent = 0
+        self._due: list[tuple[float, Fault, bool]] = []  # when, and whether to undo it
+        self._caused: list[tuple[float, str]] = []
 
     def serve(self) -> None:
         """Until the client closes its link."""
         with ExitStack() as stack:
-            link = stack.enter_context(join(self.stage.client, self.stage.token, self.index))
+            link = stack.enter_context(join(self.script.client, self._token, self.index))
             stack.callback(self._end)
             self._start()
-            self._report_until_closed(link)
+            with suppress(ConnectionError, TimeoutError):
+                self._report_until_closed(link)
 
     def _start(self) -> None:
-        # Compiled here, the kernels are in the cache, and no role carries the compiler's memory.
-        subprocess.run([sys.executable, "-c", "from livesteer import views; views.warm()"], check=True)
-        if self.host in self.stage.cluster.nodes:
-            self._start_ranks()
-        for role, hosts in self.stage.role_hosts().items():
+        cores = sorted(os.sched_getaffinity(0))
+        if self.host in self.script.cluster.nodes:
+            cores = self._start_ranks(cores)
+        run = self._data / "run"
+        for role, hosts in self.script.role_hosts().items():
             if self.host in hosts:
                 words = ["--node", self.host] if role == "agent" else ["--index", str(hosts.index(self.host))]
                 words += ["--data", str(self._data)] * (role in ("gateway", "log"))
-                self._spawn(role, "livesteer", role, "--dir", str(self._run), "--supervise", *words)
+                self._spawn(role, cores, "livesteer", role, "--dir", str(run), "--supervise", *words)
 
-    def _start_ranks(self) -> None:
-        stage, cores = self.stage, sorted(os.sched_getaffinity(0))
-        nodes = stage.cluster.nodes
-        first, end = (stage.ranks * (nodes.index(self.host) + more) // len(nodes) for more in (0, 1))
-        pin = cores[: len(cores) - (stage.placement == "spare")][: end - first]
+    def _start_ranks(self, cores: list[int]) -> list[int]:
+        """Returns the cores for this machine's other roles."""
+        script, setting, nodes = self.script, self._run.setting, self.script.cluster.nodes
+        first, end = (-(-script.ranks * (nodes.index(self.host) + more) // len(nodes)) for more in (0, 1))
+        pin = cores[: len(cores) - (setting.placement == "spare")][: end - first]
         if not pin:
-            raise ValueError(f"{self.host} has one core, so none to spare; use --placement shared")
-        os.sched_setaffinity(0, cores[len(pin) :] if stage.placement == "spare" else pin)  # which the agent inherits
-        place = {"ranks": stage.ranks, "first_rank": first, "local_ranks": end - first, "pin": tuple(pin)}
-        links = {"coordinator": f"{nodes[0]}:{stage.port + 1}", "listen": self.host, "base_port": stage.port + 2}
-        run = {"steps": 0, "turn": 0, "witness": True, "step_log": self._step_log}
-        self._spawn("ranks", "saltmarsh", *flags(stage.solver | place | links | run))
+            raise ValueError(f"{self.host} has one core, so none to spare; use the cases that share cores")
+        port = script.port + FIRST_RANK_PORT
+        place = {"ranks": script.ranks, "first_rank": first, "local_ranks": end - first, "pin": tuple(pin)}
+        links = {"coordinator": f"{nodes[0]}:{port - 1}", "listen": self.host, "base_port": port}
+        run = {"steps": 0, "turn": 0, "witness": True, "step_log": self._data / "steps"}
+        self._spawn("ranks", cores, "saltmarsh", *flags(setting.solver(0) | place | links | run))
+        return cores[len(pin) :] if setting.placement == "spare" else pin
 
-    def _spawn(self, role: str, *words: str) -> None:
-        own = {"LIVESTEER_DIR": str(self._run), "LIVESTEER_NODE": self.host, "SALTMARSH_TOKEN": self.stage.token.hex()}
-        with (self._out / f"{role}.log").open("w") as log:
-            command = [sys.executable, "-m", *words]
+    def _spawn(self, role: str, cores: list[int], *words: str) -> None:
+        run = self._data / "run"
+        own = {"LIVESTEER_DIR": str(run), "LIVESTEER_NODE": self.host, "SALTMARSH_TOKEN": self._token.hex()}
+        with (self._out / f"{role}.log").open("a") as log:
+            command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m", *words]
             self._started[role] = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | own)
 
     def _report_until_closed(self, link: socket.socket) -> None:
-        with suppress(ConnectionError, TimeoutError):
-            while not select.select([link], [], [], REPORT_EVERY_S)[0]:
-                link.sendall(msgspec.json.encode(self._report()) + b"\n")
+        while True:
+            wait_s = min([REPORT_EVERY_S, *(at - time.time() for at, *_ in self._due)])
+            if select.select([link], [], [], max(wait_s, 0))[0]:
+                if not link.recv(1):
+                    return
+                self._plan_faults(time.time())
+            while self._due and self._due[0][0] <= time.time():
+                self._cause(*self._due.pop(0)[1:])
+            link.sendall(msgspec.json.encode(self._report()) + b"\n")
+
+    def _plan_faults(self, begin: float) -> None:
+        for fault in self.script.faults():
+            if fault.host == self.host:
+                self._due.append((begin + fault.at_s, fault, False))
+                self._due += [(begin + fault.at_s + FREEZE_S, fault, True)] * (fault.action == "freeze")
+
+    def _cause(self, fault: Fault, undo: bool) -> None:
+        """The role's supervisor is left alone, so it starts a killed one again."""
+        self._find_families()
+        number = signal.SIGCONT if undo else signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP
+        self._signal(number, *(("agent", "ranks") if fault.role == "node" else (fault.role,)))
+        self._caused += [(time.time(), str(fault))] * (not undo)
+        self._families_at = time.monotonic() - FAMILY_EVERY_S + 2 * REPORT_EVERY_S
+
+    def _signal(self, number: int, *roles: str) -> None:
+        for member in (member for role in roles for member in self._families[role]):
+            with suppress(psutil.NoSuchProcess):
+                member.send_signal(number)
 
     def _report(self) -> Report:
         if time.monotonic() > self._families_at + FAMILY_EVERY_S or not all(self._families.values()):
             self._find_families()
         times = psutil.cpu_times()
         busy_s = times.user + times.nice + times.system + times.irq + times.softirq
-        report = Report(time.time(), {"machine": busy_s}, {})
+        report, self._caused = Report(time.time(), {"machine": busy_s}, {}, "", [], self._caused), []
         for role, process in self._started.items():
             report.cpu_s[role] = report.memory_mb[role] = 0.0
-            for member in self._families[role]:
+            # Reading every rank each second would itself take a share of a small machine.
+            for member in self._families[role][: 1 if role == "ranks" else None]:
                 with suppress(psutil.NoSuchProcess):
-                    memory = member.memory_info()
                     report.cpu_s[role] += sum(member.cpu_times()[:2])
-                    report.memory_mb[role] = max(report.memory_mb[role], (memory.rss - memory.shared) / 1e6)
+                    report.memory_mb[role] = max(report.memory_mb[role], private_mb(member.pid))
             if process.poll() is not None:
                 report.ended.append(role)
-        with suppress(FileNotFoundError), self._step_log.open() as log:
+        with suppress(FileNotFoundError), (self._data / "steps").open() as log:
             log.seek(self._steps_sent)
             text = log.read()
             report.steps = text[: text.rfind("\n") + 1]
@@ -149,6 +141,8 @@ class Machine:
                 self._families[role] = psutil.Process(process.pid).children(recursive=True)
 
     def _end(self) -> None:
+        self._find_families()
+        self._signal(signal.SIGCONT, *self._started)
         for role, process in self._started.items():
             if role == "gateway":
                 time.sleep(LINGER_S)  # rank 0 closes the run through it
@@ -156,6 +150,7 @@ class Machine:
             try:
                 process.wait(END_S)
             except subprocess.TimeoutExpired:
+                self._signal(signal.SIGKILL, role)
                 process.kill()
                 process.wait()
-        shutil.rmtree(self.stage.cluster.node_dir(self.host), ignore_errors=True)
+        shutil.rmtree(self.script.cluster.node_dir(self.host), ignore_errors=True)

@@ -1,6 +1,7 @@
 """What machines tell the client: their CPU time and memory, and rank 0's step log.
 
-The links carry figures one way. The client never sends anything, and a machine ends when its link closes.
+The links carry figures one way. The client only marks two moments: it sends a byte as the faults begin, and it closes
+its half of the link when the run is over. What a machine does then is fixed by its own command line.
 """
 
 from __future__ import annotations
@@ -19,12 +20,13 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from bench.overhead import Span
 from bench.waits import Steps
 from saltmarsh.comm.sockets import Address, Door, dial
 
 MEET_S = 600.0
 STEP_WAIT_S = 120.0
-Span = tuple[float, float]
+PARTING_S = 45.0
 
 
 class Report(Struct, array_like=True):
@@ -33,6 +35,7 @@ class Report(Struct, array_like=True):
     memory_mb: dict[str, float]  # of each role's largest process, leaving out what is shared
     steps: str = ""  # the step log's new lines
     ended: list[str] = []  # roles that should still be running
+    faults: list[tuple[float, str]] = []  # that it has caused since its last report
 
 
 def join(client: Address, token: bytes, index: int) -> socket.socket:
@@ -52,20 +55,22 @@ class Reports:
     def __init__(self, hosts: Sequence[str], step_log: Path) -> None:
         self.hosts, self._step_log = hosts, step_log
         self.by_host: dict[str, list[Report]] = {}
+        self._links: list[socket.socket] = []
         self._trouble: list[str] = []
         self._last_step_at = 0.0
         step_log.write_text("")
 
     @contextmanager
     def listening(self, address: Address, token: bytes) -> Iterator[None]:
-        """Leaving this ends every machine."""
-        door, links, done = Door(socket.create_server(address, backlog=4096), token), [], threading.Event()
+        """Leaving this ends the run on every machine, and waits for that, so that no role meets the next run."""
+        door, hearers, done = Door(socket.create_server(address, backlog=4096), token), [], threading.Event()
 
         def admit() -> None:
             while not done.is_set():
                 if caller := door.admit(timeout_s=0.2):
-                    links.append(caller[1])
-                    threading.Thread(target=self._hear, args=caller, daemon=True).start()
+                    self._links.append(caller[1])
+                    hearers.append(threading.Thread(target=self._hear, args=caller, daemon=True))
+                    hearers[-1].start()
 
         (thread := threading.Thread(target=admit, daemon=True)).start()
         try:
@@ -74,9 +79,22 @@ class Reports:
             done.set()
             thread.join()
             door.close()
-            for link in links:
-                with link, suppress(OSError):
-                    link.shutdown(socket.SHUT_RDWR)
+            for link in self._links:
+                with suppress(OSError):
+                    link.shutdown(socket.SHUT_WR)
+            deadline = time.monotonic() + PARTING_S
+            for hearer in hearers:
+                hearer.join(max(deadline - time.monotonic(), 0))
+            for link in self._links:
+                link.close()
+
+    def begin_faults(self) -> None:
+        for link in self._links:
+            with suppress(OSError):
+                link.send(b"!")
+
+    def faults(self) -> list[tuple[float, str]]:
+        return sorted(fault for some in list(self.by_host.values()) for it in list(some) for fault in it.faults)
 
     def _hear(self, index: int, link: socket.socket) -> None:
         host = self.hosts[index]
@@ -110,9 +128,10 @@ class Reports:
         return Steps.read(self._step_log)
 
     def cpu_percent(self, spans: Sequence[Span]) -> dict[str, dict[str, float]]:
-        """Percent of a core within the spans, for the median and the busiest machine that has each role.
+        """Percent of a core within the spans: the median, the most and the sum over the machines that have each role.
 
-        A whole machine goes by its first role. Its `rest` is what no role used: interrupts, tunnels and this script.
+        A whole machine goes by its first role, and includes interrupts, tunnels and this script. Of the ranks, one on
+        each machine is watched.
         """
         edges, shares = np.array(spans), defaultdict(list)
         for host, reports in [(host, list(some)) for host, some in list(self.by_host.items()) if some]:
@@ -122,11 +141,10 @@ class Reports:
                 total = np.diff([report.cpu_s[role] for report in reports], prepend=0).clip(0).cumsum()
                 used[role] = float(np.diff(np.interp(edges, times, total)).sum() / np.diff(edges).sum() * 100)
             machine, kind = used.pop("machine"), "client" if host == self.hosts[-1] else next(iter(used), "idle")
-            whole = {f"{kind} machine": machine, f"{kind} machine, rest": machine - sum(used.values())}
-            for name, share in (used | whole).items():
+            for name, share in (used | {f"{kind} machine": machine}).items():
                 shares[name].append(share)
         return {
-            name: {"median": round(statistics.median(some), 2), "most": round(max(some), 2)}
+            name: {"median": round(statistics.median(some), 2), "most": round(max(some), 2), "all": round(sum(some), 2)}
             for name, some in sorted(shares.items())
         }
 

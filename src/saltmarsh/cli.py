@@ -11,7 +11,7 @@ import click
 
 from saltmarsh.errors import SaltmarshError
 from saltmarsh.launcher import launch, mpi_world, run, under_mpiexec
-from saltmarsh.options import Options, flag
+from saltmarsh.options import FRAMES, Options, flag
 
 _DEFAULTS = Options()
 _FILE = click.Path(dir_okay=False)
@@ -48,7 +48,7 @@ def _cores(_context: click.Context, _option: click.Parameter, text: str | None) 
 @_option("witness", "Add the field `age`, which equals the step in every cell.")
 @click.option("--no-steering", "steering", flag_value=False, default=True, help="Run bare, without Livesteer.")
 @_option("seed", "Varies the terrain, the swell, the fronts and the gauges.")
-@_option("frames", "Compute in Livesteer's shared arrays, or let it copy ours.", type=click.Choice(["lent", "copied"]))
+@_option("frames", "Compute in borrowed arrays, in private ones, or in our own shared ones.", type=click.Choice(FRAMES))
 @_option("in_place", "Update one array for each field late in the step, where otherwise two alternate.")
 @click.option("--no-bounds", "bounds", flag_value=False, default=True, help="Give Livesteer no bounds of the speed.")
 @_option("gauges", "Gauges at the start.")

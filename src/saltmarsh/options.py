@@ -9,6 +9,7 @@ from saltmarsh.errors import SaltmarshError
 
 PATCH_SIZE_MAX = 64
 GAUGES_MAX = 4096
+FRAMES = ("lent", "copied", "shared")
 TURN_S_MAX = 86_400.0
 RING_STEPS = 256  # that a gauge remembers
 DRY_M = 0.02  # shallower water doesn't count as flooding
@@ -97,8 +98,8 @@ class Options:
         conflicts = (
             (self.patch_size % 2, "--patch-size must be even, so that a patch splits into four"),
             (self.placement not in ("curve", "scattered"), "--placement must be curve or scattered"),
-            (self.frames not in ("lent", "copied"), "--frames must be lent or copied"),
-            (self.in_place and self.steering and self.frames == "lent", "--in-place needs --frames copied"),
+            (self.frames not in FRAMES, "--frames must be lent, copied or shared"),
+            (self.in_place and self.steering and self.frames == "lent", "--in-place needs --frames copied or shared"),
             (self.resume and not self.checkpoint_dir, "--resume needs --checkpoint-dir"),
             (self.replay and not self.steering, "--replay applies logged commands: leave out --no-steering"),
             (self.alternate and not self.steering, "--alternate turns steering on and off: leave out --no-steering"),

@@ -64,6 +64,29 @@ class _Lent(Memory):
         return self.water.edit(name, rows)
 
 
+class _Shared(Memory):
+    """The solver's own arrays, in shared memory. Agents may read one until the solver says that it will write to it."""
+
+    def __init__(self, steering: livesteer.Steering) -> None:
+        super().__init__()
+        self._steering = steering
+
+    def take(self, shape: tuple[int, ...]) -> np.ndarray:
+        while self._spare:
+            if (array := self._spare.pop()).shape == shape:
+                self._steering.writing(array)
+                return array
+            self._steering.release(array)
+        return self._steering.empty(shape, in_place=True)
+
+    def writable(self, name: str, array: np.ndarray, rows: np.ndarray | None) -> np.ndarray:
+        self._steering.writing(array)
+        return array
+
+
+_MEMORIES = {"lent": _Lent, "shared": _Shared}
+
+
 class Steered:
     """The model's side of a boundary. `memory` is where the model must take its field arrays from."""
 
@@ -74,7 +97,7 @@ class Steered:
             )
         except livesteer.SteeringError as error:
             raise SaltmarshError(str(error)) from error
-        self.memory = _Lent(self._steering) if options.frames == "lent" else Memory()
+        self.memory = Memory() if options.frames == "copied" else _MEMORIES[options.frames](self._steering)
         self._bounded = options.bounds and not options.one_field
         self._turns: livesteer.Parameters | None = None
         self.agree = self._steering.agree

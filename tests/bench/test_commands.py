@@ -5,33 +5,33 @@ import subprocess
 import sys
 from pathlib import Path
 
-SMALL = ["--nodes=2", "--ranks-per-node=1", "--patches=64", "--patch-size=8", "--work=20", "--rounds=1"]
+SMALL = ["--nodes=2", "--ranks-per-node=1", "--patches=64", "--patch-size=8", "--work=20", "--step-ms=5"]
 LIGHT = ["--duration=1.5", "--warm-up=0", "--command-rate=10", "--timeout=60"]
 
 
-def bench(*words, status=0):
+def output_of(*words, status=0):
     command = [sys.executable, "-m", "bench", *map(str, words)]
     done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, timeout=500)
     assert done.returncode == status, done.stdout + done.stderr
-    *_, summary, figures = done.stdout.splitlines()
+    return done.stdout
+
+
+def bench(*words, status=0):
+    *_, summary, figures = output_of(*words, status=status).splitlines()
     return json.loads(summary), dict(pair.split("=") for pair in figures.split())
 
 
-def test_desk_checks_every_answer_and_ends_with_its_figures():
-    summary, figures = bench("desk", *SMALL, *LIGHT, "--rate=60", "--clients=4")
-    assert summary["check"]["checked"] == summary["check"]["answers"] > 0
-    assert summary["waits"]["queries"]["count"] >= 88
-    assert summary["overhead_percent"].keys() == {"added", "solver", "steering"}
-    assert figures["wrong"] == "0"
-    assert list(figures)[-1] == "p99_ms"
+def table(folder, *words):
+    output_of("table", *SMALL, "--json", folder / "rows", *words)
+    return [json.loads(line) for line in (folder / "rows").read_text().splitlines()]
 
 
-def test_the_in_band_peer_passes_the_same_check(tmp_path):
-    plot = tmp_path / "compare.png"
-    series, _ = bench("compare", "--system=in-band", "--at=60", "--no-overhead", "--plot", plot, *SMALL, *LIGHT)
-    verdict = series["in-band"][0]["check"]
-    assert verdict["checked"] == verdict["answers"] > 0
-    assert plot.read_bytes().startswith(b"\x89PNG")
+def test_the_table_checks_every_answer_of_the_product_and_the_peer(tmp_path):
+    rows = table(tmp_path, "--case=ordinary", "--case=in-band", "--load=commands:60", "--steady=1", "--turns=1")
+    assert [row["case"] for row in rows] == ["in-band", "own-shared"]
+    for row in rows:
+        assert row["queries"] > 20 and len(row["turns_percent"]) == 2
+        assert row["check"]["checked"] == row["check"]["answers"] > 0 == row["check"]["wrong"]
 
 
 def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_cluster, tmp_path):
@@ -46,23 +46,3 @@ def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_clu
     replayed, figures = bench("check", record, "--", *replay)
     assert figures["wrong"] == "0" and replayed["check"]["checked"] == answers
     assert bench("check", record, "--", *replay, "--patches=256", status=1)[1]["wrong"] != "0"
-
-
-TURNS = ["turns", *SMALL[:-1], "--turns=2", "--turn=1", "--settle=0.1", "--rate=60"]
-
-
-def test_turns_gives_a_row_for_each_load(tmp_path):
-    summary, figures = bench(*TURNS, "--load=control", "--load=gather", "--keep", tmp_path / "kept")
-    control, gather = summary["rows"]
-    assert control["offered"] == 0 < gather["offered"]
-    assert len(control["turns_percent"]) == len(gather["turns_percent"]) == 2
-    assert figures["wrong"] == "0"
-    steps = [line.split() for line in (tmp_path / "kept" / "steps").read_text().splitlines()]
-    for row, expected in ((control, {"0"}), (gather, {"1"})):
-        assert {step[3] for step in steps for begin, end in row["spans"] if begin < float(step[1]) <= end} == expected
-
-
-def test_turns_measures_a_peer_too():
-    summary, figures = bench(*TURNS, "--system=in-band")
-    assert summary["rows"][0]["offered"] > 0
-    assert figures["wrong"] == "0"

@@ -7,16 +7,21 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
-SMALL = ["--ranks-per-node=1", "--patches-per-rank=32", "--patch-size=8", "--work=20", "--placement=shared"]
-SHORT = ["--turns=2", "--lead-in=1", "--turn=1", "--settle=0.1", "--duration=1.5", "--rate=40"]
+import pytest
+
+from bench.setting import Setting
+from bench.stage.script import Run, Step
+
+SMALL = ["--ranks-per-node=1", "--patches-per-rank=32", "--patch-size=8", "--work=20"]
+RUNS = ["--run=lent-shared=whole-gather:40/1", "--run=ordinary=turns-standard:40/1,faults-standard:40/8"]
 
 
-def test_every_machine_plays_its_part_and_ends(tmp_path):
+def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path):
     net, run = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}", tmp_path / "run"
-    init = ["init", "--dir", run, "--nodes", f"{net}.[1-2]", "--gateway-hosts", f"{net}.3", "--own-cores"]
+    init = ["init", "--dir", run, "--nodes", f"{net}.[1-2]", "--gateway-hosts", f"{net}.3"]
     subprocess.run([sys.executable, "-m", "livesteer", *init], check=True, capture_output=True)
-    stage = [sys.executable, "-m", "bench", "stage", "--dir", run, "--hosts", f"{net}.[1-3]", *SMALL, *SHORT]
-    stage += ["--data", tmp_path / "data", "--phase=standard", "--phase=whole-gather"]
+    stage = [sys.executable, "-m", "bench", "stage", "--dir", run, "--hosts", f"{net}.[1-3]", *SMALL, *RUNS]
+    stage += ["--data", tmp_path / "data", "--faults=kill:agent:1"]
     with ExitStack() as stack:
         machines = []
         for index in range(3):
@@ -24,10 +29,28 @@ def test_every_machine_plays_its_part_and_ends(tmp_path):
             machines.append(stack.enter_context(subprocess.Popen(words, cwd=Path(__file__).parents[2])))
             stack.callback(machines[-1].terminate)
         assert [machine.wait(500) for machine in machines[::-1]] == [0, 0, 0]
-    turns, gather = map(json.loads, (tmp_path / "2" / "results.jsonl").read_text().splitlines())
-    assert len(turns["turns_percent"]) == 2
-    assert {"ranks", "agent", "station", "gateway", "ranks machine"} <= turns["cpu_percent"]["bare"].keys()
+    gather, turns, faults = map(json.loads, (tmp_path / "2" / "results.jsonl").read_text().splitlines())
     assert gather["gathers"][0]["bytes"] > 0
-    for row in (turns, gather):  # the second can foresee `inflow` only if the first one's writes were cleared
+    assert len(turns["turns_percent"]) == 2
+    assert {"ranks", "agent", "station", "gateway", "ranks machine"} <= turns["bare_cpu_percent"].keys()
+    assert f"kill agent on {net}.2" in [episode["cause"] for episode in faults["episodes"]]
+    for row in (turns, faults):  # the second can foresee `inflow` only if the first one's writes were cleared
         assert row["check"]["checked"] > 0.85 * row["check"]["answers"] > 0 == row["check"]["wrong"]
     assert json.loads((tmp_path / "0" / "ranks.log").read_text().splitlines()[-1])["ranks"] == 2
+
+
+def test_a_run_names_its_case_variants_and_phases():
+    run = Run.parse("ordinary+scattered=standard,turns/60,turns-tenfold:900,faults", Setting())
+    assert (run.setting.frames, run.setting.placement, run.setting.ownership) == ("copied", "shared", "scattered")
+    assert run.steps == [
+        Step("steady", "standard", None),
+        Step("turns", "standard", 60),
+        Step("turns", "tenfold:900", None),
+        Step("faults", "standard", None),
+    ]
+
+
+@pytest.mark.parametrize("text", ["tunde", "tuned+fast", "tuned=standard,", "tuned=standard/0", "tuned=standard:x"])
+def test_a_mistyped_run_is_refused_before_anything_starts(text):
+    with pytest.raises(ValueError, match="is not a"):
+        Run.parse(text, Setting())

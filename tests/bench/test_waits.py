@@ -7,11 +7,10 @@ import numpy as np
 import pytest
 
 from bench.answers import MODULUS, digest, patch_boxes, patch_keys
-from bench.desk import interval, search_capacity
+from bench.overhead import interval
 from bench.record import Asked, Header, Planned, Record, Writer, read_record
 from bench.waits import Steps, Waits
 from bench.workload import Grid, Load, Order, Question, Schedule
-from experiments.speed.twin import Runner
 
 GRID = Grid((0.0, 0.0, 12000.0, 8000.0), (384, 256))
 PROBE = Question("probe", "level", (1.0, 1.0, 2.0, 2.0))
@@ -85,29 +84,6 @@ def test_a_record_that_was_cut_short_is_read_up_to_the_cut(tmp_path):
 def test_the_interval_is_students():
     assert interval([1.0, 2.0, 3.0, 4.0, 5.0, 6.0]) == {"mean": 3.5, "within": pytest.approx(1.96, abs=0.01)}
     assert interval([1.0]) == {"mean": 1.0, "within": None}
-
-
-@pytest.mark.parametrize("limit", [90, 3000])
-def test_the_capacity_search_closes_in_from_either_side(limit):
-    class Tried:
-        def __init__(self, rate):
-            self.load = Load(seed=0, rate=rate)
-
-        def within_limits(self):
-            return self.load.rate <= limit
-
-    best = max(tried.load.rate for tried in search_capacity(Tried, 400) if tried.within_limits())
-    assert limit / 1.2 < best <= limit
-
-
-def test_a_twins_clock_stands_still_while_it_is_frozen(tmp_path):
-    log = tmp_path / "steps"
-    log.write_text("".join(f"{step} {at} 0 0 0\n" for step, at in enumerate([9, 10.2, 10.6, 11, 15.4, 15.8, 17])))
-    runner = Runner([], log)
-    runner.turns = [(10, 11), (15, 16)]
-    steps = runner.own_steps()
-    assert steps.step.tolist() == [1, 2, 3, 4, 5]
-    assert steps.mean_ms(1, 5) == pytest.approx(400)
 
 
 def test_the_large_mix_asks_for_a_few_windows_of_several_megabytes():

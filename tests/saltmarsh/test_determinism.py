@@ -25,7 +25,7 @@ def alone():
         {"ranks": 4, "placement": "scattered"},
         {"ranks": 3, "upheaval_every": 7, "upheaval_regrids": 3, "work": 2.5},
         {"ranks": 3, "in_place": True, "work": 2.5},
-        {"ranks": 2, "in_place": True, "steering": True, "frames": "copied", "bounds": False},
+        {"ranks": 2, "in_place": True, "steering": True, "frames": "shared", "bounds": False},
         {"ranks": 35, "placement": "scattered", "move_fraction": 0.3},
     ],
     ids=str,
@@ -53,7 +53,7 @@ def test_mpi_gives_the_same_result(alone):
     assert result(summary_of(["mpiexec", "-n", "2", *COMMAND, "--steps=60", "--no-steering"])) == alone
 
 
-@pytest.mark.parametrize("frames", ["lent", "copied"])
+@pytest.mark.parametrize("frames", ["lent", "copied", "shared"])
 def test_steering_with_no_commands_gives_the_same_result(alone, frames):
     assert result(launch(small(ranks=2, steering=True, frames=frames))) == alone
 

@@ -1,0 +1,61 @@
+"""What clients went through after each fault."""
+
+from __future__ import annotations
+
+import math
+from collections import Counter
+from typing import Any
+
+from bench.record import Asked, Record
+from bench.waits import Steps, percentile
+
+SLOW_FACTOR, SLOW_MARGIN_S = 2.0, 0.05  # over the p99 before the first fault
+EPISODE_S = 5.0
+UNEXPLAINED = "no fault of the script's"
+
+
+def episodes(record: Record, steps: Steps, caused: list[tuple[float, str]], calm_s: float) -> list[dict[str, Any]]:
+    """A row for each fault, and for each other spell of slow or failed queries. The first `calm_s` had no fault.
+
+    Service is back when the last slow or failed query has ended.
+    """
+    begin, end = record.header.measured
+    asked = sorted((it for it in record.asked if it.due >= begin), key=lambda it: it.due)
+
+    def wait_s(it: Asked) -> float:
+        return it.done - it.due if it.status == "ok" and not steps.stale(it.step, it.done) else math.inf
+
+    calm = [wait for it in asked if it.due < begin + calm_s and (wait := wait_s(it)) < math.inf]
+    slow_s = SLOW_FACTOR * percentile(calm or [0.0], 0.99) + SLOW_MARGIN_S
+    bad = [it for it in asked if wait_s(it) > slow_s]
+    starts = list(caused)
+    for it in bad:
+        if not any(at - slow_s <= it.due < at + EPISODE_S for at, _ in starts):
+            starts.append((it.due, UNEXPLAINED))
+    starts.sort()
+    rows = []
+    for (at, cause), (until, _) in zip(starts, [*starts[1:], (end + slow_s, "")], strict=False):
+        inside, hit, orders = (
+            [it for it in some if at - slow_s <= it.due < until - slow_s] for some in (asked, bad, record.ordered)
+        )
+        failed = [it for it in hit if wait_s(it) == math.inf]
+        errors = Counter(it.status.replace("ok", "stale") for it in failed)
+        rows.append(
+            {
+                "cause": cause,
+                "at_s": round(at - begin, 1),
+                "back_s": round(max([at, *(it.done for it in hit)]) - at, 2),
+                "queries": len(inside),
+                "slow": len(hit) - len(failed),
+                "failed": len(failed),
+                "error": " ".join(f"{count} {status}" for status, count in errors.most_common(2)),
+                "query_ms": _longest_ms([it.done - it.due for it in inside if it.status == "ok"]),
+                "ack_ms": _longest_ms([(it.acked or math.inf) - it.due for it in orders]),
+                "confirm_ms": _longest_ms([(it.confirmed or math.inf) - it.due for it in orders]),
+            }
+        )
+    return rows
+
+
+def _longest_ms(waits: list[float]) -> float | None:
+    return round(max(waits) * 1e3, 0) if waits else None

@@ -1,0 +1,130 @@
+"""What a stage is to do, as every machine's command line says it: the runs, their phases, and the faults."""
+
+from __future__ import annotations
+
+import hashlib
+import re
+from dataclasses import dataclass, replace
+from typing import Any
+from urllib.parse import urlsplit
+
+from bench.phases import load_named
+from bench.setting import Setting
+from bench.table import ALIASES, CASES
+from bench.workload import Load
+from livesteer.model.cluster import Cluster, split_address
+
+STEADY_S, TURNS_S = 20.0, 80.0
+FAULT_LEAD_S, FAULT_GAP_S, FREEZE_S = 6.0, 6.0, 3.0
+VARIANTS: dict[str, dict[str, Any]] = {
+    "scattered": {"ownership": "scattered"},
+    "no-bounds": {"bounds": False},
+    "in-place": {"in_place": True},
+    "share": {"frames": "shared"},
+}
+# Each member of the log has its turn, so one of those turns is the leader's.
+USUAL_FAULTS = (
+    "kill:gateway:0 freeze:gateway:1 kill:station:0 freeze:station:-1 kill:agent:-1 freeze:agent:1 "
+    "kill:log:0 kill:log:1 kill:log:2 freeze:log:0 freeze:log:1 freeze:log:2 freeze:node:-1"
+)
+
+
+@dataclass(frozen=True)
+class Step:
+    """One phase of a run. `kind` is steady, turns, faults or roofline."""
+
+    kind: str
+    load: str
+    seconds: float | None
+
+    @classmethod
+    def parse(cls, text: str) -> Step:
+        match = re.fullmatch(r"(?:(turns|faults|roofline)(?:-|(?=/|$)))?([^/]*)(?:/([1-9]\d*))?", text)
+        if not match or not (match[1] or match[2]):
+            raise ValueError(f"{text!r} is not a phase; write one like standard, turns-tenfold:4000/60 or faults")
+        load_named(name := match[2] or "standard", Load(0))
+        return cls(match[1] or "steady", name, float(match[3]) if match[3] else None)
+
+
+@dataclass(frozen=True)
+class Run:
+    """One start of the simulation and all roles."""
+
+    name: str
+    setting: Setting
+    steps: list[Step]
+
+    @classmethod
+    def parse(cls, text: str, setting: Setting) -> Run:
+        name, _, phases = text.partition("=")
+        case, *variants = name.split("+")
+        if (case := ALIASES.get(case, case)) not in CASES or not set(variants) <= VARIANTS.keys():
+            cases, known = ", ".join([*CASES, *ALIASES]), ", +".join(VARIANTS)
+            raise ValueError(f"{name!r} is not a run; name one of {cases}, with any of +{known}")
+        for changes in (CASES[case], *(VARIANTS[variant] for variant in variants)):
+            setting = replace(setting, **changes)
+        return cls(name, setting, [Step.parse(phase) for phase in (phases or "standard").split(",")])
+
+
+@dataclass(frozen=True)
+class Fault:
+    """A machine does this to its own processes, `at_s` after the faults begin. A node is its agent and its ranks."""
+
+    action: str
+    role: str
+    host: str
+    at_s: float
+
+    def __str__(self) -> str:
+        return f"{self.action} {self.role} on {self.host}"
+
+
+@dataclass(frozen=True)
+class Script:
+    """The last host is the client."""
+
+    cluster: Cluster
+    hosts: list[str]
+    ranks: int
+    port: int  # the client's; the bare tree, Saltmarsh's coordinator and each machine's ranks have those after it
+    runs: list[Run]
+    fault_list: str
+
+    def __post_init__(self) -> None:
+        placed = {host for hosts in self.role_hosts().values() for host in hosts}
+        if absent := sorted(placed - set(self.hosts)):
+            raise ValueError(f"the run's folder has a role on {absent[0]}, which is not among --hosts")
+        if self.hosts[-1] in self.cluster.nodes:
+            raise ValueError(f"the last of --hosts sends the load, so {self.hosts[-1]} can't be a compute node too")
+        if self.ranks < len(self.cluster.nodes):
+            raise ValueError(f"{self.ranks} ranks are too few for {len(self.cluster.nodes)} nodes")
+        self.faults()
+
+    def token(self, number: int) -> bytes:
+        """Admits a machine to the run with this number, and to no other."""
+        return hashlib.sha256(f"stage {number} {self.cluster.secret}".encode()).digest()
+
+    @property
+    def client(self) -> tuple[str, int]:
+        return self.hosts[-1], self.port
+
+    def role_hosts(self) -> dict[str, list[str]]:
+        cluster = self.cluster
+        return {
+            "agent": cluster.nodes,
+            "gateway": [split_address(place.public)[0] for place in cluster.gateways],
+            "log": [urlsplit(peer).hostname or "" for peer in cluster.log.peers],
+            "station": [split_address(address)[0] for address in cluster.stations],
+        }
+
+    def faults(self) -> list[Fault]:
+        """Those that name a process which this run doesn't have are left out."""
+        faults: list[Fault] = []
+        for word in self.fault_list.split():
+            match = re.fullmatch(r"(kill|freeze):(gateway|station|agent|log|node):(-?\d+)", word)
+            if not match or match[0].startswith("kill:node"):
+                raise ValueError(f"{word!r} is not a fault; write one like kill:gateway:0 or freeze:node:-1")
+            hosts, index = self.role_hosts()["agent" if match[2] == "node" else match[2]], int(match[3])
+            if -len(hosts) <= index < len(hosts):
+                faults.append(Fault(match[1], match[2], hosts[index], FAULT_LEAD_S + FAULT_GAP_S * len(faults)))
+        return faults
