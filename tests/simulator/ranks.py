@@ -87,7 +87,7 @@ class Request:
         return False
 
 
-def exchange(process: Process, address: str, messages: list[Any], decoder: Any, timeout_s: float) -> Any:
+def exchange(process: Process, address: str, messages: list[Any], decoder: Any, timeout_s: float, keys: Any) -> Any:
     """Stands in for `livesteer.wire.link.exchange`, the blocking call of rank 0."""
     wake, answers = process.waker(), []
 

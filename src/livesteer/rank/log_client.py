@@ -14,7 +14,7 @@ from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Outcome, Progress, Script
 from livesteer.model.errors import Unavailable, UsageError
-from livesteer.wire import codec, link, tree
+from livesteer.wire import codec, link, secure, tree
 
 RESUME_S, CLOSE_S, FIRST_S = 60.0, 4.0, 0.5
 _BEYOND_ANY_LOG = 1 << 52
@@ -80,8 +80,8 @@ class LogClient:
         while (left_s := started + timeout_s - monotonic()) > 0 and self._turn < last_turn:
             address = gateways[self._turn % len(gateways)].tree
             try:
-                messages = [tree.Hello(self.cluster.secret, ""), request]
-                verdict = link.exchange(address, messages, _verdicts, min(left_s, patience_s))
+                messages, keys = [tree.Hello(""), request], secure.run_keys(self.cluster)
+                verdict = link.exchange(address, messages, _verdicts, min(left_s, patience_s), keys)
                 if not isinstance(verdict, tree.Denied):
                     return verdict
                 if verdict.final:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import hmac
 import logging
 from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol
@@ -11,9 +10,9 @@ from typing import Any, NamedTuple, Protocol
 from msgspec.structs import replace
 
 from livesteer.model import bits
-from livesteer.model.cluster import Cluster, split_address
+from livesteer.model.cluster import Cluster
 from livesteer.tree.pulse import Pulse
-from livesteer.wire import codec, tree
+from livesteer.wire import codec, secure, tree
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 
 SUMMARIES_KEPT = 4
@@ -99,8 +98,7 @@ class Children:
 
     async def listen(self, address: str, host: str | None) -> None:
         self._loop = asyncio.get_running_loop()
-        advertised, port = split_address(address)
-        self._server = await self._loop.create_server(self._accept, host or advertised, port, backlog=2048)
+        self._server = await secure.listen(secure.run_keys(self._cluster), address, host, self._accept)
         self._pulse = Pulse(self._cluster.heartbeat_s / 2, self._tick)
 
     def close(self) -> None:
@@ -150,10 +148,7 @@ class Children:
         self._strangers.pop(link, None)
 
     def _greet(self, link: Link, hello: Any) -> None:
-        if not isinstance(hello, tree.Hello) or not hmac.compare_digest(
-            hello.secret.encode(), self._cluster.secret.encode()
-        ):
-            logger.warning("refusing a link without this run's secret")
+        if not isinstance(hello, tree.Hello):
             return link.close()
         del self._strangers[link]
         link.bytes_max = MESSAGE_BYTES_MAX

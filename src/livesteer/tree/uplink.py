@@ -10,7 +10,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from livesteer.model.cluster import Cluster
-from livesteer.wire import codec, tree
+from livesteer.wire import codec, secure, tree
 from livesteer.wire.link import Link, dial
 
 _HOME_RETRY_S = 10.0
@@ -105,8 +105,8 @@ class Uplink:
         link = None
         try:
             async with asyncio.timeout(self._cluster.silence_s * max(self._patience, 2)):
-                link = await dial(self._addresses[at], _downward, first, closed)
-                link.send(tree.Hello(self._cluster.secret, self._name))
+                link = await dial(self._addresses[at], _downward, first, closed, secure.run_keys(self._cluster))
+                link.send(tree.Hello(self._name))
                 await answered
         except OSError:
             pass

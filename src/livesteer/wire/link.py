@@ -9,8 +9,6 @@ from __future__ import annotations
 import asyncio
 import logging
 import os
-import socket
-import ssl
 import struct
 from collections.abc import Callable, Sequence
 from typing import Any, cast
@@ -18,8 +16,7 @@ from typing import Any, cast
 import msgspec
 import numpy as np
 
-from livesteer.model.cluster import split_address
-from livesteer.wire import codec
+from livesteer.wire import codec, secure
 
 MAGIC = b"\x89LS1"
 LENGTH = struct.Struct("<I")
@@ -195,17 +192,16 @@ async def dial(
     decoder: msgspec.msgpack.Decoder[Any],
     on_message: Callable[[Link, Any], None],
     on_close: Callable[[Link], None],
-    tls: ssl.SSLContext | None = None,
+    keys: secure.Keys,
 ) -> Link:
-    _, link = await asyncio.get_running_loop().create_connection(
-        lambda: Link(decoder, on_message, on_close, accepted=False), *split_address(address), ssl=tls
-    )
-    return link
+    return await secure.connect(keys, address, lambda: Link(decoder, on_message, on_close, accepted=False))
 
 
-def exchange(address: str, messages: list[Any], decoder: msgspec.msgpack.Decoder[Any], timeout_s: float) -> Any:
+def exchange(
+    address: str, messages: list[Any], decoder: msgspec.msgpack.Decoder[Any], timeout_s: float, keys: secure.Keys
+) -> Any:
     """Send messages on a new blocking connection, and return the first one back. Raises OSError on silence."""
-    with socket.create_connection(split_address(address), timeout_s) as stream, stream.makefile("rb") as reader:
+    with secure.connect_blocking(keys, address, timeout_s) as stream, stream.makefile("rb") as reader:
         stream.sendall(b"".join([MAGIC, *map(frame, messages)]))
         try:
             return decoder.decode(reader.read(min(LENGTH.unpack(reader.read(4))[0], MESSAGE_BYTES_MAX)))
