@@ -22,7 +22,8 @@ class Message(Struct, tag=True, array_like=True):
 
 
 class Hello(Message):
-    secret: str
+    """The first message on a link whose ends `wire.secure` has proved."""
+
     name: str  # a node, a station, or empty for rank 0
 
 
