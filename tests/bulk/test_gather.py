@@ -20,7 +20,7 @@ import zarr
 import livesteer
 from livesteer.bulk import open_gather
 from livesteer.launch import LocalCluster
-from livesteer.wire import bulk
+from livesteer.wire import bulk, secure
 from tests.bulk.helpers import CHURN, TIMEOUT_S, area_share, assert_whole, corners
 
 TRIANGLE = {"type": "Polygon", "coordinates": [[[500, 500], [9000, 1000], [4000, 7000], [500, 500]]]}
@@ -155,7 +155,7 @@ def test_a_bad_gather_names_its_cause(run, name, field, options, message):
 
 
 def test_bulk_connections_need_a_token(cluster):
-    with bulk.dial(cluster.cluster.gateways[0].public, TIMEOUT_S) as stream:
+    with secure.connect_blocking(secure.Keys(), cluster.cluster.gateways[0].public, TIMEOUT_S) as stream:
         bulk.greet(stream, "wrong", bulk.Pin("water", "age"))
         with pytest.raises(livesteer.Unauthorized):
             bulk.receive(stream)

@@ -13,7 +13,7 @@ from livesteer.client.bulk.remote import Remote
 from livesteer.client.places import locate
 from livesteer.front.tokens import issue
 from livesteer.model.entries import Blob
-from livesteer.wire import blobs, bulk
+from livesteer.wire import blobs, bulk, secure
 from tests.bulk.helpers import TIMEOUT_S
 from tests.support import wait_until
 
@@ -89,7 +89,10 @@ def test_bad_arrays_are_refused_before_the_ack(start_cluster, monkeypatch):
         (Blob("values", "0" * 64, "|O", (4,)), "plain numbers"),
         (Blob("values", "0" * 64, "<f8", (1 << 30,)), "the limit is"),
     ):
-        with bulk.dial(places[0].address, TIMEOUT_S) as stream, pytest.raises(livesteer.BadRequest, match=message):
+        with (
+            secure.connect_blocking(secure.Keys(), places[0].address, TIMEOUT_S) as stream,
+            pytest.raises(livesteer.BadRequest, match=message),
+        ):
             bulk.greet(stream, token, bulk.Upload(blob))
             bulk.receive(stream)
 

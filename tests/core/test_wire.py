@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from msgspec import Raw
 
 from livesteer.model import bits
-from livesteer.wire import api, codec, link, tree
+from livesteer.wire import api, codec, link, secure, tree
 
 
 class Sink(asyncio.Transport):
@@ -57,7 +57,9 @@ def test_partials_that_are_set_apart_arrive_in_their_places():
             return end
 
         async with await loop.create_server(accept, "127.0.0.1", 0) as server:
-            end = await link.dial(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", decoder, print, lambda _: None)
+            end = await link.dial(
+                f"127.0.0.1:{server.sockets[0].getsockname()[1]}", decoder, print, lambda _: None, secure.Keys()
+            )
             apart = []
             end.send(tree.Parts([tree.Part(1, b"", [link.set_apart(it, apart) for it in partials])]), apart)
             end.send(tree.Parts([]))
@@ -159,6 +161,7 @@ def test_large_and_small_messages_mix_on_a_socket_and_stay_intact(run):
                 codec.decoder(Raw),
                 lambda _, message: got.append(message) or (len(got) == len(sent) and done.set()),
                 lambda _: done.set(),
+                secure.Keys(),
             )
             await asyncio.wait_for(done.wait(), 60)
             end.close()

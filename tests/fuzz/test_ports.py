@@ -26,7 +26,7 @@ from hypothesis import strategies as st
 from livesteer.front import tokens
 from livesteer.launch import LocalCluster
 from livesteer.model.entries import Blob
-from livesteer.wire import api, bulk, codec, link
+from livesteer.wire import api, bulk, codec, link, secure
 from tests.fuzz import values
 from tests.fuzz.values import floats, integers, mostly, texts
 from tests.system.support import PATIENT, PROBLEM, TIMEOUT_S, wait_for_step
@@ -60,7 +60,7 @@ class Target:
 
     @contextlib.contextmanager
     def native(self, token: str) -> Iterator[socket.socket]:
-        with bulk.dial(self.address, TIMEOUT_S) as stream:
+        with secure.connect_blocking(secure.Keys(), self.address, TIMEOUT_S) as stream:
             stream.sendall(link.MAGIC + link.frame(api.Login(0, token)))
             assert isinstance(receive(stream), api.Session)
             yield stream
@@ -243,7 +243,10 @@ def test_damaged_http(target):
     @fuzz
     @given(values.damaged([(line + head + tail).encode() for tail in tails]))
     def send(data):
-        with bulk.dial(target.address, TIMEOUT_S) as stream, contextlib.suppress(ConnectionError):
+        with (
+            secure.connect_blocking(secure.Keys(), target.address, TIMEOUT_S) as stream,
+            contextlib.suppress(ConnectionError),
+        ):
             stream.sendall(data)
             stream.shutdown(socket.SHUT_WR)
             assert stream.recv(100)[9:12] != b"500"
@@ -299,7 +302,7 @@ def test_hostile_bulk_requests(target):
     @settings(fuzz, max_examples=2 * fuzz.max_examples)
     @given(mostly(requests.map(lambda it: codec.encode(bulk.Opening(target.steerer, it))), values.damaged(sound)))
     def send(data):
-        with bulk.dial(target.address, TIMEOUT_S) as stream:
+        with secure.connect_blocking(secure.Keys(), target.address, TIMEOUT_S) as stream:
             stream.sendall(bulk.MAGIC + link.LENGTH.pack(len(data)) + data)
             if isinstance(answer := receive(stream, answers), bulk.Ready) and b"Upload" in data:
                 return stream.sendall(bytes(8))

@@ -1,17 +1,19 @@
 """Everything that the simulator replaces in the product, and the marks that show which branches a run reached.
 
-Replaced: clocks, sleep, rank 0's blocking socket and its nonce, CPU affinity, and ranks' process ids.
+Replaced: clocks, sleep, rank 0's blocking socket and its nonce, links' proofs, CPU affinity, and ranks' process ids.
 Left out: bulk data, which uses threads.
 """
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import importlib
 import logging
 import os
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import cache
 from types import SimpleNamespace
@@ -26,6 +28,7 @@ from livesteer.frames.writer import FrameWriter
 from livesteer.gateway.flights import Flights
 from livesteer.gateway.recorder import Recorder
 from livesteer.log.rules import Draft
+from livesteer.model.cluster import split_address
 from livesteer.rank.ballot import Ballot
 from livesteer.tree.uplink import Uplink
 from tests.simulator import ranks
@@ -107,6 +110,7 @@ def installed(world: World) -> Iterator[None]:
     patches = [
         *(patch.object(it, key, getattr(clocks, name) if name else clocks) for it, key, name in _clock_users()),
         patch("livesteer.wire.link.exchange", exchange),
+        patch.multiple("livesteer.wire.secure", listen=_listen, connect=_connect),
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
@@ -119,6 +123,15 @@ def installed(world: World) -> Iterator[None]:
         for it in patches:
             stack.enter_context(it)
         yield
+
+
+async def _listen(keys: Any, address: str, host: str | None, factory: Any) -> Any:
+    server = await asyncio.get_running_loop().create_server(factory, *split_address(address))
+    return SimpleNamespace(address=address, close=server.close, counters=Counter())
+
+
+async def _connect(keys: Any, address: str, factory: Any) -> Any:
+    return (await asyncio.get_running_loop().create_connection(factory, *split_address(address)))[1]
 
 
 def watch(owner: type, name: str, before: Callable[..., Any] | None = None, after: Any = None) -> Any:

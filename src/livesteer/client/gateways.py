@@ -24,7 +24,7 @@ from typing import Any
 
 from livesteer.client.places import Place
 from livesteer.model.errors import SteeringError, Unauthorized, Unavailable
-from livesteer.wire import api, codec, link
+from livesteer.wire import api, codec, link, public
 from livesteer.wire.link import Link
 
 PING_S = 0.1
@@ -203,12 +203,14 @@ class Gateways:
         self.dials += 1
 
     async def _dial(self, peer: Peer) -> None:
-        address, tls = peer.place
+        address, keys = peer.place
         try:
-            opened = await link.dial(address, _DECODER, partial(self._receive, peer), partial(self._lost, peer), tls)
+            opened = await link.dial(address, _DECODER, partial(self._receive, peer), partial(self._lost, peer), keys)
         except ssl.SSLCertVerificationError as error:
             reason = f"its certificate is not trusted ({error.verify_message}); name the one to trust with ca="
             return self._end(peer, Unavailable(reason), hopeless=True)
+        except public.WrongGateway as error:
+            return self._end(peer, Unauthorized(str(error)), hopeless=True)
         except ConnectionRefusedError:
             return self._end(peer, Unavailable("nothing is listening there"))
         except (OSError, UnicodeError) as error:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import os
-import ssl
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,6 +12,7 @@ from urllib.parse import parse_qs, urlsplit
 import msgspec
 
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
+from livesteer.wire import public, secure
 
 FILE_NAME = "connection.json"
 TOKEN_CHARS_MAX = 256
@@ -22,7 +22,7 @@ Target = str | os.PathLike[str] | Sequence[str] | Mapping[str, Any] | None
 
 class Place(NamedTuple):
     address: str  # HOST:PORT
-    tls: ssl.SSLContext | None
+    keys: secure.Keys
 
 
 class Connection(msgspec.Struct):
@@ -36,14 +36,14 @@ def locate(target: Target, token: str | None, ca: str | os.PathLike[str] | None)
     connection = load_connection(target)
     if not connection.gateways:
         raise BadRequest("no gateway is listed; give at least one URL such as http://127.0.0.1:8700")
-    places = [_place(url, ca or connection.ca) for url in connection.gateways]
+    urls = [_split(url) for url in connection.gateways]
     in_url = parse_qs(urlsplit(connection.gateways[0]).fragment).get("token", [""])[0]
     token = (token or connection.token or in_url or os.environ.get("LIVESTEER_TOKEN", "")).strip()
     if not token:
         raise Unauthorized(f"there is no token; use a {FILE_NAME}, pass token=, or set LIVESTEER_TOKEN")
     if len(token) > TOKEN_CHARS_MAX or not token.isascii():
         raise Unauthorized("that is not a token; `livesteer token add` makes one")
-    return places, token
+    return [_place(*url, token, ca or connection.ca) for url in urls], token
 
 
 def default_target() -> str:
@@ -82,18 +82,32 @@ def _convert(value: Any, what: str) -> Connection:
         ) from None
 
 
-def _place(url: str, ca: str | os.PathLike[str] | None) -> Place:
+def _split(url: str) -> tuple[str, str, int]:
     try:
         parts = urlsplit(url.strip())
-        host, port = parts.hostname, parts.port or {"http": 80, "https": 443}.get(parts.scheme)
+        host, port = parts.hostname, parts.port or (443 if parts.scheme == "https" else 80)
     except ValueError:
         host = None
     if not host or parts.scheme not in ("http", "https"):
         raise BadRequest(
             f"{url.partition('#')[0]!r} is not a gateway's URL; write http://HOST:PORT or https://HOST:PORT"
         )
-    try:
-        tls = ssl.create_default_context(cafile=ca) if parts.scheme == "https" else None
-    except OSError as error:
-        raise BadRequest(f"cannot load the certificates in {ca}: {error}") from error
-    return Place(f"[{host}]:{port}" if ":" in host else f"{host}:{port}", tls)
+    return parts.scheme, host, port
+
+
+def _place(scheme: str, host: str, port: int, token: str, ca: str | os.PathLike[str] | None) -> Place:
+    """A token is sent only to a gateway that has proved itself, or within this machine if the token has no pin."""
+    keys = secure.Keys()
+    if scheme == "https":
+        try:
+            keys = public.TrustedKeys(ca)
+        except OSError as error:
+            raise BadRequest(f"cannot load the certificates in {ca}: {error}") from error
+    elif pin := public.pin_in(token):
+        keys = public.PinnedKeys(pin)
+    elif not public.is_loopback(host):
+        raise Unauthorized(
+            f"this token would go to {host} in the clear, since it is cut short or from an earlier release; "
+            "`livesteer token add` makes a new one"
+        )
+    return Place(f"[{host}]:{port}" if ":" in host else f"{host}:{port}", keys)

@@ -32,7 +32,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable, UsageError
 from livesteer.model.spec import ObjectSpec
-from livesteer.wire import blobs, bulk
+from livesteer.wire import blobs, bulk, secure
 
 QUOTA_VARIABLE, QUOTA_GB = "LIVESTEER_BLOBS_GB", 32.0
 FREE_BYTES_MIN = 256 << 20  # left for the log, which may share the disk
@@ -213,8 +213,8 @@ class BlobStore:
     def _replicate(self, peer: str, blob: Blob) -> str:
         """Returns what went wrong, if anything."""
         try:
-            with bulk.dial(peer, _PEER_S) as stream:
-                bulk.greet_inside(stream, self._cluster.secret, bulk.Replicate(blob))
+            with secure.connect_blocking(secure.run_keys(self._cluster), peer, _PEER_S) as stream:
+                bulk.greet_inside(stream, bulk.Replicate(blob))
                 bulk.expect(stream, bulk.Done)
         except (OSError, SteeringError) as error:
             return f"{peer}: {error}"
@@ -226,8 +226,8 @@ class BlobStore:
         for patience_s in (self._cluster.silence_s / 2, _PEER_S):
             for peer in list(troubles) or self._peers:
                 try:
-                    with bulk.dial(peer, patience_s) as stream:
-                        bulk.greet_inside(stream, self._cluster.secret, bulk.Fetch(blob, heal=False))
+                    with secure.connect_blocking(secure.run_keys(self._cluster), peer, patience_s) as stream:
+                        bulk.greet_inside(stream, bulk.Fetch(blob, heal=False))
                         if isinstance(bulk.receive(stream), bulk.Begin):
                             stream.settimeout(blobs.PATIENCE_S)
                             return self.receive(blob, stream, announce=False)

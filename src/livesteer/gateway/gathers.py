@@ -30,7 +30,7 @@ from livesteer.model.params import check
 from livesteer.tree.ask_nodes import ask_nodes
 from livesteer.tree.fanout import Fanout
 from livesteer.views.gather import KEEP, LATE_STEPS, PIN, Offer, PinView
-from livesteer.wire import api, bulk, tree
+from livesteer.wire import api, bulk, secure, tree
 
 _CHUNK_BYTES_MIN = 1 << 12
 _KEEP_S, _DIAL_S = 1.0, 2.0
@@ -61,8 +61,8 @@ class Gathers:
         """Blocks."""
         with contextlib.ExitStack() as stack:
             try:
-                stream = stack.enter_context(bulk.dial(address, _DIAL_S))
-                bulk.greet(stream, self._cluster.secret, request)
+                stream = stack.enter_context(secure.connect_blocking(secure.run_keys(self._cluster), address, _DIAL_S))
+                bulk.greet(stream, "", request)
             except OSError as error:
                 raise Unavailable(f"its agent can't be reached: {error}") from error
             stack.pop_all()

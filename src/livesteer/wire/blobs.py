@@ -16,7 +16,7 @@ import numpy as np
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob, Command, Entry
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable, UsageError
-from livesteer.wire import bulk, codec
+from livesteer.wire import bulk, codec, secure
 
 BLOB_BYTES_MAX = 512 << 20
 FOLDER = "blobs"
@@ -87,8 +87,8 @@ def download_blob(cluster: Cluster, blob: Blob) -> bytes:
     for gateway, patience_s in itertools.takewhile(lambda _: time.monotonic() < deadline, turns(cluster)):
         data = bytearray()
         try:
-            with bulk.dial(gateway, patience_s) as stream:
-                bulk.greet_inside(stream, cluster.secret, bulk.Fetch(blob))
+            with secure.connect_blocking(secure.run_keys(cluster), gateway, patience_s) as stream:
+                bulk.greet_inside(stream, bulk.Fetch(blob))
                 bulk.expect(stream, bulk.Begin)
                 copy(stream, blob, data.extend)
             return bytes(data)

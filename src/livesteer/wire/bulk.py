@@ -21,7 +21,6 @@ from typing import Any, TypeVar
 import numpy as np
 from msgspec import Struct
 
-from livesteer.model.cluster import split_address
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
@@ -93,7 +92,7 @@ class Replicate(Message, frozen=True):
 
 
 class Opening(Struct, frozen=True):
-    key: str  # a client's token, or the cluster's secret
+    key: str  # a client's token. It is empty inside the cluster, where the connection itself is the proof
     request: Pin | Keep | Read | Ping | Upload | Fetch
 
 
@@ -201,12 +200,6 @@ def patience_s(idle_s: float, round_trip_s: float) -> float:
     return idle_s + 4 * round_trip_s
 
 
-def dial(address: str, timeout_s: float) -> socket.socket:
-    stream = socket.create_connection(split_address(address), timeout_s)
-    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    return stream
-
-
 def unpace(stream: socket.socket) -> None:
     """Within one machine nothing can be congested, and BBR's timers would double the CPU that each byte takes."""
     with contextlib.suppress(OSError):
@@ -221,9 +214,9 @@ def greet(stream: socket.socket, key: str, request: Any) -> None:
     stream.sendall(MAGIC + opening)
 
 
-def greet_inside(stream: socket.socket, secret: str, request: Fetch | Replicate) -> None:
+def greet_inside(stream: socket.socket, request: Fetch | Replicate) -> None:
     """Open a connection to a gateway's tree port."""
-    messages = (tree.Hello(secret, ""), tree.Bulk(codec.encode(request)))
+    messages = (tree.Hello(""), tree.Bulk(codec.encode(request)))
     stream.sendall(b"".join([link.MAGIC, *map(link.frame, messages)]))
 
 

@@ -13,9 +13,8 @@ from concurrent import futures
 from typing import Any, cast
 
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
-from livesteer.wire import api, bulk, codec, link
+from livesteer.wire import api, bulk, codec, link, secure
 
-OPENING_S = 10.0
 _BEAT_S = 0.5
 _NICENESS = 10  # not the least priority, at which a busy machine would starve a thread that holds the GIL
 logger = logging.getLogger(__name__)
@@ -29,22 +28,29 @@ class StreamThreads:
     def __init__(self, threads_max: int) -> None:
         self.streams: set[socket.socket] = set()
         self._threads_max = threads_max
+        self._joining: set[asyncio.Task[None]] = set()
         self._loop = asyncio.get_running_loop()
 
-    def take(self, transport: asyncio.Transport, work: Work, stream: socket.socket | None = None) -> socket.socket:
-        """Serve a transport's connection, or `stream` if that leads to it. The loop must no longer use it."""
-        if stream is None:
-            self.check_room()
-            transport.pause_reading()
+    def take(self, transport: asyncio.Transport, work: Work) -> socket.socket:
+        """Serve a transport's connection. Only the loop can use one that is TLS, so it then passes the bytes on."""
+        self.check_room()
+        transport.pause_reading()
+        if transport.get_extra_info("sslcontext") is None:
             stream = socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno()))
-            done = transport.close
+            self.start(stream, work, transport.close)
         else:
-            done = None
+            ours, stream = socket.socketpair()
+            self._joining.add(task := self._loop.create_task(_join(transport, ours)))
+            task.add_done_callback(self._joining.discard)
+            self.start(stream, work)
+        return stream
+
+    def start(self, stream: socket.socket, work: Work, done: Callable[[], None] | None = None) -> None:
+        self.check_room()
         stream.settimeout(bulk.IDLE_S)
         bulk.unpace(stream)
         self.streams.add(stream)
         threading.Thread(target=self._serve, args=(stream, work, done), name="bulk", daemon=True).start()
-        return stream
 
     def check_room(self) -> None:
         if len(self.streams) >= self._threads_max:
@@ -103,6 +109,29 @@ def answer_and_close(transport: asyncio.Transport, answer: bulk.Message | Steeri
     transport.close()
 
 
+async def read_opening(stream: socket.socket) -> bulk.Opening:
+    """From a non-blocking socket."""
+    first = bytearray()
+    while (opening := _opening(first)) is None:
+        if not (data := await secure.when_ready(stream, lambda: stream.recv(1 << 16))):
+            raise ConnectionError("the connection closed early")
+        first += data
+    return opening
+
+
+def _opening(first: bytearray) -> bulk.Opening | None:
+    """What a connection's first bytes ask for, or None if there are more to come."""
+    if len(first) < 8:
+        return None
+    size = link.LENGTH.unpack_from(first, 4)[0]
+    if first[:4] != bulk.MAGIC or size > bulk.REQUEST_BYTES_MAX:
+        raise BadRequest(f"a bulk connection opens with a request of at most {bulk.REQUEST_BYTES_MAX} bytes")
+    try:
+        return bulk.decode_opening(bytes(first[8 : 8 + size])) if len(first) >= 8 + size else None
+    except codec.DECODE_ERRORS as error:
+        raise BadRequest(f"the request is malformed: {error}") from None
+
+
 class OpeningReader(asyncio.Protocol):
     """Reads an Opening. `admit` checks its key on the loop, and says what to do in a thread, or answers."""
 
@@ -110,90 +139,59 @@ class OpeningReader(asyncio.Protocol):
         self, threads: StreamThreads, admit: Callable[[asyncio.Transport, bulk.Opening], Work | bulk.Message]
     ) -> None:
         self._threads, self._admit = threads, admit
-        self._first: bytearray | None = bytearray()
+        self._first = bytearray()
         self._stream: socket.socket | None = None
-        self._plain: asyncio.Transport | None = None  # under TLS, the loop's end of a pair that leads to the thread
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._timer = asyncio.get_running_loop().call_later(OPENING_S, self._transport.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._timer.cancel()
         if self._stream:
             bulk.interrupt(self._stream)
-        if self._plain:
-            self._plain.abort()
 
     def data_received(self, data: bytes) -> None:
-        if self._first is None:
-            return self._plain.write(data) if self._plain else None
-        first = self._first
-        first += data
-        if len(first) < 8:
+        if self._stream or self._transport.is_closing():
             return
-        size = link.LENGTH.unpack_from(first, 4)[0]
-        if first[:4] != bulk.MAGIC or size > bulk.REQUEST_BYTES_MAX:
-            return self._transport.abort()
-        if len(first) >= 8 + size:
-            self._first = None
-            try:
-                self._open(bytes(first[8 : 8 + size]))
-            except SteeringError as error:
-                answer_and_close(self._transport, error)
-            except OSError as error:
-                answer_and_close(self._transport, Unavailable(f"the connection could not be served: {error}"))
-
-    def pause_writing(self) -> None:
-        if self._plain and not self._plain.is_closing():
-            self._plain.pause_reading()
-
-    def resume_writing(self) -> None:
-        if self._plain and not self._plain.is_closing():
-            self._plain.resume_reading()
-
-    def _open(self, data: bytes) -> None:
+        self._first += data
         try:
-            opening = bulk.decode_opening(data)
-        except codec.DECODE_ERRORS as error:
-            raise BadRequest(f"the request is malformed: {error}") from None
-        work = self._admit(self._transport, opening)
-        if isinstance(work, bulk.Message):
-            return answer_and_close(self._transport, work)
-        self._timer.cancel()
-        if self._transport.get_extra_info("sslcontext") is None:
+            if (opening := _opening(self._first)) is None:
+                return
+            self._first.clear()
+            work = self._admit(self._transport, opening)
+            if isinstance(work, bulk.Message):
+                return answer_and_close(self._transport, work)
             self._stream = self._threads.take(self._transport, work)
-            return
-        self._threads.check_room()
-        ours, theirs = socket.socketpair()
-        self._transport.pause_reading()
-        self._stream = self._threads.take(self._transport, work, theirs)
-        self._joining = asyncio.ensure_future(self._join(ours))
-
-    async def _join(self, ours: socket.socket) -> None:
-        loop, secure = asyncio.get_running_loop(), self._transport
-        self._plain, _ = await loop.connect_accepted_socket(lambda: _Bridge(secure), ours)
-        if secure.is_closing():
-            self._plain.abort()
-        else:
-            secure.resume_reading()
+        except SteeringError as error:
+            answer_and_close(self._transport, error)
+        except OSError as error:
+            answer_and_close(self._transport, Unavailable(f"the connection could not be served: {error}"))
 
 
-class _Bridge(asyncio.Protocol):
-    """Passes what a thread writes to a TLS transport, which only the loop can use."""
+async def _join(encrypted: asyncio.Transport, ours: socket.socket) -> None:
+    """Pass bytes both ways between a TLS transport and the socket that leads to its thread."""
+    loop = asyncio.get_running_loop()
+    plain, _ = await loop.connect_accepted_socket(lambda: _Forwarder(encrypted, encrypted.close), ours)
+    if encrypted.is_closing():
+        return plain.abort()
+    encrypted.set_protocol(_Forwarder(plain, plain.abort))
+    encrypted.resume_reading()
 
-    def __init__(self, secure: Any) -> None:
-        self._secure = secure
+
+class _Forwarder(asyncio.Protocol):
+    def __init__(self, other: asyncio.Transport, end_other: Callable[[], None]) -> None:
+        self._other, self._end_other = other, end_other
 
     def data_received(self, data: bytes) -> None:
-        if not self._secure.is_closing():
-            self._secure.write(data)
+        if not self._other.is_closing():
+            self._other.write(data)
 
     def pause_writing(self) -> None:
-        self._secure.pause_reading()
+        if not self._other.is_closing():
+            self._other.pause_reading()
 
     def resume_writing(self) -> None:
-        self._secure.resume_reading()
+        if not self._other.is_closing():
+            self._other.resume_reading()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._secure.close()
+        self._end_other()

@@ -18,10 +18,10 @@ import ssl
 import struct
 import sys
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from functools import cache, cached_property, partial
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from livesteer.model.cluster import Cluster, split_address
 
@@ -32,6 +32,8 @@ _CREDENTIALS = struct.Struct("3i")
 _MEMBER = "member.livesteer.invalid"
 
 Protocol = TypeVar("Protocol", bound=asyncio.BaseProtocol)
+Result = TypeVar("Result")
+Serve = Callable[[socket.socket, ssl.SSLContext | None], Awaitable[None]]
 logger = logging.getLogger(__name__)
 
 
@@ -62,10 +64,10 @@ class RunKeys(Keys):
         return self._client, _MEMBER
 
     async def server_tls(self, stream: socket.socket) -> ssl.SSLContext:
-        return self.server
+        return self._server
 
     @cached_property
-    def server(self) -> ssl.SSLContext:
+    def _server(self) -> ssl.SSLContext:
         context = self._context(server=True)
         context.num_tickets = 0
         return context
@@ -125,23 +127,58 @@ def connect_blocking(keys: Keys, address: str, timeout_s: float) -> socket.socke
 
 async def listen(keys: Keys, address: str, host: str | None, factory: Callable[[], asyncio.BaseProtocol]) -> Listener:
     """Serve the advertised `address`, bound to `host` if that is given. Port 0 takes any that is free."""
-    advertised, port = split_address(address)
-    servers = _bind(host or advertised, port)
-    address = f"{address.rpartition(':')[0]}:{servers[0].getsockname()[1]}"
-    if keys.local_key:
+
+    async def serve(stream: socket.socket, context: ssl.SSLContext | None) -> None:
+        taken = socket.socket(fileno=stream.detach())  # so that only the loop closes it, however this ends
+        await asyncio.get_running_loop().connect_accepted_socket(factory, taken, ssl=context)
+
+    return Listener(keys, address, host, serve)
+
+
+def listen_for_streams(
+    keys: Keys, address: str, host: str | None, take: Callable[[socket.socket], Awaitable[None]]
+) -> Listener:
+    """The same, but `take` gets a non-blocking socket, for a thread to use. It keeps the socket unless it raises."""
+
+    async def serve(stream: socket.socket, context: ssl.SSLContext | None) -> None:
+        with ExitStack() as stack:
+            if context:
+                stream = context.wrap_socket(stream, server_side=True, do_handshake_on_connect=False)
+                await when_ready(stack.enter_context(stream), stream.do_handshake)
+            await take(stream)
+            stack.pop_all()
+
+    return Listener(keys, address, host, serve)
+
+
+async def when_ready(stream: socket.socket, read: Callable[[], Result]) -> Result:
+    """Call something that reads a non-blocking socket, until it has what it needs."""
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    while True:
+        with suppress(BlockingIOError, ssl.SSLWantReadError):
+            return read()
+        readable.clear()
+        loop.add_reader(stream.fileno(), readable.set)
         try:
-            name = _local_name(keys.local_key, address)
-            servers.append(socket.create_server(name, family=socket.AF_UNIX, backlog=BACKLOG))
-        except OSError as error:
-            logger.warning("processes on this machine will use TLS to reach %s: %s", address, error)
-    return Listener(keys, address, servers, factory)
+            await readable.wait()
+        finally:
+            loop.remove_reader(stream.fileno())
 
 
 class Listener:
-    """Gives `factory` only connections that have passed `keys`."""
+    """`serve` is given each connection, and the context with which it must prove itself if it has yet to."""
 
-    def __init__(self, keys: Keys, address: str, servers: list[socket.socket], factory: Callable[[], Any]) -> None:
-        self.address, self._keys, self._servers, self._factory = address, keys, servers, factory
+    def __init__(self, keys: Keys, address: str, host: str | None, serve: Serve) -> None:
+        advertised, port = split_address(address)
+        self._keys, self._serve = keys, serve
+        self._servers = servers = _bind(host or advertised, port)
+        self.address = f"{address.rpartition(':')[0]}:{servers[0].getsockname()[1]}"
+        if keys.local_key:
+            try:
+                name = _local_name(keys.local_key, self.address)
+                servers.append(socket.create_server(name, family=socket.AF_UNIX, backlog=BACKLOG))
+            except OSError as error:
+                logger.warning("processes on this machine will use TLS to reach %s: %s", self.address, error)
         self.counters: Counter[str] = Counter()
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._opening_max = min(OPENING_MAX, descriptors // 8) if descriptors > 0 else OPENING_MAX
@@ -191,13 +228,14 @@ class Listener:
             else:
                 stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 context = await self._keys.server_tls(stream)
-            # The loop gets a socket of its own, so that it alone closes that one, however this ends.
-            await self._loop.connect_accepted_socket(self._factory, socket.socket(fileno=stream.detach()), ssl=context)
+            await self._serve(stream, context)
 
     def _opened(self, stream: socket.socket, task: asyncio.Task[None]) -> None:
         self._opening.pop(task, None)
-        stream.close()
-        if not task.cancelled() and (error := task.exception()):
+        if task.cancelled():
+            stream.close()
+        elif error := task.exception():
+            stream.close()
             self.counters["dropped_unproven"] += 1
             level = logging.DEBUG if isinstance(error, OSError) else logging.ERROR
             logger.log(level, "refused a connection at %s: %r", self.address, error)

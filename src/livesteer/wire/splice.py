@@ -12,6 +12,7 @@ import fcntl
 import os
 import select
 import socket
+import ssl
 from itertools import takewhile
 
 import numpy as np
@@ -19,6 +20,7 @@ import numpy as np
 from livesteer.wire import bulk
 
 _PIPE_BYTES = 1 << 20
+_RECORD_BYTES, _COPY_BYTES = 16 << 10, 128 << 10  # TLS's unit, and what a relay takes of it at once
 _FLAGS = os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
 _vmsplice = ctypes.CDLL(None).vmsplice
 _vmsplice.restype = ctypes.c_ssize_t
@@ -30,6 +32,11 @@ class Pipe:
         self._outlet, self.inlet = os.pipe()
         with contextlib.suppress(OSError):  # a user may have only so many large pipes
             fcntl.fcntl(self.inlet, fcntl.F_SETPIPE_SZ, min(bytes_max, _PIPE_BYTES))
+
+    def pass_on(self, source: socket.socket, sink: socket.socket) -> int:
+        count = os.splice(source.fileno(), self.inlet, _PIPE_BYTES, flags=_FLAGS)
+        self.drain(sink, count)
+        return count
 
     def drain(self, sink: socket.socket, count: int) -> None:
         while count:
@@ -51,18 +58,53 @@ def relay(source: socket.socket, sink: socket.socket) -> int:
     moved, readable = 0, select.poll()
     readable.register(source, select.POLLIN)
     readable.register(sink, select.POLLIN)
-    with contextlib.closing(Pipe()) as pipe, contextlib.suppress(OSError):
+    pipe = _Decrypter() if isinstance(source, ssl.SSLSocket) else Pipe()
+    with contextlib.closing(pipe), contextlib.suppress(OSError):
         while ready := dict(readable.poll(bulk.IDLE_S * 1000)):
             if sink.fileno() in ready:
                 if not (receipt := sink.recv(len(bulk.RECEIPT))):
                     break
                 source.sendall(receipt)
             if source.fileno() in ready:
-                if not (count := os.splice(source.fileno(), pipe.inlet, _PIPE_BYTES, flags=_FLAGS)):
+                if not (count := pipe.pass_on(source, sink)):
                     break
                 moved += count
-                pipe.drain(sink, count)
     return moved
+
+
+def send_some(stream: socket.socket, buffers: list[memoryview]) -> int:
+    """As `sendmsg`, which a TLS socket lacks. That writes a record at a time, so the cork keeps packets full."""
+    if not isinstance(stream, ssl.SSLSocket):
+        return stream.sendmsg(buffers)
+    data = b"".join(buffers)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    stream.sendall(data)
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+    return len(data)
+
+
+class _Decrypter:
+    """Stands in for a pipe where the source is TLS, whose bytes have to come through this process."""
+
+    def __init__(self) -> None:
+        self._buffer = memoryview(bytearray(_COPY_BYTES))
+
+    def pass_on(self, source: socket.socket, sink: socket.socket) -> int:
+        size = count = source.recv_into(self._buffer)
+        while count == _RECORD_BYTES and size < _COPY_BYTES and _is_readable(source):
+            count = source.recv_into(self._buffer[size:])
+            size += count
+        sink.sendall(self._buffer[:size])
+        return size
+
+    def close(self) -> None:
+        del self._buffer
+
+
+def _is_readable(stream: socket.socket) -> bool:
+    readable = select.poll()
+    readable.register(stream, select.POLLIN)
+    return bool(readable.poll(0))
 
 
 class PageSender:

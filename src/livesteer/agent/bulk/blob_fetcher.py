@@ -21,7 +21,7 @@ from livesteer.frames import control
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob, Entry
 from livesteer.model.errors import SteeringError, Unavailable
-from livesteer.wire import blobs, bulk
+from livesteer.wire import blobs, bulk, secure
 from livesteer.wire.bulk_port import Work
 
 _TICK_S = 0.1
@@ -84,6 +84,7 @@ class BlobFetcher:
 
     def _fetch(self, blob_file: BlobFile) -> None:
         cluster, referred = self._cluster, False
+        dial = partial(secure.connect_blocking, secure.run_keys(cluster))
         for tries, (gateway, patience_s) in enumerate(blobs.turns(cluster)):
             if blob_file.dropped:
                 return
@@ -91,12 +92,12 @@ class BlobFetcher:
             node = "" if referred or blob_file.begun else self._node
             try:
                 with contextlib.ExitStack() as stack:
-                    stream = stack.enter_context(bulk.dial(gateway, patience_s))
-                    bulk.greet_inside(stream, cluster.secret, bulk.Fetch(blob_file.blob, node, offset=blob_file.have))
+                    stream = stack.enter_context(dial(gateway, patience_s))
+                    bulk.greet_inside(stream, bulk.Fetch(blob_file.blob, node, offset=blob_file.have))
                     if isinstance(answer := bulk.receive_final(stream), bulk.Elsewhere):
                         referred = True
-                        stream = stack.enter_context(bulk.dial(answer.address, blobs.PATIENCE_S))
-                        bulk.greet(stream, cluster.secret, bulk.Fetch(blob_file.blob, offset=blob_file.have))
+                        stream = stack.enter_context(dial(answer.address, blobs.PATIENCE_S))
+                        bulk.greet(stream, "", bulk.Fetch(blob_file.blob, offset=blob_file.have))
                         bulk.expect(stream, bulk.Begin)
                     return blob_file.receive(stream)
             except (OSError, SteeringError) as error:

@@ -6,6 +6,7 @@ import socket
 import time
 
 from livesteer.agent.meter import Meter
+from livesteer.wire.splice import send_some
 
 # Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
 SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 256 << 10
@@ -57,7 +58,7 @@ class Pacer:
                 batch.append(buffer[: room - size])
                 if (size := size + len(batch[-1])) >= room:
                     break
-            sent = stream.sendmsg(batch)
+            sent = send_some(stream, batch)
             room -= sent
             self._charge(sent)
             while pending and sent >= len(pending[-1]):

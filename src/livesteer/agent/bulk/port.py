@@ -5,10 +5,10 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import errno
-import hmac
 import ipaddress
 import logging
 import socket
+import ssl
 from functools import partial
 from pathlib import Path
 from typing import cast
@@ -25,10 +25,10 @@ from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
 from livesteer.model.cluster import Cluster, split_address
 from livesteer.model.entries import Entry
-from livesteer.model.errors import BadRequest, Unauthorized
+from livesteer.model.errors import BadRequest, SteeringError
 from livesteer.views.gather import KEEP, PIN
-from livesteer.wire import bulk, link
-from livesteer.wire.bulk_port import OpeningReader, StreamThreads, Work, lower_priority
+from livesteer.wire import api, bulk, link, secure
+from livesteer.wire.bulk_port import StreamThreads, Work, lower_priority, read_opening
 from livesteer.wire.splice import PageSender
 
 STREAMS_MAX = 64
@@ -42,7 +42,7 @@ class BulkPort:
     def __init__(
         self, cluster: Cluster, node: str, folder: Path, frames: NodeFrames, meter: Meter, answerer: Answerer
     ) -> None:
-        self._cluster, self._node, self._secret = cluster, node, cluster.secret.encode()
+        self._cluster, self._node = cluster, node
         self._pacer = pacer = Pacer(meter)
         self.holds = Holds(node, frames, meter, Reserves(folder, frames, pacer), SingleFrame(frames, answerer))
         self._fetcher = BlobFetcher(cluster, node, folder, frames, pacer)
@@ -51,20 +51,18 @@ class BulkPort:
 
     async def start(self, listen: str | None) -> str:
         """Listen on the interface that leads to the gateways, and return the address."""
-        loop = asyncio.get_running_loop()
         while not (host := _own_host(self._cluster, self._node, listen)):
             logger.warning("waiting: there is no route to any gateway or to this node's station")
             await asyncio.sleep(1.0)
+        keys, advertised = secure.run_keys(self._cluster), f"[{host}]" if ":" in host else host
         for port in (*(() if ipaddress.ip_address(host).is_loopback else PORTS), 0):
             try:
-                accept = partial(OpeningReader, self._threads, self._admit)
-                self._server = await loop.create_server(accept, listen or host, port, backlog=256)
+                self._server = secure.listen_for_streams(keys, f"{advertised}:{port}", listen, self._open)
                 break
             except OSError as error:
                 if not port or error.errno != errno.EADDRINUSE:
                     raise
-        port = self._server.sockets[0].getsockname()[1]
-        return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        return self._server.address
 
     def staged(self, entries: list[Entry]) -> None:
         self._fetcher.staged(entries)
@@ -75,10 +73,18 @@ class BulkPort:
         self.holds.close()
         self._fetcher.close()
 
-    def _admit(self, transport: asyncio.Transport, opening: bulk.Opening) -> Work | bulk.Message:
-        if not hmac.compare_digest(opening.key.encode(), self._secret):
-            raise Unauthorized("that is not this run's secret")
-        request = opening.request
+    async def _open(self, stream: socket.socket) -> None:
+        """The stream's own thread does its encryption, so that the cost is paced and charged with the rest."""
+        try:
+            work = self._admit((await read_opening(stream)).request)
+            if not isinstance(work, bulk.Message):
+                return self._threads.start(stream, work)
+            bulk.send(stream, work)
+        except SteeringError as error:
+            bulk.send(stream, api.Failure.of(0, error))
+        stream.close()
+
+    def _admit(self, request: bulk.Message) -> Work | bulk.Message:
         if isinstance(request, bulk.Ping):
             return bulk.Ready()
         if isinstance(request, bulk.Fetch):
@@ -97,7 +103,8 @@ class BulkPort:
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._pacer.slice_bytes // 2)
         else:
             lower_priority()
-        with PageSender(stream, self._pacer.slice_bytes) if request.lend else contextlib.nullcontext() as pages:
+        lend = request.lend and not isinstance(stream, ssl.SSLSocket)
+        with PageSender(stream, self._pacer.slice_bytes) if lend else contextlib.nullcontext() as pages:
             for number in range(request.first, request.end):
                 self._send_chunk(hold, number, stream, pages)
                 if hold.ended or not hold.intact():

@@ -14,10 +14,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.client.places import Place
-from livesteer.model.cluster import split_address
 from livesteer.model.entries import Blob
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable
-from livesteer.wire import api, blobs, bulk
+from livesteer.wire import api, blobs, bulk, secure
 
 READY_S = 2.0  # a gateway says Ready before it does anything else
 _NEAR_S = 0.01
@@ -100,10 +99,8 @@ class Remote:
         place, began = places[turn % len(places)], monotonic()
         with contextlib.ExitStack() as stack:
             try:
-                stream = stack.enter_context(bulk.dial(place.address, bulk.patience_s(READY_S, self._ready_s)))
-                if place.tls:
-                    host = split_address(place.address)[0]
-                    stream = stack.enter_context(place.tls.wrap_socket(stream, server_hostname=host))
+                patience_s = bulk.patience_s(READY_S, self._ready_s)
+                stream = stack.enter_context(secure.connect_blocking(place.keys, place.address, patience_s))
                 bulk.greet(stream, self._token, request)
                 bulk.expect(stream, bulk.Ready)
             except OSError as error:
