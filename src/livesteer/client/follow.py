@@ -15,12 +15,15 @@ Ask = Callable[[int, float], Awaitable[api.Reply]]  # (step_min, timeout_s)
 
 
 class Follower:
-    def __init__(self, ask: Ask, every: int, timeout_s: float) -> None:
+    def __init__(self, ask: Ask, every: int, timeout_s: float, repeat_last: bool = False) -> None:
+        """With `repeat_last`, the run's end makes an update even if its last step has been given already."""
         if isinstance(every, bool) or not isinstance(every, int) or not 1 <= every <= 1 << 40:
             raise BadRequest(f"every must be a whole number of steps, at least 1, not {every!r}")
         self._ask, self._every, self._timeout_s = ask, every, timeout_s
         self._last: tuple[int, int] | None = None  # attempt and step
         self._missing: set[int] = set()  # the ranks that the last update lacked
+        self._repeat_last = repeat_last
+        self._before = self._last, self._missing
         self.ended = False
 
     async def next(self) -> tuple[api.Reply, int] | None:
@@ -39,11 +42,16 @@ class Follower:
             attempt, step = self._last or (None, 0)
             steps = reply.step - step
             missing = {rank for gap in reply.missing for rank in gap.ranks}
-            due = steps >= self._every or (reply.ended and steps > 0)
+            due = steps >= self._every or (reply.ended and (steps > 0 or self._repeat_last))
             if due or reply.attempt != attempt or missing != self._missing:
+                self._before = self._last, self._missing
                 self._last, self._missing = (reply.attempt, reply.step), missing
                 return reply, max(0, steps // self._every - 1) if reply.attempt == attempt else 0
         return None
+
+    def take_back(self) -> None:
+        """The last update could not be delivered, so it counts as skipped."""
+        (self._last, self._missing), self.ended = self._before, False
 
     async def _poll(self) -> api.Reply:
         if self._last is not None:

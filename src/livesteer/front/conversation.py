@@ -1,116 +1,142 @@
-"""One client's exchange of messages with the gateway, the same over a native link and a WebSocket."""
+"""One client's requests to the gateway and their answers, the same over a native link, HTTP and a WebSocket."""
 
 from __future__ import annotations
 
+import asyncio
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-from livesteer.front.doors import Door
+from livesteer.front.connections import NO_ROOM, Connection
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized
-from livesteer.wire import api, codec
-from livesteer.wire.link import Link
-
-if TYPE_CHECKING:
-    from livesteer.front.server import Front
+from livesteer.wire import api, codec, link
 
 _DECODER = codec.decoder(api.Request)
-_CHANGES = (api.Submit, api.SetBudget)
-_LARGE = (api.Reply, api.Records, api.Status, api.Catalogue)  # all safe to ask for again
+_READS = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
+_ASKED_AGAIN_FREELY = frozenset((api.Reply, api.Replies, api.Records, api.Status, api.Catalogue))
+_REQUEST_BYTES = 2048  # what the gateway keeps for any request
+_QUERY_GROWTH = 8  # a polygon's lists and floats take this many times the bytes in which they came
+
+
+def held_bytes(size: int) -> int:
+    """The memory that a query takes until it is answered, if it came in `size` bytes."""
+    return _REQUEST_BYTES + _QUERY_GROWTH * size
 
 
 class Conversation:
-    """Subclasses provide the transport: `send`, and `hang_up`, which closes once what was sent has gone."""
-
-    def __init__(self, front: Front, door: Door) -> None:
-        self.front, self.door = front, door
-        self.caller: Any = None
-        self.held_bytes = 0  # queued for sending, but not yet given to the transport
+    def __init__(self, connection: Connection) -> None:
+        self.connection, self.all = connection, connection.all
         self._unanswered = 0
 
-    def send(self, response: Any) -> None:
+    def ask(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
+        """Pass a request of `size` bytes to the gateway, if this client may make another."""
+        connection, connections = self.connection, self.all
+        if connection.grant is None:
+            return
+        if type(request) in _READS:
+            held = _REQUEST_BYTES + _QUERY_GROWTH * size
+        elif connections.keyring.revoked(connection.grant):
+            return connections.revoke(connection)
+        else:
+            held = _REQUEST_BYTES + 2 * size
+        if self._unanswered >= connections.limits.unanswered_max:
+            connections.counters["refused_unanswered"] += 1
+            error = Overloaded(f"this connection already has {self._unanswered} requests unanswered; wait for some")
+            return respond(api.Failure.of(request.id, error))
+        if not connection.reserve(held):
+            return respond(self.no_room(request.id))
+
+        def answered(response: Any) -> None:
+            self._unanswered -= 1
+            connection.release(held)
+            respond(response)
+
+        self._unanswered += 1
+        connections.gateway.handle(connection.caller, request, answered)
+
+    def request(self, request: Any, size: int) -> asyncio.Future[Any]:
+        """The same, for a task. The answer may come after the task has stopped waiting."""
+        answer: asyncio.Future[Any] = self.all.loop.create_future()
+        self.ask(request, size, lambda response: None if answer.done() else answer.set_result(response))
+        return answer
+
+    def no_room(self, id: int) -> api.Failure:
+        self.all.counters["refused_no_room"] += 1
+        return api.Failure.of(id, Overloaded(NO_ROOM, 0.25))
+
+
+class Exchange(Conversation):
+    """Messages that pass both ways at any time, after a Login. A subclass says how they are written."""
+
+    def __init__(self, connection: Connection) -> None:
+        super().__init__(connection)
+        self.logged_in = False
+
+    def encode(self, response: Any) -> tuple[tuple[Any, ...], int]:
+        """The pieces to write, and their bytes."""
         raise NotImplementedError
 
     def hang_up(self) -> None:
+        """Close, once what was sent has gone."""
         raise NotImplementedError
 
-    def receive(self, request: Any) -> None:
+    def receive(self, request: Any, size: int) -> None:
         kind = type(request)
-        if self.caller is None or kind is api.Login:
+        if not self.logged_in or kind is api.Login:
             self._log_in(request)
         elif kind is api.Ping:
             self.send(request)
         else:
-            self.ask(request, self.answer)
+            self.ask(request, size, self.send)
 
-    def ask(self, request: Any, respond: Callable[[Any], None]) -> None:
-        """Pass a request to the gateway, if this client may make another."""
-        doors, grant = self.front.doors, self.door.grant
-        if grant is None:
-            return
-        if isinstance(request, _CHANGES) and doors.keyring.revoked(grant):
-            return doors.revoke(self.door)
-        if self._unanswered >= doors.limits.unanswered_max:
-            doors.counters["refused_unanswered"] += 1
-            error = Overloaded(f"this connection already has {self._unanswered} requests unanswered; wait for some")
-            return respond(api.Failure.of(request.id, error))
-
-        def answered(response: Any) -> None:
-            self._unanswered -= 1
-            respond(response)
-
-        self._unanswered += 1
-        self.front.gateway.handle(self.caller, request, answered)
-
-    def answer(self, response: Any) -> None:
-        doors = self.front.doors
-        if isinstance(response, _LARGE) and not doors.has_room(self.door, self.held_bytes):
-            doors.counters["refused_unsent"] += 1
-            error = Overloaded("replies are asked for faster than they are read; keep fewer requests open at once")
-            response = api.Failure.of(response.id, error)
+    def send(self, response: Any) -> None:
         try:
-            self.send(response)
-        except (TypeError, OverflowError) as error:
-            self.send(api.Failure.of(response.id, BadRequest(f"the view's answer cannot be sent: {error}")))
+            pieces, size = self.encode(response)
+        except codec.ENCODE_ERRORS as error:
+            return self.send(api.Failure.of(response.id, BadRequest(f"the view's answer cannot be sent: {error}")))
+        if type(response) in _ASKED_AGAIN_FREELY and not self.connection.memory.has_room(size):
+            return self.send(self.no_room(response.id))
+        self.connection.writelines(pieces)
 
     def _log_in(self, request: Any) -> None:
+        connection = self.connection
+        earlier = connection.caller
         try:
             if not isinstance(request, api.Login):
                 raise Unauthorized("the first message must be a Login with a token")
-            caller = self.front.doors.admit(self.door, request.token)
-            if self.caller is not None and caller is not self.caller:
-                self.caller.gone = True
+            if self.all.admit(connection, request.token) is not earlier and self.logged_in:
+                earlier.gone = True
                 raise Unauthorized("this connection is logged in with another token; open a new one")
-            self.caller = caller
         except SteeringError as error:
             return self._refuse(request.id, error)
-        self.door.on_revoked = lambda: self._refuse(0, Unauthorized("the token has been revoked; ask for a new one"))
-        self.send(self.front.welcome(request.id, self.caller))
+        self.logged_in = True
+        connection.on_revoked = lambda: self._refuse(0, Unauthorized("the token has been revoked; ask for a new one"))
+        self.send(self.all.welcome(request.id, connection.caller))
 
     def _refuse(self, id: int, error: SteeringError) -> None:
         self.send(api.Failure.of(id, error))
         self.hang_up()
 
 
-def _let_go(link: Link) -> None:
-    """So that a closed link and its conversation are freed at once, without the collector."""
-    link.on_message = lambda link, request: None
-
-
-class Native(Conversation):
+class Native(Exchange):
     """The Python client's connection."""
 
-    def __init__(self, front: Front, door: Door) -> None:
-        super().__init__(front, door)
-        self.link = Link(_DECODER, self._on_message, _let_go, accepted=True)
-        self.link.farewell = lambda reason: api.Failure.of(0, BadRequest(reason))
+    encode = staticmethod(link.frame_response)
 
-    def send(self, response: Any) -> None:
-        self.link.send(response)
+    def __init__(self, connection: Connection) -> None:
+        super().__init__(connection)
+        self.link = link.Link(_DECODER, self._on_message, _let_go, accepted=True)
+        self.link.farewell = lambda reason: api.Failure.of(0, BadRequest(reason))
 
     def hang_up(self) -> None:
         self.link.close(flush=True)
 
-    def _on_message(self, link: Link, request: Any) -> None:
-        self.receive(request)
-        if self.caller is not None:
-            link.bytes_max = self.front.limits.request_bytes_max
+    def _on_message(self, source: link.Link, request: Any) -> None:
+        self.connection.consume(source.message_bytes + 8)
+        self.receive(request, source.message_bytes)
+        if self.logged_in:
+            source.bytes_max = self.all.limits.request_bytes_max
+
+
+def _let_go(closed: link.Link) -> None:
+    """So that a closed link and its conversation are freed at once, without the collector."""
+    closed.on_message = lambda link, request: None

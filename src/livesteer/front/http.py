@@ -11,10 +11,10 @@ import logging
 import math
 import mimetypes
 import secrets
-from collections.abc import Awaitable, Callable
-from functools import partial
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from typing import Annotated, Any, TypeVar, cast
 
 import msgspec
 from aiohttp import hdrs, web
@@ -22,16 +22,17 @@ from msgspec import Meta, Struct
 
 from livesteer.client import arguments
 from livesteer.client.reply import shortfall
-from livesteer.front import repeats, text, websocket
-from livesteer.model.errors import BadRequest, Incomplete, SteeringError, Unauthorized, Unavailable
+from livesteer.front import text, websocket
+from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection, Connections
+from livesteer.front.conversation import Conversation
+from livesteer.gateway import Caller
+from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api
-
-if TYPE_CHECKING:
-    from livesteer.front.server import Front
 
 STATIC = Path(__file__).parent.parent / "console" / "static"
 OBJECT = "/api/objects/{object:[^/]+}"  # by default, a name with a brace would not match
-BINARY = "application/octet-stream"
+BINARY, JSON = "application/octet-stream", "application/json"
+SMALL_BYTES = 4096  # an answer that is never refused for want of memory, as an ack must not be
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
 STATUSES["forgotten"] = 409  # by the log: the client needs a new name
@@ -44,9 +45,9 @@ HEADERS = {
     "Server": "livesteer",
     "X-Content-Type-Options": "nosniff",
 }
-FRONT: web.AppKey[Front] = web.AppKey("front")
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
+Questions = Annotated[list[api.Question], Meta(max_length=api.QUESTIONS_MAX)]
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 logger = logging.getLogger(__name__)
 
@@ -68,6 +69,7 @@ class HistoryOptions(Options):
 
 class ViewOptions(Options):
     allow_partial: bool = False
+    last_kept: bool = False
     step_min: Count | None = None
     seen: Annotated[str, Meta(pattern=r"^[0-9]{1,18},-?[0-9]{1,18},[0-9]{1,18}$")] = "0,-1,0"
 
@@ -88,9 +90,8 @@ class Budget(Struct, forbid_unknown_fields=True):
 Chosen = TypeVar("Chosen", bound=Options)
 
 
-def make_app(front: Front) -> web.Application:
-    app = web.Application(middlewares=[_guard], client_max_size=front.limits.request_bytes_max)
-    app[FRONT] = front
+def make_app(connections: Connections) -> web.Application:
+    app = web.Application(middlewares=[_guard], client_max_size=connections.limits.request_bytes_max)
     app.on_response_prepare.append(_add_headers)
     view = OBJECT + "/views/{name:[^/]+}"
     app.add_routes(
@@ -101,6 +102,7 @@ def make_app(front: Front) -> web.Application:
             web.get("/api/history", _history),
             web.get(view, _view),
             web.post(view, _view),
+            web.post("/api/query_all", _query_all),
             web.post(OBJECT + "/commands/{name:[^/]+}", _command),
             web.get("/api/commands/{index:[0-9]{1,18}}", _outcome),
             web.put("/api/budget", _budget),
@@ -112,46 +114,79 @@ def make_app(front: Front) -> web.Application:
     return app
 
 
-def caller_of(request: web.Request) -> Any:
+def connection_of(request: web.Request) -> Connection:
+    if request.transport is None:
+        raise ConnectionResetError
+    return cast(Connection, request.transport)
+
+
+def caller_of(request: web.Request) -> Caller:
     """Who is behind a request under /api/. Its token has been checked."""
-    return request.app[FRONT].door(request.transport).caller
+    return connection_of(request).caller
 
 
 @web.middleware
 async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-    front = request.app[FRONT]
-    front.doors.counters["http_requests"] += 1
+    connection = connection_of(request)
+    connections, body_bytes = connection.all, 0
+    connections.counters["http_requests"] += 1
+    connection.consume(len(request.raw_path) + sum(len(name) + len(value) + 8 for name, value in request.raw_headers) + 64)
+    if request.body_exists:
+        body_bytes = request.content_length or connections.limits.request_bytes_max
+        connection.consume(body_bytes)
+        connection.prepaid = 0 if request.content.is_eof() else max(body_bytes - request.content.total_bytes, 0)
     try:
-        if request.path.startswith(("/api/", "/metrics")):
-            origin = request.headers.get(hdrs.ORIGIN)
-            if origin is not None and origin.partition("://")[2].lower() != request.host.lower():
-                raise Unauthorized("pages from another origin may not use this gateway")
-            if request.path != "/api/ws" and (refusal := _check_token(front, request)) is not None:
-                return refusal
-        return await handler(request)
+        if not request.path.startswith(("/api/", "/metrics")):
+            if not connection.is_private:  # before the page can send its token
+                raise web.HTTPTemporaryRedirect(f"https://{request.host}/")
+        elif (refusal := _check_access(connection, request)) is not None:
+            return refusal
+        if body_bytes > connections.limits.request_bytes_max:
+            raise web.HTTPRequestEntityTooLarge(connections.limits.request_bytes_max, body_bytes)
+        if not body_bytes:
+            return await handler(request)
+        with _reserved(connection, body_bytes if connection.grant else 0):
+            return await handler(request)
     except SteeringError as error:
-        return await _failure(api.Failure.of(0, error))
+        return _failure(api.Failure.of(0, error))
     except web.HTTPError as error:
         hints = {404: "see /api/objects for what there is", 405: f"use {error.headers.get(hdrs.ALLOW)}"}
         message = f"{error.reason}: {hints.get(error.status, error.text)}"
         allow = {"Allow": error.headers[hdrs.ALLOW]} if hdrs.ALLOW in error.headers else {}
-        return await _failure(api.Failure(0, BadRequest.code, message), error.status, allow)
+        return _failure(api.Failure(0, BadRequest.code, message), error.status, allow)
     except (web.HTTPException, ConnectionError):
         raise
     except Exception:
         logger.exception("failed to serve %s %r", request.method, request.path)
-        return await _failure(api.Failure(0, SteeringError.code, "the gateway failed; its log has the cause"), 500)
+        return _failure(api.Failure(0, SteeringError.code, "the gateway failed; its log has the cause"), 500)
 
 
-def _check_token(front: Front, request: web.Request) -> web.Response | None:
+@contextmanager
+def _reserved(connection: Connection, size: int) -> Iterator[None]:
+    if not connection.reserve(size):
+        connection.all.counters["refused_no_room"] += 1
+        raise Overloaded(NO_ROOM, 0.25)
+    try:
+        yield
+    finally:
+        connection.release(size)
+
+
+def _check_access(connection: Connection, request: web.Request) -> web.Response | None:
+    origin = request.headers.get(hdrs.ORIGIN)
+    if origin is not None and origin.partition("://")[2].lower() != request.host.lower():
+        raise Unauthorized("pages from another origin may not use this gateway")
+    if not connection.is_private:
+        raise Unauthorized(IN_THE_CLEAR)
+    if request.path == "/api/ws":
+        return None
     scheme, _, token = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
     try:
         if scheme.lower() != "bearer":
             raise Unauthorized("send a token in the header `Authorization: Bearer TOKEN`")
-        front.admit(request.transport, token.strip())
+        connection.all.admit(connection, token.strip())
     except Unauthorized as error:
-        body = text.to_json(text.fields(api.Failure.of(0, error)))
-        return _response(body, 401, {"WWW-Authenticate": "Bearer"})
+        return _failure(api.Failure.of(0, error), 401, {"WWW-Authenticate": "Bearer"})
     return None
 
 
@@ -159,89 +194,110 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
     response.headers.update(HEADERS)
 
 
-async def _session(request: web.Request) -> web.Response:
-    return await _json(request.app[FRONT].welcome(0, caller_of(request)))
+async def _session(request: web.Request) -> web.StreamResponse:
+    return await _json(request, connection_of(request).all.welcome(0, caller_of(request)))
 
 
-async def _status(request: web.Request) -> web.Response:
+async def _status(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), StatusOptions)
-    return await _json(await _ask(request, api.Inspect(0, options.nodes), options))
+    return await _json(request, await _ask(request, api.Inspect(0, options.nodes), options))
 
 
-async def _objects(request: web.Request) -> web.Response:
+async def _objects(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
-    return await _json(await _ask(request, api.Describe(0, options.timeout), options))
+    return await _json(request, await _ask(request, api.Describe(0, options.timeout), options))
 
 
-async def _history(request: web.Request) -> web.Response:
+async def _history(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), HistoryOptions)
-    return await _json(await _ask(request, api.History(0, options.after, options.limit), options))
+    return await _json(request, await _ask(request, api.History(0, options.after, options.limit), options))
 
 
-async def _outcome(request: web.Request) -> web.Response:
+async def _outcome(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
-    return await _json(await _ask(request, api.Await(0, int(request.match_info["index"]), options.timeout), options))
+    return await _json(request, await _ask(request, api.Await(0, int(request.match_info["index"]), options.timeout), options))
 
 
-async def _budget(request: web.Request) -> web.Response:
+async def _budget(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
     budget = (await _body(request, Budget) or _missing('{"budget": 0.05}')).budget
     answer = await _ask(request, api.SetBudget(0, budget), options)
-    return await (_json(answer) if isinstance(answer, api.Failure) else _json({"budget": budget}))
+    return await _json(request, answer if isinstance(answer, api.Failure) else {"budget": budget})
 
 
-async def _view(request: web.Request) -> web.Response:
+async def _view(request: web.Request) -> web.StreamResponse:
     options, args = await _call(request, ViewOptions)
+    query = api.Query(0, request.match_info["object"], request.match_info["name"], args, *_freshness(options))
+    return await _replies(request, await _ask(request, query, options), options)
+
+
+async def _query_all(request: web.Request) -> web.StreamResponse:
+    options = _options(dict(request.query), ViewOptions)
+    questions = await _body(request, Questions, "a JSON list of objects with object, view and args")
+    query = api.QueryAll(0, questions or _missing('[{"object": "water", "view": "layout"}]'), *_freshness(options))
+    return await _replies(request, await _ask(request, query, options), options)
+
+
+def _freshness(options: ViewOptions) -> tuple[float, api.Seen, int, bool]:
     seen = api.Seen(*map(int, options.seen.split(",")))
-    step_min = -1 if options.step_min is None else options.step_min
-    match = request.match_info
-    query = api.Query(0, match["object"], match["name"], args, options.timeout, seen, step_min)
-    reply = await _ask(request, query, options)
-    if isinstance(reply, api.Failure):
-        return await _failure(reply)
-    body = text.fields(reply) | {"complete": not reply.missing}
-    if reply.missing and not options.allow_partial:
-        message = f"{shortfall(reply)}; allow_partial=1 accepts what arrived"
-        return await _failure(api.Failure(0, Incomplete.code, message), reply=body)
+    return options.timeout, seen, -1 if options.step_min is None else options.step_min, options.last_kept
+
+
+async def _replies(request: web.Request, answer: Any, options: ViewOptions) -> web.StreamResponse:
+    if isinstance(answer, api.Failure):
+        return _failure(answer)
+    replies = answer.replies if isinstance(answer, api.Replies) else [answer]
+    shown = [text.fields(reply) | {"complete": not reply.missing} for reply in replies]
+    body = {"type": "Replies", "replies": shown} if isinstance(answer, api.Replies) else shown[0]
+    if not options.allow_partial and (partial := next((reply for reply in replies if reply.missing), None)):
+        failure = api.Failure(0, Incomplete.code, f"{shortfall(partial)}; allow_partial=1 accepts what arrived")
+        return await _stream_json(request, text.fields(failure) | {"reply": body}, 503, {"Retry-After": "1"})
     if request.headers.get(hdrs.ACCEPT) != BINARY:
-        return await _json(body)
-    data, binary = text.to_frame(body)
-    return web.Response(body=data, content_type=BINARY if binary else "application/json")
+        return await _stream_json(request, body)
+    pieces, binary = text.to_frame(body)
+    response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: BINARY if binary else JSON})
+    response.content_length = size = sum(map(len, pieces))
+    if not connection_of(request).memory.has_room(size):
+        raise Overloaded(NO_ROOM, 0.25)
+    await response.prepare(request)
+    if request.method != hdrs.METH_HEAD:
+        connection_of(request).writelines(pieces)  # by reference and all at once, so that all are counted
+    return response
 
 
-async def _command(request: web.Request) -> web.Response:
+async def _command(request: web.Request) -> web.StreamResponse:
     options, args = await _call(request, CommandOptions)
     if (options.client is None) != (options.seq is None):
         raise BadRequest("client and seq go together: name yourself, and number your commands 1, 2, 3...")
-    front, match = request.app[FRONT], request.match_info
-    born = options.born or (0 if options.client else front.gateway.log.position)
+    gateway, match = connection_of(request).all.gateway, request.match_info
+    born = options.born or (0 if options.client else gateway.log.position)
     client, seq = options.client or secrets.token_hex(12), options.seq or 1
     again: dict[str, Any] = {"client": client, "seq": seq, "born": born}
     submit = api.Submit(0, client, born, seq, match["object"], match["name"], args, options.incarnation)
     submit.void = options.void
     ack = await _ask(request, submit, options)
     if isinstance(ack, api.Failure):
-        return await _failure(ack, **again)
+        return _failure(ack, **again)
     body = text.fields(ack) | again
     if not options.wait:
-        return await _json(body)
+        return await _json(request, body)
     done = await _ask(request, api.Await(0, ack.index, options.timeout), options)
     if isinstance(done, api.Failure):
-        return await _json(body | {"outcome": None}, 202)  # It is logged, so an error would invite a second one.
-    return await _json(body | {"attempt": done.attempt, "outcome": done.outcome})
+        return await _json(request, body | {"outcome": None}, 202)  # It is logged, so an error would invite a second one.
+    return await _json(request, body | {"attempt": done.attempt, "outcome": done.outcome})
 
 
 async def _websocket(request: web.Request) -> web.StreamResponse:
-    return await websocket.serve(request.app[FRONT], request)
+    return await websocket.serve(connection_of(request), request)
 
 
-async def _metrics(request: web.Request) -> web.Response:
+async def _metrics(request: web.Request) -> web.StreamResponse:
     from livesteer.front import metrics  # Most gateways are never scraped, and all should restart quickly.
 
-    return web.Response(body=metrics.render(request.app[FRONT]), headers={"Content-Type": metrics.CONTENT_TYPE})
+    return web.Response(body=metrics.render(connection_of(request).all), headers={"Content-Type": metrics.CONTENT_TYPE})
 
 
-async def _static(request: web.Request) -> web.Response:
+async def _static(request: web.Request) -> web.StreamResponse:
     files = {path.relative_to(STATIC).as_posix(): path for path in STATIC.rglob("*") if path.is_file()}
     path = files.get(request.match_info["path"] or "index.html")
     if path is None:
@@ -268,24 +324,22 @@ async def _call(request: web.Request, kind: type[Chosen]) -> tuple[Chosen, dict[
     if twice := args.keys() & query.keys():
         raise BadRequest(f"{twice.pop()} is in both the body and the query string")
     args |= {name: arguments.from_text(value) for name, value in query.items()}
-    arguments.encoded(args)
     return options, args
 
 
-async def _body(request: web.Request, kind: Any) -> Any:
-    limits = request.app[FRONT].limits
-    if (request.content_length or 0) > limits.request_bytes_max:
-        raise web.HTTPRequestEntityTooLarge(limits.request_bytes_max, request.content_length or 0)
-    if not request.can_read_body:
+async def _body(request: web.Request, kind: Any, what: str = "a JSON object of arguments") -> Any:
+    if not request.body_exists:
         return None
+    connection = connection_of(request)
     try:
-        async with asyncio.timeout(limits.stall_s):
+        async with asyncio.timeout(connection.all.limits.stall_s):
             data = await request.read()
+        connection.prepaid = 0
         return msgspec.json.decode(data.decode("utf-8-sig"), type=kind) if data.strip() else None
     except TimeoutError:
         raise web.HTTPRequestTimeout(text="the body did not arrive") from None
     except (ValueError, msgspec.DecodeError, RecursionError, web.RequestPayloadError) as error:
-        raise BadRequest(f"the body must be a JSON object of arguments, in UTF-8: {error}") from None
+        raise BadRequest(f"the body must be {what}, in UTF-8: {error}") from None
 
 
 def _missing(example: str) -> Any:
@@ -293,31 +347,46 @@ def _missing(example: str) -> Any:
 
 
 async def _ask(request: web.Request, message: Any, options: Options) -> Any:
-    answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
-    repeats.pass_on(partial(request.app[FRONT].gateway.handle, caller_of(request)), message, websocket.resolver(answer))
+    text.check_args(message)
+    connection = connection_of(request)
+    connection.conversation = conversation = connection.conversation or Conversation(connection)
     try:
         async with asyncio.timeout(options.timeout + GRACE_S):
-            return await answer
+            return await conversation.request(message, len(request.raw_path) + request.content.total_bytes)
     except TimeoutError:
         return api.Failure.of(0, Unavailable(f"no answer in {options.timeout:g} s"))
 
 
-async def _json(value: Any, status: int = 200) -> web.Response:
+async def _json(request: web.Request, value: Any, status: int = 200) -> web.StreamResponse:
     if isinstance(value, api.Failure):
-        return await _failure(value)
-    return _response(
-        await text.to_json_gently(text.fields(value) if isinstance(value, api.Message) else value), status, {}
-    )
+        return _failure(value)
+    return await _stream_json(request, text.fields(value) if isinstance(value, api.Message) else value, status)
 
 
-async def _failure(
+async def _stream_json(
+    request: web.Request, value: Any, status: int = 200, headers: dict[str, str] | None = None
+) -> web.StreamResponse:
+    """An array's text is over twice its size, so it is made only as fast as the client reads it."""
+    slices, waiting_bytes = text.to_json_slices(value)
+    connection = connection_of(request)
+    if waiting_bytes:
+        with _reserved(connection, waiting_bytes):
+            response = web.StreamResponse(status=status, headers={hdrs.CONTENT_TYPE: JSON, **(headers or {})})
+            await response.prepare(request)
+            for piece in slices if request.method != hdrs.METH_HEAD else ():
+                await response.write(piece)
+                await asyncio.sleep(0)
+            return response
+    body = b"".join(slices)
+    if len(body) > SMALL_BYTES and not connection.memory.has_room(len(body)):
+        raise Overloaded(NO_ROOM, 0.25)
+    return web.Response(body=body, status=status, headers=headers, content_type=JSON)
+
+
+def _failure(
     failure: api.Failure, status: int | None = None, headers: dict[str, str] | None = None, /, **more: Any
 ) -> web.Response:
     status = status or STATUSES.get(failure.code, 500)
     wait = {"Retry-After": str(math.ceil(failure.retry_after_s or 1))} if status in (429, 503) else {}
-    return _response(await text.to_json_gently(text.fields(failure) | more), status, wait | (headers or {}))
-
-
-def _response(body: bytes | bytearray, status: int, headers: dict[str, str]) -> web.Response:
-    body += b"\n"
-    return web.Response(body=body, status=status, headers=headers, content_type="application/json")
+    body = text.to_json(text.fields(failure) | more) + b"\n"
+    return web.Response(body=body, status=status, headers=wait | (headers or {}), content_type=JSON)

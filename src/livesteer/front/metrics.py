@@ -4,36 +4,35 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from livesteer.front.connections import Connections
 from livesteer.wire import api
-
-if TYPE_CHECKING:
-    from livesteer.front.server import Front
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 RUN_STATES = ("waiting", "running", "stalled", "ended")
 NODE_STATES = ("ok", "silent", "lost", "never seen")
 
 
-def render(front: Front) -> bytes:
+def render(connections: Connections) -> bytes:
     registry = CollectorRegistry()
-    registry.register(_Figures(front))
+    registry.register(_Figures(connections))
     ProcessCollector(registry=registry)
     return generate_latest(registry)
 
 
 class _Figures(Collector):
-    def __init__(self, front: Front) -> None:
-        self._front = front
+    def __init__(self, connections: Connections) -> None:
+        self._connections = connections
 
     def collect(self) -> Iterator[Metric]:
-        status: api.Status = self._front.gateway.status()
-        doors = self._front.doors
+        connections = self._connections
+        status: api.Status = connections.gateway.status()
+        held = connections.memory.bytes_max - connections.memory.free
         for name, doc, value in (
             ("attempt", "How often the ranks have been started", status.attempt),
             ("step", "The newest step that all ranks have published", status.step),
@@ -46,7 +45,8 @@ class _Figures(Collector):
             ("commands_logged", "The index of the newest logged command", status.logged),
             ("commands_applied", "The index of the newest applied command", status.applied),
             ("problems", "Problems that `livesteer status` lists", len(status.problems)),
-            ("connections", "Open connections on the public port", len(doors.open)),
+            ("connections", "Open connections on the public port", len(connections.open)),
+            ("client_bytes", "Memory held for clients' requests and replies", held),
         ):
             if value is not None:
                 yield GaugeMetricFamily(f"livesteer_{name}", doc, value)
@@ -59,8 +59,8 @@ class _Figures(Collector):
         yield _family(gauge, "stations", "Stations in each state", "state", Counter(status.stations.values()))
         yield _family(gauge, "holding_up", "Nodes that hold up the step", "node", Counter(status.holding_up))
         yield _family(gauge, "pieces", "Pieces of each object", "object", status.pieces)
-        yield _family(counter, "gateway_events", "What the gateway has done", "event", self._front.gateway.counters)
-        yield _family(counter, "port_events", "What the public port has seen", "event", doors.counters)
+        yield _family(counter, "gateway_events", "What the gateway has done", "event", connections.gateway.counters)
+        yield _family(counter, "port_events", "What the public port has seen", "event", connections.counters)
 
 
 def _family(kind: Any, name: str, doc: str, label: str, values: Mapping[str, float]) -> Metric:

@@ -6,7 +6,6 @@ become the strings "NaN", "Infinity" and "-Infinity", which Python's float() and
 
 from __future__ import annotations
 
-import asyncio
 import math
 import struct
 from collections.abc import Callable, Iterator
@@ -15,6 +14,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from livesteer.client import arguments
 from livesteer.wire import api
 
 ALIGNMENT = 8
@@ -45,15 +45,21 @@ def fields(message: api.Message) -> dict[str, Any]:
     return found
 
 
+def check_args(request: Any) -> None:
+    """For a request that came as JSON. The log knows a repeated command by its bytes, so its keys are put in order."""
+    for part in (request, *getattr(request, "questions", ()), *getattr(request, "commands", ())):
+        if args := getattr(part, "args", None):
+            arguments.encoded(args)
+            if not isinstance(request, api.Query | api.QueryAll):
+                msgspec.structs.force_setattr(part, "args", msgspec.to_builtins(args, order="sorted"))
+
+
 def to_json(value: Any) -> bytes:
     return msgspec.json.encode(plain(value, _lists))
 
 
-async def to_json_gently(value: Any) -> bytearray:
-    """The same, but other requests get their turn between slices of a large array.
-
-    It is written into one buffer, since each copy of a large text costs half as much as writing it.
-    """
+def to_json_slices(value: Any) -> tuple[Iterator[bytes], int]:
+    """The same text, made a slice at a time as it is read, and the bytes of the large arrays that wait for that."""
     large: list[np.ndarray] = []
 
     def defer(array: np.ndarray) -> Any:
@@ -62,19 +68,20 @@ async def to_json_gently(value: Any) -> bytearray:
         large.append(array)
         return msgspec.Raw(_GAP)
 
-    first, *rest = msgspec.json.encode(plain(value, defer)).split(_GAP)
-    text = bytearray(first)
-    for array, after in zip(large, rest, strict=True):
-        for piece in _slices(array):
-            text += piece
-            if len(piece) > 1:
-                await asyncio.sleep(0)
-        text += after
-    return text
+    def slices(first: bytes, *rest: bytes) -> Iterator[bytes]:
+        for array, after in zip(large, rest, strict=True):
+            for piece in _slices(array):
+                if len(first := first + piece) > 1024:
+                    yield first
+                    first = b""
+            first += after
+        yield first + b"\n"
+
+    return slices(*msgspec.json.encode(plain(value, defer)).split(_GAP)), sum(array.nbytes for array in large)
 
 
-def to_frame(value: Any, float32: bool = False) -> tuple[bytes, bool]:
-    """A WebSocket message, and whether it is binary: a length, JSON that points to the arrays, then their bytes."""
+def to_frame(value: Any, float32: bool = False) -> tuple[list[Any], bool]:
+    """A message's pieces, and whether it is binary: a length, JSON that points to the arrays, then their bytes."""
     buffers: list[Any] = []
     size = 0
 
@@ -84,15 +91,15 @@ def to_frame(value: Any, float32: bool = False) -> tuple[bytes, bool]:
         with np.errstate(over="ignore"):
             array = np.ascontiguousarray(array, dtype.newbyteorder("<"))
         offset, padding = size, -array.nbytes % ALIGNMENT
-        buffers.extend([array.reshape(-1).view(np.uint8), bytes(padding)])
+        buffers.extend([array.reshape(-1).view(np.uint8).data, bytes(padding)])
         size += array.nbytes + padding
         return {"$array": dtype.name, "shape": array.shape, "offset": offset}
 
     head = msgspec.json.encode(plain(value, place))
     if not buffers:
-        return head, False
+        return [head], False
     head += b" " * (-(4 + len(head)) % ALIGNMENT)
-    return b"".join([struct.pack("<I", len(head)), head, *buffers]), True
+    return [struct.pack("<I", len(head)) + head, *filter(len, buffers)], True
 
 
 def _spell(number: float) -> str:

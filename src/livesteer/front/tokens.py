@@ -1,23 +1,27 @@
 """Researchers' tokens. The run's folder holds one small file for each, named by its hash, and never the token.
 
-With a file apiece, issuing and revoking need no lock, and gateways that share the folder need no message.
+With a file apiece, issuing and revoking need no lock, and gateways that share the folder need no message. Beside
+them is the authority by which clients know those gateways, so that it is copied with them and lasts as they do.
 """
 
 from __future__ import annotations
 
 import hashlib
-import hmac
 import os
 import secrets
+import ssl
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from livesteer.log.disk import sync_folder
 from livesteer.model.errors import BadRequest, Unauthorized
+from livesteer.wire import public
 
 FOLDER_NAME = "tokens"
+AUTHORITY, CERTIFICATE = "authority.pem", "ca.pem"  # the first holds its key too; the second can be handed out
 USER_CHARS_MAX = 64
 ID_CHARS = 8
 
@@ -38,18 +42,44 @@ def issue(folder: str | Path, user: str, can_steer: bool) -> str:
     """Make a token. This is the only time that it can be seen."""
     if not 0 < len(user) <= USER_CHARS_MAX or not user.isprintable() or user != user.strip():
         raise BadRequest(f"a user's name has 1 to {USER_CHARS_MAX} printable characters, and no space at either end")
-    token = "ls_" + secrets.token_urlsafe(24)
+    token = public.new_token(pin(authority(folder)))
     grant = Grant(_digest(token), user, can_steer, time.time())
     home = Path(folder) / FOLDER_NAME
-    home.mkdir(mode=0o700, parents=True, exist_ok=True)
-    draft = home / f"{grant.digest}.new"
+    _create(home / f"{grant.digest}.json", msgspec.json.encode(grant))
+    return token
+
+
+def authority(folder: str | Path) -> bytes:
+    """The certificate and key of the folder's gateways, as PEM. They are made when first needed."""
+    home = Path(folder) / FOLDER_NAME
+    if not (home / AUTHORITY).exists():
+        from livesteer.wire.certificates import new_public_authority
+
+        home.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _create(home / AUTHORITY, new_public_authority())
+        _create(home / CERTIFICATE, _certificate((home / AUTHORITY).read_bytes()).encode())
+    return (home / AUTHORITY).read_bytes()
+
+
+def pin(authority_pem: bytes) -> str:
+    return public.pin_of(ssl.PEM_cert_to_DER_cert(_certificate(authority_pem)))
+
+
+def _certificate(authority_pem: bytes) -> str:
+    return "".join(authority_pem.decode().partition(ssl.PEM_FOOTER + "\n")[:2])
+
+
+def _create(path: Path, content: bytes) -> None:
+    """Whole or not at all, and only for this user. If two processes race, the first one's stays."""
+    draft = path.with_name(f"{secrets.token_urlsafe(8)}.new")
     with open(draft, "xb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-        file.write(msgspec.json.encode(grant))
+        file.write(content)
         file.flush()
         os.fsync(file.fileno())
-    draft.rename(draft.with_suffix(".json"))
-    sync_folder(home)
-    return token
+    with suppress(FileExistsError):
+        os.link(draft, path)
+    draft.unlink()
+    sync_folder(path.parent)
 
 
 def grants(folder: str | Path) -> list[Grant]:
@@ -88,10 +118,10 @@ class Keyring:
 
     def check(self, token: str) -> Grant:
         digest = _digest(token)
-        grant = self._match(digest)
+        grant = self.grants.get(digest)
         if grant is None:
             self.refresh()
-            grant = self._match(digest)
+            grant = self.grants.get(digest)
         if grant is None or self.revoked(grant):
             raise Unauthorized("the token is wrong or has been revoked; `livesteer token add` makes a new one")
         return grant
@@ -99,10 +129,6 @@ class Keyring:
     def revoked(self, grant: Grant) -> bool:
         """Asks the disk, so it is true from the moment that `revoke` returns."""
         return not os.path.exists(f"{self._home}/{grant.digest}.json")
-
-    def _match(self, digest: str) -> Grant | None:
-        matches = [grant for known, grant in self.grants.items() if hmac.compare_digest(known, digest)]
-        return matches[0] if matches else None
 
     def _read(self, digest: str) -> Grant | None:
         try:
@@ -113,5 +139,5 @@ class Keyring:
 
 
 def _digest(token: str) -> str:
-    """A token is 192 random bits, so a fast hash with no salt is enough."""
+    """A token has 192 random bits, so a fast hash with no salt is enough, and timing its look-up reveals nothing."""
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()

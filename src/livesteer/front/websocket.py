@@ -3,29 +3,25 @@
 from __future__ import annotations
 
 import asyncio
-from collections import deque
-from collections.abc import Callable
-from contextlib import suppress
-from typing import TYPE_CHECKING, Annotated, Any
+import logging
+import struct
+from typing import Annotated, Any
 
 import msgspec
 from aiohttp import WSMsgType, web
 
-from livesteer.client import arguments
 from livesteer.client.follow import Follower
-from livesteer.front import repeats, text
-from livesteer.front.conversation import Conversation
-from livesteer.front.doors import Door
+from livesteer.front import text
+from livesteer.front.connections import Connection
+from livesteer.front.conversation import Exchange, held_bytes
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
-from livesteer.wire import api
-
-if TYPE_CHECKING:
-    from livesteer.front.server import Front
+from livesteer.wire import api, codec
 
 MESSAGE_BYTES_MAX = 1 << 20
 HEARTBEAT_S = 30.0
 RETRY_S = 0.5
-SPARE_BYTES = 1 << 20  # for refusals, once there is no room for replies
+_FRAMING_BYTES = 256  # a high guess
+logger = logging.getLogger(__name__)
 
 
 class Subscribe(api.Message):
@@ -50,135 +46,134 @@ class Numbered(msgspec.Struct):
 
 
 _DECODER = msgspec.json.Decoder(api.Request | Subscribe | Cancel)
+_LENIENT = (api.Login, api.Ping, api.Await, api.Describe, api.History, api.Inspect, api.SetBudget, Cancel)
 
 
-def resolver(future: asyncio.Future[Any]) -> Callable[[Any], None]:
-    """A `respond` for the gateway, whose answer may come after its asker has left."""
-    return lambda response: None if future.done() else future.set_result(response)
-
-
-async def serve(front: Front, request: web.Request) -> web.StreamResponse:
-    socket = web.WebSocketResponse(timeout=1, heartbeat=HEARTBEAT_S, compress=False, max_msg_size=MESSAGE_BYTES_MAX)
-    browser = Browser(front, front.door(request.transport), socket)
+async def serve(connection: Connection, request: web.Request) -> web.StreamResponse:
+    socket = web.WebSocketResponse(
+        timeout=1, heartbeat=HEARTBEAT_S, compress=False, max_msg_size=MESSAGE_BYTES_MAX, autoping=False
+    )
+    browser = Browser(connection, socket)
     await socket.prepare(request)
-    writer = asyncio.create_task(browser.write())
     try:
         async for message in socket:
-            if message.type in (WSMsgType.TEXT, WSMsgType.BINARY):
-                browser.read(message.data)
-                await asyncio.sleep(0)  # A socket with many messages waiting must not keep others from their turn.
+            data = message.data.encode() if message.type is WSMsgType.TEXT else message.data
+            if message.type is WSMsgType.ERROR:
+                break
+            connection.consume(len(data) + _FRAMING_BYTES)
+            if message.type is WSMsgType.PING:
+                await socket.pong(data)
+            elif message.type is not WSMsgType.PONG:
+                browser.read(data)
+            await asyncio.sleep(0)  # A socket with many messages waiting must not keep others from their turn.
     finally:
         browser.cancel_all()
-        if browser.closing:
-            await asyncio.wait([writer], timeout=1)
-        writer.cancel()
+    if browser.closing:
+        await asyncio.wait([browser.closing], timeout=1)
     return socket
 
 
-class Browser(Conversation):
-    def __init__(self, front: Front, door: Door, socket: web.WebSocketResponse) -> None:
-        super().__init__(front, door)
-        self.closing = False
+class Browser(Exchange):
+    """aiohttp reads the socket. Replies are written past it, since it would need each joined into one copy."""
+
+    def __init__(self, connection: Connection, socket: web.WebSocketResponse) -> None:
+        super().__init__(connection)
+        self.closing: asyncio.Task[bool] | None = None
         self._socket = socket
-        self._outbox: deque[tuple[bytes, bool]] = deque()
-        self._wanted, self._drained = asyncio.Event(), asyncio.Event()
         self._subscriptions: dict[int, asyncio.Task[None]] = {}
 
-    def read(self, data: str | bytes) -> None:
+    def read(self, data: bytes) -> None:
         if self.closing:
             return
         try:
             request = _DECODER.decode(data)
-            if self.caller is not None and isinstance(request, api.Query | api.Submit | Subscribe):
+            if self.logged_in and not isinstance(request, _LENIENT):
                 _check_fields(request, data)
-                arguments.encoded(request.args)
+                text.check_args(request)
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             self.send(api.Failure.of(_id_of(data), BadRequest(f"the message is not a valid request: {error}")))
-            return self.hang_up() if self.caller is None else None
-        if self.caller is None or not isinstance(request, Subscribe | Cancel):
-            return self.receive(request)
+            return None if self.logged_in else self.hang_up()
+        if not self.logged_in or not isinstance(request, Subscribe | Cancel):
+            return self.receive(request, len(data))
         if (old := self._subscriptions.pop(request.id, None)) is not None:
             old.cancel()
         if isinstance(request, Subscribe):
-            self._subscribe(request)
+            self._subscribe(request, len(data))
 
-    def ask(self, request: Any, respond: Callable[[Any], None]) -> None:
-        repeats.pass_on(super().ask, request, respond)
-
-    def send(self, response: Any, float32: bool = False) -> None:
-        if self.closing:
-            return
-        if self.held_bytes > self.front.limits.unsent_bytes_max * 2 + SPARE_BYTES:
-            self.closing = True
-            return self.door.drop()
-        frame = text.to_frame(response, float32)
-        self.held_bytes += len(frame[0])
-        self._outbox.append(frame)
-        self._drained.clear()
-        self._wanted.set()
+    def encode(self, response: Any, float32: bool = False) -> tuple[tuple[Any, ...], int]:
+        if self.closing or self._socket.closed:
+            return (), 0
+        pieces, binary = text.to_frame(response, float32)
+        size, first = sum(map(len, pieces)), 0x80 | (WSMsgType.BINARY if binary else WSMsgType.TEXT)
+        if size < 126:
+            head = struct.pack("!BB", first, size)
+        else:
+            head = struct.pack("!BBH", first, 126, size) if size < 1 << 16 else struct.pack("!BBQ", first, 127, size)
+        return (head + pieces[0], *pieces[1:]), size
 
     def hang_up(self) -> None:
-        self.closing = True
-        self._wanted.set()
+        self.closing = self.closing or asyncio.create_task(self._socket.close(drain=False))
 
     def cancel_all(self) -> None:
         for task in self._subscriptions.values():
             task.cancel()
 
-    async def write(self) -> None:
-        with suppress(ConnectionError):
-            while self._outbox or not self.closing:
-                if self._outbox:
-                    data, binary = self._outbox.popleft()
-                    self.held_bytes -= len(data)
-                    await self._socket.send_frame(data, WSMsgType.BINARY if binary else WSMsgType.TEXT)
-                else:
-                    self._drained.set()
-                    self._wanted.clear()
-                    await self._wanted.wait()
-            await self._socket.close()
-
-    def _subscribe(self, request: Subscribe) -> None:
+    def _subscribe(self, request: Subscribe, size: int) -> None:
         self._subscriptions = {id: task for id, task in self._subscriptions.items() if not task.done()}
-        if len(self._subscriptions) >= self.front.limits.subscriptions_max:
+        held = 2 * held_bytes(size)
+        if len(self._subscriptions) >= self.all.limits.subscriptions_max:
             error = Overloaded(f"this socket already has {len(self._subscriptions)} subscriptions; cancel one", 1.0)
             return self.send(api.Failure.of(request.id, error, final=True))
-        self._subscriptions[request.id] = asyncio.create_task(self._follow(request))
+        if not self.connection.reserve(held):
+            return self.send(msgspec.structs.replace(self.no_room(request.id), final=True))
+        task = self._subscriptions[request.id] = asyncio.create_task(self._follow(request))
+        task.add_done_callback(lambda _: self.connection.release(held))
 
     async def _follow(self, request: Subscribe) -> None:
-        loop, seen = asyncio.get_running_loop(), request.seen
+        """However it ends, unless it is cancelled, the last message says so."""
+        seen = request.seen
 
         async def ask(step_min: int, timeout_s: float) -> api.Reply:
             nonlocal seen
-            answer: asyncio.Future[Any] = loop.create_future()
+            await self.connection.drained.wait()  # A slow reader gets fewer updates, never older ones.
             query = api.Query(request.id, request.object, request.view, request.args, timeout_s, seen, step_min)
-            self.ask(query, resolver(answer))
-            reply = await answer
+            reply = await self.request(query, 0)
             if isinstance(reply, api.Failure):
                 raise reply.error()
             seen = api.Seen(reply.attempt, reply.step, reply.index)
             return reply
 
         try:
-            await self._forward(request, Follower(ask, request.every, request.timeout_s))
+            follower = Follower(ask, request.every, request.timeout_s, repeat_last=True)
+            while not follower.ended:
+                await asyncio.sleep(await self._update(request, follower))
         except SteeringError as error:
             self.send(api.Failure.of(request.id, error, final=True))
+        except Exception:
+            logger.exception("a subscription failed")
+            self.send(api.Failure(request.id, SteeringError.code, "the gateway failed; its log has the cause", None, True))
 
-    async def _forward(self, request: Subscribe, follower: Follower) -> None:
-        while not follower.ended:
-            pause_s = request.interval_s
-            try:
-                if update := await follower.next():
-                    reply, skipped = update
-                    self.send({"type": "Reply", **msgspec.structs.asdict(reply), "skipped": skipped}, request.float32)
-            except Unavailable as error:
-                self.send(api.Failure.of(request.id, error))
-                pause_s = RETRY_S
-            await asyncio.sleep(pause_s)
-            await self._drained.wait()  # A slow reader gets fewer updates, never older ones.
+    async def _update(self, request: Subscribe, follower: Follower) -> float:
+        """Send the next update, and return the time to wait before another."""
+        try:
+            update = await follower.next()
+        except Unavailable as error:
+            self.send(api.Failure.of(request.id, error))
+            return RETRY_S
+        assert update is not None
+        fields = {"type": "Reply", **msgspec.structs.asdict(update[0]), "skipped": update[1]}
+        try:
+            pieces, size = self.encode(fields, request.float32)
+        except codec.ENCODE_ERRORS as error:
+            raise BadRequest(f"the view's answer cannot be sent: {error}") from None
+        if not self.connection.memory.has_room(size):
+            follower.take_back()
+            return self.no_room(request.id).retry_after_s or RETRY_S
+        self.connection.writelines(pieces)
+        return request.interval_s
 
 
-def _check_fields(request: api.Message, data: str | bytes) -> None:
+def _check_fields(request: api.Message, data: bytes) -> None:
     """A `region` beside `args` would otherwise be dropped, and the command would go to the whole domain."""
     known = ("type", *request.__struct_fields__)
     for name in msgspec.json.decode(data, type=dict[str, msgspec.Raw]):
@@ -186,7 +181,7 @@ def _check_fields(request: api.Message, data: str | bytes) -> None:
             raise ValueError(f"{type(request).__name__} has no field {name!r}; it has {', '.join(known)}")
 
 
-def _id_of(data: str | bytes) -> int:
+def _id_of(data: bytes) -> int:
     try:
         return msgspec.json.decode(data, type=Numbered).id
     except (ValueError, msgspec.DecodeError, RecursionError):

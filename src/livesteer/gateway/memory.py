@@ -13,10 +13,12 @@ BYTES_MAX = 48 << 20
 class Memory:
     """What all of a gateway's connections share."""
 
-    __slots__ = ("bytes_max", "free")
+    __slots__ = ("bytes_max", "counted_max", "free", "refusals")
 
     def __init__(self, bytes_max: int = BYTES_MAX) -> None:
         self.bytes_max = self.free = bytes_max
+        self.counted_max = bytes_max * 5 // 8
+        self.refusals = 0
 
 
 class Allowance:
@@ -28,20 +30,22 @@ class Allowance:
         self._memory = memory
         self.held = 0
 
-    def has_room(self) -> bool:
-        return self.held < 2 * self._memory.free
+    def has_room(self, size: int = 0) -> bool:
+        """More than two thirds of the whole can be had only by a connection that holds little, of a quiet gateway."""
+        memory = self._memory
+        if size > memory.counted_max:
+            size = memory.counted_max
+        if self.held + size <= 2 * (memory.free - size):
+            return True
+        memory.refusals += 1
+        return False
 
     def reserve(self, size: int) -> bool:
-        """Take `size` bytes, to be released later, or return False and take none.
-
-        More than two thirds of the whole can be had only by a connection that holds little, from a quiet gateway.
-        """
-        memory = self._memory
-        counted = min(size, memory.bytes_max * 5 // 8)
-        if self.held + counted > 2 * (memory.free - counted):
+        """Take `size` bytes, to be released later, or return False and take none."""
+        if not self.has_room(size):
             return False
         self.held += size
-        memory.free -= size
+        self._memory.free -= size
         return True
 
     def hold(self, size: int) -> None:

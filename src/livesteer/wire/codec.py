@@ -10,7 +10,8 @@ import numpy as np
 
 from livesteer.model.region import Region
 
-_ARRAY = 1
+_ARRAY, _VIEW = 1, 2
+_BINARY, _EXTENSION = struct.Struct(">BI"), struct.Struct(">BIb")
 _DTYPES = [np.dtype(code) for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")]
 _CODES = {dtype: code for code, dtype in enumerate(_DTYPES)}
 FLOAT64 = _CODES[np.dtype("f8")]
@@ -43,7 +44,23 @@ def _encode_other(value: Any) -> Any:
     raise TypeError(f"cannot send a {type(value).__name__}")
 
 
-def _decode_array(code: int, data: memoryview) -> np.ndarray:
+def split(value: np.ndarray | memoryview | bytes) -> tuple[bytes, memoryview]:
+    """An encoding as its head and the rest, which is the value's own memory where that can be.
+
+    A memoryview is then decoded as one, into the message's buffer.
+    """
+    if isinstance(value, np.ndarray):
+        dtype = dtype_sent(value)
+        head = _HEADS[value.ndim].pack(_CODES[dtype], value.ndim, *value.shape)
+        data = np.ascontiguousarray(value, dtype).reshape(-1).view(np.uint8).data
+        return _EXTENSION.pack(0xC9, len(head) + len(data), _ARRAY) + head, data
+    data = memoryview(value).cast("B")
+    return _BINARY.pack(0xC6, len(data)) if isinstance(value, bytes) else _EXTENSION.pack(0xC9, len(data), _VIEW), data
+
+
+def _decode_array(code: int, data: memoryview) -> np.ndarray | memoryview:
+    if code == _VIEW:
+        return data
     if code != _ARRAY:
         raise ValueError(f"unknown extension {code}")
     head = _HEADS[data[1]]

@@ -16,7 +16,7 @@ from typing import Any, cast
 import msgspec
 import numpy as np
 
-from livesteer.wire import codec, secure
+from livesteer.wire import api, codec, secure
 
 MAGIC = b"\x89LS1"
 LENGTH = struct.Struct("<I")
@@ -27,6 +27,8 @@ _READ_BYTES = 16 << 10
 _APART_BYTES_MIN = 4 << 10
 _GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
 _GAP = msgspec.Raw(_GAP_BYTES)
+_BUFFERS = frozenset((np.ndarray, memoryview, bytes))
+_SEARCHED, _SEARCHED_MAX = _BUFFERS | {dict, list}, 256
 
 logger = logging.getLogger(__name__)
 
@@ -49,13 +51,43 @@ def set_apart(encoded: msgspec.Raw, apart: list[msgspec.Raw]) -> msgspec.Raw:
     return _GAP
 
 
-def _fill_gaps(data: bytearray, apart: Sequence[msgspec.Raw]) -> tuple[list[Any], int]:
+def _fill_gaps(data: bytearray, apart: Sequence[msgspec.Raw]) -> tuple[tuple[Any, ...], int]:
     """A frame's pieces in order, and their bytes."""
     size = len(data) + sum(map(len, apart)) - len(apart) * len(_GAP)
     LENGTH.pack_into(data, 0, size - 4)
     pieces: list[Any] = [b""] * (2 * len(apart) + 1)
     pieces[::2], pieces[1::2] = data.split(_GAP_BYTES), list(map(cast(Any, memoryview), apart))
-    return pieces, size
+    return tuple(filter(len, pieces)), size
+
+
+def frame_response(response: Any) -> tuple[tuple[Any, ...], int]:
+    """The pieces of a frame for a client, and their bytes. A result's large arrays and buffers aren't copied."""
+    apart: list[Any] = []
+    if type(response) is api.Reply:
+        response = _with_gaps(response, apart)
+    elif type(response) is api.Replies:
+        response = api.Replies(response.id, [_with_gaps(reply, apart) for reply in response.replies])
+    data = frame(response)
+    return _fill_gaps(data, apart) if apart else ((data,), len(data))
+
+
+def _with_gaps(reply: api.Reply, apart: list[Any]) -> api.Reply:
+    count = len(apart)
+    result = _set_values_apart(reply.result, apart)
+    return msgspec.structs.replace(reply, result=result) if len(apart) > count else reply
+
+
+def _set_values_apart(value: Any, apart: list[Any]) -> Any:
+    kind = type(value)
+    if kind is dict and len(value) <= _SEARCHED_MAX:
+        return {key: _set_values_apart(item, apart) if type(item) in _SEARCHED else item for key, item in value.items()}
+    if kind is list and value and type(value[0]) in _SEARCHED and len(value) <= _SEARCHED_MAX:
+        return [_set_values_apart(item, apart) for item in value]
+    if kind in _BUFFERS and (len(value) if kind is bytes else value.nbytes) >= _APART_BYTES_MIN:
+        head, data = codec.split(value)
+        apart.append(data)
+        return msgspec.Raw(head + _GAP_BYTES)
+    return value
 
 
 def _blank(size: int) -> memoryview:

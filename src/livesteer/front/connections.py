@@ -1,0 +1,331 @@
+"""The public port's connections: which protocol each speaks, who is behind it, what it holds and when it is dropped.
+
+Every byte to or from a client passes through its Connection, whatever the protocol. So this is the one place where
+unfinished requests and unsent replies are counted against the gateway's memory.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import resource
+import socket
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, cast
+
+from msgspec import Struct
+
+from livesteer.front.tokens import Grant, Keyring
+from livesteer.gateway import Caller, Gateway, memory
+from livesteer.model.errors import Overloaded, Unauthorized
+from livesteer.wire import api, public
+from livesteer.wire.link import Link
+
+MAGIC_BYTES = 4
+NO_ROOM = "the gateway holds as many requests and unread replies as it can; keep fewer open at once, or try again"
+IN_THE_CLEAR = "a token is not taken in the clear from another machine; use https://, or forward a port to localhost"
+_UNCOUNTED_BYTES = 4 << 10  # each way, on each connection
+_SLICE_BYTES = 64 << 10  # TLS copies what it is given, and keeps the largest buffer that it has needed
+_TLS_HIDDEN_BYTES = 4 * _SLICE_BYTES  # in its buffers, while the peer is behind
+_TLS_PLACES = 4  # an idle TLS connection takes as much memory as this many others
+
+Inner = asyncio.Protocol | Link
+logger = logging.getLogger(__name__)
+
+
+class Limits(Struct):
+    connections_max: int = 2048  # or three quarters of the process's descriptors
+    strangers_max: int = 256  # connections that have shown no token yet; the oldest makes way
+    login_s: float = 10.0
+    stall_s: float = 30.0  # for a peer that reads nothing, or sends only part of a request
+    stall_when_short_s: float = 1.0  # instead, while others are being refused for want of memory
+    request_bytes_max: int = 8 << 20
+    unanswered_max: int = 1024  # on one connection
+    subscriptions_max: int = 32  # on one WebSocket
+    memory_bytes_max: int = memory.BYTES_MAX
+    sweep_s: float = 0.25
+    allow_plain_http: bool = False  # from other machines
+
+
+class Connection(asyncio.Protocol, asyncio.Transport):
+    """It stands between the socket's transport and the protocol that the first bytes select, and is each to the other."""
+
+    def __init__(self, connections: Connections) -> None:
+        self.all = connections
+        self.grant: Grant | None = None
+        self.caller: Any = None
+        self.conversation: Any = None  # for HTTP, which would otherwise have nowhere to keep one between requests
+        self.on_revoked: Callable[[], None] = self.drop
+        self.memory = memory.Allowance(connections.memory)
+        self.opened_at = self.moved_at = connections.clock()
+        self.prepaid = 0  # bytes still to come that have been reserved, or will be thrown away
+        self.drained = asyncio.Event()
+        self.drained.set()
+        self._first = b""
+        self._inner: Inner | None = None
+        self._held = 0  # of `memory`, where the gateway also reserves replies
+        self._unread = self._unread_held = 0
+        self._queue: deque[tuple[Iterator[Any], int]] = deque()  # the rest of each unsent message, and its size
+        self._paused = self._closing = self._lost = self._metered = False
+        self._received = 0
+        self._progress = (0, 0, 0)
+        self._slices = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(_UNCOUNTED_BYTES, 0)
+        self.is_tls = transport.get_extra_info("sslcontext") is not None
+        peer = transport.get_extra_info("peername")  # empty for a Unix socket
+        self.is_private = (
+            self.is_tls
+            or self.all.limits.allow_plain_http
+            or not peer
+            or public.is_loopback(peer[0])
+            or peer[0] == transport.get_extra_info("sockname")[0]
+        )
+        self.all.enter(self)
+
+    def data_received(self, data: bytes) -> None:
+        if self._inner is None:
+            data = self._first = self._first + data
+            if len(data) < MAGIC_BYTES:
+                return
+            self._first, self._metered = b"", True
+            self._inner = self.all.choose(self, data[:MAGIC_BYTES])
+            self._inner.connection_made(self)
+        self._received += 1
+        if self.prepaid:
+            self._unread += max(len(data) - self.prepaid, 0)
+            self.prepaid = max(self.prepaid - len(data), 0)
+        elif self._metered:
+            self._unread += len(data)
+        self._inner.data_received(data)
+        if (more := self._unread - self._unread_held) > _UNCOUNTED_BYTES:
+            if self.reserve(more):
+                self._unread_held += more
+            else:
+                self.all.drop(self, "no_room")
+
+    def consume(self, size: int) -> None:
+        """The protocol has made a request of this many bytes. A high guess does no harm."""
+        self._unread = self._unread - size if self._unread > size else 0
+        if self._unread_held > self._unread:
+            self.release(self._unread_held - self._unread)
+            self._unread_held = self._unread
+
+    def eof_received(self) -> bool | None:
+        if self._inner and self._inner.eof_received():
+            return not self.is_tls
+        return None
+
+    def pause_writing(self) -> None:
+        self._paused = True
+        self.drained.clear()
+        if self._inner:
+            self._inner.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._paused = False
+        self.all.loop.call_soon(self._resume)  # TLS can't be written to from within this call
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.all.leave(self)
+        self._queue.clear()
+        self.release(self._held)
+        self._lost = True
+        if self._inner:
+            self._inner.connection_lost(exc)
+        # These lead back here. The collector runs so rarely that closed connections would pile up for many minutes.
+        self._inner, self.conversation, self.on_revoked = None, None, lambda: None
+
+    def reserve(self, size: int) -> bool:
+        """Whatever hasn't been released when the connection ends is released then."""
+        if self._lost or not self.memory.reserve(size):
+            return False
+        self._held += size
+        return True
+
+    def release(self, size: int) -> None:
+        if not self._lost:
+            self._held -= size
+            self.memory.release(size)
+
+    def write(self, data: Any) -> None:
+        self.writelines((data,))
+
+    def writelines(self, list_of_data: Iterable[Any]) -> None:
+        """The pieces are kept by reference, and counted until the kernel has the last of them."""
+        if self._closing or self.transport.is_closing():
+            return
+        pieces = list_of_data if type(list_of_data) is tuple else tuple(list_of_data)
+        if not (self._queue or self._paused or self.is_tls):
+            self.transport.writelines(pieces)
+            if self._paused:
+                self._keep(iter(()), sum(map(len, pieces)))
+        else:
+            self._keep(_sliced(pieces) if self.is_tls else iter(pieces), sum(map(len, pieces)))
+            self._flush()
+
+    def close(self) -> None:
+        self._closing = True
+        if not self._queue:
+            self.transport.close()
+
+    def abort(self) -> None:
+        self.transport.abort()
+
+    def drop(self) -> None:
+        self.all.leave(self)
+        self.transport.abort()
+
+    def is_closing(self) -> bool:
+        return self._closing or self.transport.is_closing()
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self.transport.get_extra_info(name, default)
+
+    def get_write_buffer_size(self) -> int:
+        return sum(size for _, size in self._queue)
+
+    def pause_reading(self) -> None:
+        self.transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        self.transport.resume_reading()
+
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        """For a stream, whose bytes are passed on as they come."""
+        self._inner, self._metered = cast(Inner, protocol), False
+
+    def stalled_s(self, now: float) -> float:
+        """How long the peer has kept bytes waiting here, without reading any or sending the rest."""
+        progress = self._slices, self.transport.get_write_buffer_size(), 0 if self._paused else self._received
+        if progress != self._progress or not (self._paused or self._unread_held or self.prepaid):
+            self._progress, self.moved_at = progress, now
+        return now - self.moved_at
+
+    def _keep(self, pieces: Iterator[Any], size: int) -> None:
+        size += _TLS_HIDDEN_BYTES if self.is_tls and size > _SLICE_BYTES else 200
+        self._queue.append((pieces, size))
+        self._held += size
+        self.memory.hold(size)
+        if self.memory.held > 2 * self.all.memory.bytes_max:  # it has gone on asking, without reading its refusals
+            self.all.drop(self, "no_room")
+
+    def _flush(self) -> None:
+        queue = self._queue
+        while queue and not self._paused and not self.transport.is_closing():
+            if (piece := next(queue[0][0], None)) is None:
+                self.release(queue.popleft()[1])
+            else:
+                self._slices += 1
+                self.transport.write(piece)
+
+    def _resume(self) -> None:
+        self._flush()
+        if self._paused or self._lost:
+            return
+        self.drained.set()
+        if self._closing:
+            self.transport.close()
+        elif self._inner:
+            self._inner.resume_writing()
+
+
+def _sliced(pieces: Iterable[Any]) -> Iterator[memoryview]:
+    for piece in map(memoryview, pieces):
+        for start in range(0, len(piece), _SLICE_BYTES):
+            yield piece[start : start + _SLICE_BYTES]
+
+
+class Connections:
+    def __init__(
+        self, gateway: Gateway, folder: Path, limits: Limits, choose: Callable[[Connection, bytes], Inner]
+    ) -> None:
+        self.gateway, self.keyring, self.limits, self.choose = gateway, Keyring(folder), limits, choose
+        self.memory = memory.Memory(limits.memory_bytes_max)
+        self.loop = asyncio.get_running_loop()
+        self.clock = self.loop.time
+        self.open: dict[Connection, None] = {}
+        self.counters: Counter[str] = Counter()
+        self._strangers: dict[Connection, None] = {}  # oldest first
+        self._places: dict[Connection, int] = {}  # that each of the others takes
+        self._taken = 0
+        self._refusals, self._short_until = 0, 0.0
+        descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._open_max = descriptors * 3 // 4 if descriptors > 0 else 1 << 30
+
+    def enter(self, connection: Connection) -> None:
+        self.counters["connections"] += 1
+        if self._strangers and (len(self._strangers) >= self.limits.strangers_max or len(self.open) >= self._open_max):
+            self.drop(next(iter(self._strangers)), "crowded_out")
+        self.open[connection] = self._strangers[connection] = None
+
+    def leave(self, connection: Connection) -> None:
+        self.open.pop(connection, None)
+        self._strangers.pop(connection, None)
+        self._taken -= self._places.pop(connection, 0)
+        if connection.caller is not None:
+            connection.caller.gone = True
+
+    def admit(self, connection: Connection, token: str) -> Caller:
+        """The Caller for a token. The connection then counts as that token's, and is dropped if it is revoked."""
+        if not connection.is_private:
+            self.counters["tokens_in_the_clear"] += 1
+            raise Unauthorized(IN_THE_CLEAR)
+        try:
+            grant = self.keyring.check(token)
+        except Unauthorized:
+            self.counters["bad_tokens"] += 1
+            raise
+        if connection in self._strangers:
+            self._give_place(connection)
+        if grant != connection.grant:
+            connection.grant, connection.caller = grant, Caller(grant.user, grant.can_steer, connection.memory)
+        return connection.caller
+
+    def welcome(self, id: int, caller: Caller) -> api.Session:
+        gateway = self.gateway
+        return api.Session(id, gateway.cluster.run_id, caller.user, caller.can_steer, gateway.log.position, gateway.fit)
+
+    def sweep(self) -> None:
+        now, limits = self.clock(), self.limits
+        self.keyring.refresh()
+        for connection in [it for it in self._strangers if now - it.opened_at > limits.login_s]:
+            self.drop(connection, "no_login")
+        if self.memory.refusals != self._refusals:
+            self._refusals, self._short_until = self.memory.refusals, now + 2 * limits.stall_when_short_s
+        patience_s = limits.stall_when_short_s if now < self._short_until else limits.stall_s
+        for connection in list(self.open):
+            if connection.stalled_s(now) > patience_s:
+                self.drop(connection, "stalled")
+            elif connection.grant and connection.grant.digest not in self.keyring.grants:
+                self.revoke(connection)
+
+    def revoke(self, connection: Connection) -> None:
+        assert connection.grant is not None
+        logger.info("closing a connection of %s: its token was revoked", connection.grant.user)
+        self.counters["dropped_revoked"] += 1
+        # A peer that won't take its farewell is a stranger past its time, and goes at the next sweep.
+        connection.grant, connection.opened_at, connection.caller.gone = None, float("-inf"), True
+        self._taken -= self._places.pop(connection, 0)
+        self._strangers[connection] = None
+        connection.on_revoked()
+
+    def drop(self, connection: Connection, reason: str) -> None:
+        self.counters[f"dropped_{reason}"] += 1
+        connection.drop()
+
+    def _give_place(self, connection: Connection) -> None:
+        places = _TLS_PLACES if connection.is_tls else 1
+        if self._taken + places > self.limits.connections_max or len(self._places) >= self._open_max:
+            self.counters["turned_away"] += 1
+            raise Overloaded("this gateway has as many connections as it can hold; try again, or try another", 1.0)
+        del self._strangers[connection]
+        self._places[connection], self._taken = places, self._taken + places
+        if (stream := connection.get_extra_info("socket")) is not None:
+            with suppress(OSError):  # So that a laptop which vanished doesn't hold its place for good.
+                stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
