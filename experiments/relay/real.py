@@ -20,7 +20,8 @@ import livesteer
 from experiments.relay.load import CLIENTS, NETWORKS, STEP_S, Case, Figures, drive
 from livesteer import aio
 from livesteer.agent import Agent
-from livesteer.front import Front, tokens
+from livesteer.front import tokens
+from livesteer.front.server import Front
 from livesteer.gateway import Gateway
 from livesteer.log import open_log
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace

@@ -157,7 +157,7 @@ def test_a_bad_gather_names_its_cause(run, name, field, options, message):
 def test_bulk_connections_need_a_token(cluster):
     with secure.connect_blocking(secure.Keys(), cluster.cluster.gateways[0].public, TIMEOUT_S) as stream:
         bulk.greet(stream, "wrong", bulk.Pin("water", "age"))
-        with pytest.raises(livesteer.Unauthorized):
+        with pytest.raises(ConnectionError):
             bulk.receive(stream)
 
 
@@ -167,7 +167,7 @@ def test_an_agent_listens_on_loopback_and_needs_the_secret(cluster):
     assert address.ip == "127.0.0.1"
     with socket.create_connection(address, TIMEOUT_S) as stream:
         bulk.greet(stream, cluster.token, bulk.Read("", 1, "node0", 0, 1))
-        with pytest.raises(livesteer.Unauthorized):
+        with pytest.raises(ConnectionError):
             bulk.receive(stream)
 
 

@@ -13,8 +13,9 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from livesteer.front import Front, tokens
-from livesteer.front.doors import Limits
+from livesteer.front import tokens
+from livesteer.front.connections import Limits
+from livesteer.front.server import Front
 from livesteer.gateway import Caller
 from livesteer.log import CommandLog, Refused, Submission
 from livesteer.log.memory import MemoryDisk, MemoryStore
@@ -114,6 +115,10 @@ class FakeGateway:
                 result["mask"] = np.arange(value.size).reshape(shape) >= value.size - shape[1]
         when = (world.attempt, world.step, world.step / 2, self.log.head)
         return api.Reply(query.id, *when, result, world.missing, world.ended)
+
+    async def _queryall(self, caller, request):
+        queries = [api.Query(0, it.object, it.view, it.args, request.timeout_s) for it in request.questions]
+        return api.Replies(request.id, [await self._query(caller, query) for query in queries])
 
     async def _submit(self, caller, submit):
         if not caller.can_steer:

@@ -8,7 +8,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from livesteer import Overloaded
-from livesteer.front import http, repeats, text, tokens
+from livesteer.front import http, text, tokens
 from livesteer.wire import api
 
 WINDOW, ECHO = "/api/objects/water/views/window", "/api/objects/water/views/echo"
@@ -38,14 +38,14 @@ async def test_arrays_come_as_bytes_on_request(web):
 async def test_a_large_array_is_written_in_slices_to_the_same_text(shape):
     array = np.random.default_rng(1).normal(size=shape)
     array.flat[::97] = np.nan
-    written = await text.to_json_gently({"a": array, "b": [array > 0, np.float32(np.inf)]})
-    assert written == text.to_json({"a": array, "b": [array > 0, np.inf]})
+    written = b"".join(text.to_json_slices({"a": array, "b": [array > 0, np.float32(np.inf)]})[0])
+    assert written == text.to_json({"a": array, "b": [array > 0, np.inf]}) + b"\n"
     np.testing.assert_array_equal(np.array(json.loads(written)["a"], float), array)
 
 
 async def test_a_nul_in_a_string_is_not_taken_for_an_arrays_place():
     value = {"\0": "\0", "a": np.arange(9000), "b": "\0"}
-    assert json.loads(await text.to_json_gently(value)) == value | {"a": list(range(9000))}
+    assert json.loads(b"".join(text.to_json_slices(value)[0])) == value | {"a": list(range(9000))}
 
 
 async def test_arguments_come_from_the_query_string_or_the_body(served, web):
@@ -91,6 +91,18 @@ async def test_an_incomplete_answer_is_an_error_unless_allowed(served, web):
     assert body["reply"]["result"]["mask"] == [[False] * 4, [True] * 4] and not body["reply"]["complete"]
 
 
+async def test_several_views_come_in_order_or_as_one_error(served, web):
+    questions = [{"object": "water", "view": "echo", "args": {"text": "hi"}}, {"object": "water", "view": "window"}]
+    status, body = await ask(web, "POST", "/api/query_all?last_kept=1", json=questions)
+    assert (status, body["replies"][0]["result"]["value"]) == (200, {"text": "hi"})
+    assert body["replies"][1]["result"]["value"][1] == [4, 5, 6, 7] and served.gateway.requests[-1].last_kept
+    for wrong in ([], questions * 33, [questions[0] | {"region": "town"}], [*questions, {"object": "x", "view": "y"}]):
+        assert (await ask(web, "POST", "/api/query_all", json=wrong))[0] == 400
+    served.world.missing = [api.Gap("node1", [2, 3], "silent")]
+    status, body = await ask(web, "POST", "/api/query_all", json=questions)
+    assert (status, body["code"], len(body["reply"]["replies"])) == (503, "incomplete", 2)
+
+
 async def test_overload_says_when_to_retry(served, web):
     served.gateway.intercept = lambda request, respond: not respond(api.Failure.of(0, Overloaded("busy", 1.5)))
     async with web.get(ECHO) as response:
@@ -127,18 +139,6 @@ async def test_a_command_is_the_same_in_any_order_of_its_keys(served, web):
     first = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args)
     assert first[0] == 200 and await ask(web, "POST", f"{ADD}?client=me&seq=1", json=turned) == first
     assert await repeat_over_websocket(served, web, turned) == {"type": "Ack", "id": 1, "index": 1}
-
-
-async def test_a_command_that_an_earlier_release_logged_unsorted_can_be_repeated(served, web, monkeypatch):
-    args = {"value": 1, "field": "level"}
-    with monkeypatch.context() as earlier:
-        earlier.setattr(repeats, "in_order", dict)
-        first = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args)
-    assert first[0] == 200 and await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args) == first
-    status, body = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args | {"value": 2})
-    assert status == 400 and body["final"] and "never reuse" in body["message"]
-    assert await repeat_over_websocket(served, web, args) == {"type": "Ack", "id": 1, "index": 1}
-    assert served.gateway.log.head == 1
 
 
 async def test_an_unnumbered_command_in_doubt_says_how_to_repeat_it(served, web):

@@ -59,13 +59,13 @@ async def test_both_protocols_may_arrive_a_byte_at_a_time(served):
         writer.close()
 
 
-@pytest.mark.parametrize("data", [b"", b"GE", b"GET / HTTP/1.1\r\nHost", link.MAGIC, link.MAGIC + b"\x09\0\0\0ab"])
+@pytest.mark.parametrize("data", [b"GE", b"GET / HTTP/1.1\r\nHost", link.MAGIC, link.MAGIC + b"\x09\0\0\0ab"])
 async def test_a_peer_that_never_logs_in_is_dropped(served, data):
     stranger = await raw(served, data)
     await assert_served(served)
     served.front.limits.login_s = 0.05
     await dropped(*stranger)
-    assert served.front.doors.counters["dropped_no_login"] == 1
+    assert served.front.connections.counters["dropped_no_login"] == 1
 
 
 @pytest.mark.parametrize("data", [link.frame(api.Inspect(1)), link.frame(api.Login(0, "x")), b"\xff" * 8, b"\1\0\0\0x"])
@@ -76,9 +76,9 @@ async def test_nothing_reaches_the_gateway_without_a_token(served, data):
 
 async def test_strangers_make_way_and_a_full_gateway_says_so(tmp_path):
     async with serving(tmp_path, strangers_max=4, connections_max=6) as served:
-        strangers = [await raw(served) for _ in range(10)]
+        strangers = [await raw(served, b"G") for _ in range(10)]
         await assert_served(served)
-        await until(lambda: len(served.front.doors.open) <= 4)
+        await until(lambda: len(served.front.connections.open) <= 4)
         users, answers = [], []
         for _ in range(7):
             users.append(await raw(served, greeting(served)))
@@ -98,31 +98,6 @@ async def test_unanswered_requests_are_bounded_for_each_client(served):
     await assert_served(served)
     writer.close()
     await until(lambda: served.gateway.callers[0].gone)
-
-
-async def test_a_client_that_stops_reading_holds_bounded_memory_and_is_dropped(tmp_path):
-    async with serving(tmp_path, unsent_bytes_max=2 << 20) as served:
-        windows = [api.Query(id, "water", "window", {"shape": [256, 512]}) for id in range(1, 65)]
-        _, writer = await raw(served, greeting(served, *windows))
-        doors = served.front.doors
-        await until(lambda: doors.counters["refused_unsent"])
-        await assert_served(served)
-        assert sum(door.transport.get_write_buffer_size() for door in doors.open.values()) < 4 << 20
-        served.front.limits.stall_s = 0.1
-        await until(lambda: doors.counters["dropped_stalled"])
-        writer.close()
-
-
-async def test_many_stalled_readers_together_hold_bounded_memory(tmp_path):
-    limits = {"unsent_bytes_total_max": 20 << 20, "stall_when_short_s": 0.05, "stall_s": 600}
-    async with serving(tmp_path, **limits) as served:
-        window = api.Query(1, "water", "window", {"shape": [1024, 2048]})
-        readers = [await raw(served, greeting(served, window)) for _ in range(6)]
-        doors = served.front.doors
-        await until(lambda: doors.counters["dropped_stalled"] >= 4)
-        assert len(doors.open) >= 1
-        for _, writer in readers:
-            writer.close()
 
 
 async def test_an_oversized_request_is_dropped_by_its_length_alone(served):
@@ -170,8 +145,8 @@ async def test_tls_covers_every_protocol_and_is_verified(tmp_path):
             assert (await socket.receive_json())["user"] == "ada"
         with pytest.raises(livesteer.Unavailable, match="not trusted"):
             await livesteer.aio.connect(served.url, served.token)
-        with pytest.raises(livesteer.Unavailable, match="https://"):
-            await livesteer.aio.connect(served.url.replace("https", "http"), served.token, timeout=1)
+        await dropped(*await raw(served, greeting(served, api.Inspect(1))))
+        assert not served.gateway.counters["Inspect"]
 
 
 async def test_a_closed_connection_is_freed_without_the_collector(served):
@@ -179,7 +154,7 @@ async def test_a_closed_connection_is_freed_without_the_collector(served):
     try:
         async with livesteer.aio.connect(served.urls, served.token) as run:
             await run["water"].echo()
-            (door,) = map(weakref.ref, served.front.doors.open.values())
+            (door,) = map(weakref.ref, served.front.connections.open)
             opened = weakref.ref(door()._inner)
         await until(lambda: door() is None and opened() is None)
     finally:

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from livesteer.front import tokens
+from livesteer.wire import api
 from tests.front.fake import until
 
 
@@ -73,6 +74,27 @@ async def test_a_subscription_skips_and_says_so_until_the_run_ends(served, socke
     assert (await ask(socket, "Ping"))["type"] == "Ping"
 
 
+async def test_a_subscriber_that_has_seen_the_last_step_is_told_of_the_end(served, socket):
+    assert not (await ask(socket, "Subscribe", object="water", view="echo"))["ended"]
+    served.world.ended = True
+    last = await receive(socket)
+    assert (last["step"], last["ended"], last["skipped"]) == (0, True, 0)
+
+
+async def test_a_subscription_whose_answer_cannot_be_sent_ends_with_a_failure(served, socket):
+    served.gateway.intercept = lambda query, respond: not respond(api.Reply(query.id, 1, 0, 0.0, 0, {"value": 1j}))
+    answer = await ask(socket, "Subscribe", 4, object="water", view="echo")
+    assert (answer["id"], answer["code"], answer["final"]) == (4, "bad_request", True)
+
+
+async def test_several_views_come_in_one_message(socket):
+    questions = [{"object": "water", "view": "window"}, {"object": "water", "view": "echo", "args": {"text": "hi"}}]
+    window, echo = (await ask(socket, "QueryAll", questions=questions))["replies"]
+    assert (window["result"]["value"][1, 3], echo["result"]["value"]) == (7, {"text": "hi"})
+    misplaced = await ask(socket, "QueryAll", questions=[questions[0] | {"region": "town"}])
+    assert misplaced["code"] == "bad_request" and "region" in misplaced["message"]
+
+
 async def test_subscriptions_can_be_cancelled_and_are_bounded(served, socket):
     served.front.limits.subscriptions_max = 2
     answers = [await ask(socket, "Subscribe", id, object="water", view="echo") for id in (1, 2, 3)]
@@ -101,7 +123,7 @@ async def test_revocation_closes_the_socket(served, socket):
     await ask(socket, "Subscribe", object="water", view="echo")
     tokens.revoke(served.folder, "ada")
     assert (await receive(socket))["code"] == "unauthorized"
-    await until(lambda: not served.front.doors.open)
+    await until(lambda: not served.front.connections.open)
     assert served.gateway.callers[-1].gone
 
 

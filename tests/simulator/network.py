@@ -184,5 +184,8 @@ class End(asyncio.Transport):
     def is_closing(self) -> bool:
         return self._lost
 
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
+        pass
+
     def get_write_buffer_size(self) -> int:
         return int(max(self._sent_at - self.network.scheduler.now, 0.0) * self._rate)

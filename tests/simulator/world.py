@@ -20,7 +20,8 @@ from typing import Any
 import msgspec
 
 from livesteer.agent import Agent
-from livesteer.front import Front, tokens
+from livesteer.front import tokens
+from livesteer.front.server import Front
 from livesteer.gateway import Gateway
 from livesteer.log import CommandLog
 from livesteer.log.memory import MemoryDisk, MemoryStore

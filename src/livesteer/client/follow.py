@@ -23,7 +23,7 @@ class Follower:
         self._last: tuple[int, int] | None = None  # attempt and step
         self._missing: set[int] = set()  # the ranks that the last update lacked
         self._repeat_last = repeat_last
-        self._before = self._last, self._missing
+        self._before: tuple[tuple[int, int] | None, set[int]] = None, set()
         self.ended = False
 
     async def next(self) -> tuple[api.Reply, int] | None:

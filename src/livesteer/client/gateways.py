@@ -213,6 +213,8 @@ class Gateways:
             return self._end(peer, Unauthorized(str(error)), hopeless=True)
         except ConnectionRefusedError:
             return self._end(peer, Unavailable("nothing is listening there"))
+        except (ConnectionError, ssl.SSLEOFError):
+            return self._end(peer, Unavailable("it closed the connection; check the port"))
         except (OSError, UnicodeError) as error:
             return self._end(peer, Unavailable(str(error) or type(error).__name__))
         peer.dial, peer.link, peer.asked_at = None, opened, self._loop.time()

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import resource
 import socket
 from collections import Counter, deque
@@ -51,7 +52,7 @@ class Limits(Struct):
 
 
 class Connection(asyncio.Protocol, asyncio.Transport):
-    """It stands between the socket's transport and the protocol that the first bytes select, and is each to the other."""
+    """It stands between the transport and the protocol that the first bytes select, and is each to the other."""
 
     def __init__(self, connections: Connections) -> None:
         self.all = connections
@@ -123,8 +124,8 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def pause_writing(self) -> None:
         self._paused = True
-        self.drained.clear()
-        if self._inner:
+        if self._inner and self.drained.is_set():
+            self.drained.clear()
             self._inner.pause_writing()
 
     def resume_writing(self) -> None:
@@ -226,7 +227,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def _resume(self) -> None:
         self._flush()
-        if self._paused or self._lost:
+        if self._paused or self._lost or self.drained.is_set():
             return
         self.drained.set()
         if self._closing:
@@ -236,9 +237,9 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
 
 def _sliced(pieces: Iterable[Any]) -> Iterator[memoryview]:
-    for piece in map(memoryview, pieces):
+    for piece in pieces:
         for start in range(0, len(piece), _SLICE_BYTES):
-            yield piece[start : start + _SLICE_BYTES]
+            yield memoryview(piece)[start : start + _SLICE_BYTES]
 
 
 class Connections:
@@ -298,7 +299,7 @@ class Connections:
             self.drop(connection, "no_login")
         if self.memory.refusals != self._refusals:
             self._refusals, self._short_until = self.memory.refusals, now + 2 * limits.stall_when_short_s
-        patience_s = limits.stall_when_short_s if now < self._short_until else limits.stall_s
+        patience_s = min(limits.stall_when_short_s if now < self._short_until else math.inf, limits.stall_s)
         for connection in list(self.open):
             if connection.stalled_s(now) > patience_s:
                 self.drop(connection, "stalled")
@@ -310,7 +311,7 @@ class Connections:
         logger.info("closing a connection of %s: its token was revoked", connection.grant.user)
         self.counters["dropped_revoked"] += 1
         # A peer that won't take its farewell is a stranger past its time, and goes at the next sweep.
-        connection.grant, connection.opened_at, connection.caller.gone = None, float("-inf"), True
+        connection.grant, connection.opened_at, connection.caller.gone = None, -math.inf, True
         self._taken -= self._places.pop(connection, 0)
         self._strangers[connection] = None
         connection.on_revoked()

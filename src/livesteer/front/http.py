@@ -130,7 +130,9 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     connection = connection_of(request)
     connections, body_bytes = connection.all, 0
     connections.counters["http_requests"] += 1
-    connection.consume(len(request.raw_path) + sum(len(name) + len(value) + 8 for name, value in request.raw_headers) + 64)
+    connection.consume(
+        len(request.raw_path) + sum(len(name) + len(value) + 8 for name, value in request.raw_headers) + 64
+    )
     if request.body_exists:
         body_bytes = request.content_length or connections.limits.request_bytes_max
         connection.consume(body_bytes)
@@ -215,7 +217,9 @@ async def _history(request: web.Request) -> web.StreamResponse:
 
 async def _outcome(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
-    return await _json(request, await _ask(request, api.Await(0, int(request.match_info["index"]), options.timeout), options))
+    return await _json(
+        request, await _ask(request, api.Await(0, int(request.match_info["index"]), options.timeout), options)
+    )
 
 
 async def _budget(request: web.Request) -> web.StreamResponse:
@@ -283,7 +287,9 @@ async def _command(request: web.Request) -> web.StreamResponse:
         return await _json(request, body)
     done = await _ask(request, api.Await(0, ack.index, options.timeout), options)
     if isinstance(done, api.Failure):
-        return await _json(request, body | {"outcome": None}, 202)  # It is logged, so an error would invite a second one.
+        return await _json(
+            request, body | {"outcome": None}, 202
+        )  # It is logged, so an error would invite a second one.
     return await _json(request, body | {"attempt": done.attempt, "outcome": done.outcome})
 
 

@@ -151,7 +151,9 @@ class Browser(Exchange):
             self.send(api.Failure.of(request.id, error, final=True))
         except Exception:
             logger.exception("a subscription failed")
-            self.send(api.Failure(request.id, SteeringError.code, "the gateway failed; its log has the cause", None, True))
+            self.send(
+                api.Failure(request.id, SteeringError.code, "the gateway failed; its log has the cause", None, True)
+            )
 
     async def _update(self, request: Subscribe, follower: Follower) -> float:
         """Send the next update, and return the time to wait before another."""

@@ -170,7 +170,8 @@ async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
 
 
 async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> str:
-    from livesteer.front import Front
+    from livesteer.front.connections import Limits
+    from livesteer.front.server import Front
     from livesteer.gateway import Gateway
     from livesteer.log.opening import open_log, with_credentials_in
 
@@ -180,7 +181,8 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     gateway = Gateway(cluster, role.index, log, data, role.listen)
     await _start(gateway, stack)
     address = _bound(role, cluster.gateways[role.index].public)
-    front = Front(gateway, Path(role.folder), address, tls)
+    limits = Limits(allow_plain_http=os.environ.get("LIVESTEER_ALLOW_PLAIN_HTTP") == "1")
+    front = Front(gateway, Path(role.folder), cluster.gateways[role.index].public, tls, limits, role.listen)
     await _start(front, stack)
     return f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}"
 
