@@ -13,7 +13,7 @@ from livesteer.commands.values import limits
 from livesteer.model import params
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
-from livesteer.model.region import brief
+from livesteer.model.region import Region, brief
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 
 Handler = Callable[..., int]
@@ -69,6 +69,9 @@ def prepare(
     if command.stock and spec.kind == "parameters":
         return {} if blob is not None and not args else _new_values(spec, declared, args), command.effects
     checked = params.check(spec, declared, args)
+    for key, param in declared.items():
+        if param.type == "region" and checked[key] is not None and spec.domain:
+            _check_overlap(spec, key, Region.from_wire(checked[key]).bounds)
     if not command.stock:
         return checked, command.effects
     field = spec.fields[checked["field"]]
@@ -96,6 +99,17 @@ def check_blob(spec: ObjectSpec, name: str, args: dict[str, Any], param: str, ar
 
 def _is_writable(field: Field) -> bool:
     return field.writable and field.derive is None
+
+
+def _check_overlap(spec: ObjectSpec, name: str, bounds: tuple[float, ...]) -> None:
+    """A region holds its low edges, where points on the domain's high edges lie, though no cell's centre does."""
+    for axis, (low, high) in enumerate(zip(bounds, bounds[len(bounds) // 2 :], strict=False)):
+        start, end = spec.domain[axis], spec.domain[axis + spec.dim]
+        if high <= start or low > end or (low == end and spec.kind == "mesh"):
+            raise BadRequest(
+                f"{name} is wholly outside {spec.name}: its {'xyz'[axis]} runs from {low:.15g} to {high:.15g}, and the "
+                f"domain's from {start:.15g} to {end:.15g}; check its units and its coordinate system"
+            )
 
 
 def _check_blob_header(name: str, declared: dict[str, Param], args: dict[str, Any], blob: Blob) -> None:

@@ -3,21 +3,19 @@
 from __future__ import annotations
 
 import asyncio
-import time
 from collections import Counter
 from functools import partial
 from hashlib import blake2b
 from typing import TYPE_CHECKING
 
-from livesteer import commands
 from livesteer.gateway.blob_store import BlobStore
+from livesteer.gateway.bodies import Bodies
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.tickets import Tickets
 from livesteer.gateway.turnstile import Entrant, Turnstile
 from livesteer.log import Refusal, Refused, Submission
-from livesteer.model.entries import ENTRY_BYTES_MAX, Command
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api, codec
 
@@ -37,7 +35,7 @@ class Commands:
         blobs: BlobStore,
         tickets: Tickets,
     ) -> None:
-        self._blobs, self._tickets = blobs, tickets
+        self._bodies, self._tickets = Bodies(log, picture, blobs), tickets
         self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
         self._turnstile = Turnstile(log, picture)
         recorder.on_poke = self._turnstile.log_changed
@@ -54,7 +52,7 @@ class Commands:
         try:
             if request.void:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
-            body = self._body(caller, request)
+            body = self._bodies.make(caller.user, request)
         except (BadRequest, Overloaded) as error:
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
         content = (request.object, request.command, request.args, request.incarnation, request.blob)
@@ -94,26 +92,6 @@ class Commands:
     async def _catch_up(self, proof: str) -> None:
         await self._log.refresh()
         await self._tickets.weigh(proof)
-
-    def _body(self, caller: Caller, request: api.Submit) -> bytes:
-        if self._log.sealed:
-            raise BadRequest("the run has ended, and takes no more commands")
-        spec = self._picture.spec(request.object)
-        if request.incarnation not in (None, spec.incarnation):
-            raise BadRequest(f"{spec.name!r} has been deleted and made again since this client looked it up")
-        args, effects = commands.prepare(spec, request.command, request.args, request.blob)
-        if request.blob:
-            self._blobs.vouch(spec, request.command, args, request.blob)
-        declared = spec.commands[request.command]
-        origin = (caller.user, request.client, request.seq, time.time())
-        body = codec.encode(
-            Command(
-                spec.key, request.command, args, *origin, tuple(effects), declared.checked, declared.stock, request.blob
-            )
-        )
-        if len(body) > ENTRY_BYTES_MAX:
-            raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
-        return body
 
     def _answer(self, request: api.Submit, respond: Respond, logged: asyncio.Future[int]) -> None:
         id = request.id

@@ -16,28 +16,26 @@ from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.commands import Commands
 from livesteer.gateway.feed import LogFeed
 from livesteer.gateway.gathers import Gathers
+from livesteer.gateway.history import read_history
 from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.tickets import Tickets
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Command
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.tree import details
 from livesteer.tree.ask_nodes import ask_nodes
 from livesteer.tree.children import Child, Children
 from livesteer.tree.fanout import Fanout
-from livesteer.wire import api, codec, tree
+from livesteer.wire import api, tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Receipts
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
-HISTORY_MAX, HISTORY_BYTES_MAX = 10_000, 8 << 20
 BUDGET_MIN, BUDGET_MAX = 0.001, 1.0
-_decode_command = codec.decoder(Command).decode
 logger = logging.getLogger(__name__)
 
 
@@ -186,7 +184,7 @@ class Gateway:
                 await self.recorder.until(lambda: picture.mark)
                 return api.Catalogue(request.id, list(picture.specs.values()))
             case api.History():
-                return await self._history(request)
+                return await read_history(self.log, request)
             case api.Inspect():
                 found = None
                 if request.nodes:
@@ -202,14 +200,3 @@ class Gateway:
                 await self.log.set_budget(request.budget)
                 return api.Ack(request.id, self.log.head)
         raise BadRequest(f"{type(request).__name__} is not a request")
-
-    async def _history(self, request: api.History) -> api.Records:
-        log = self.log
-        if not 1 <= request.limit <= HISTORY_MAX or (request.after or 0) < 0:
-            raise BadRequest(f"history takes a limit from 1 to {HISTORY_MAX}, after an index of 0 or more")
-        await log.refresh()
-        after = max(log.head - request.limit, 0) if request.after is None else request.after
-        entries = await log.entries(after, request.limit, HISTORY_BYTES_MAX) if after < log.head else []
-        known = {it.index: it for it in await log.outcomes(after, len(entries))} if entries else {}
-        records = [api.Record(it.index, _decode_command(it.body), known.get(it.index)) for it in entries]
-        return api.Records(request.id, records, log.head)

@@ -13,6 +13,7 @@ from livesteer.model.spec import ObjectSpec
 TIMEOUT_S_MAX = 300.0
 PIPELINE_MAX = 256  # a client's commands that may be unanswered at once
 QUESTIONS_MAX = 64  # in one QueryAll
+CALLS_MAX = 256  # in one Group
 
 
 class Message(Struct, tag=True, omit_defaults=True):
@@ -101,8 +102,37 @@ class Replies(Message):
     replies: list[Reply]
 
 
+class Call(Struct, frozen=True, forbid_unknown_fields=True):
+    """A command within another."""
+
+    object: str
+    command: str
+    args: dict[str, Any] = {}
+    incarnation: int | None = None
+
+
+class Group(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's command `all`: these apply at one step and in order, or none of them does."""
+
+    commands: Annotated[list[Call], Meta(min_length=1, max_length=CALLS_MAX)]
+
+
+class Schedule(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's command `schedule`, with one of the two moments. The action may be a group."""
+
+    action: Call
+    at_step: Annotated[int, Meta(ge=-(2**62), le=2**62)] | None = None
+    at_time: float | None = None
+
+
+class Cancel(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's command `cancel`."""
+
+    index: Annotated[int, Meta(ge=1, le=2**62)]  # of the schedule
+
+
 class Submit(Message):
-    """Answered by Ack once durably logged, or by Failure.
+    """Answered by Ack once durably logged, or by Failure. The run's own commands have an empty `object`.
 
     A client numbers its commands 1, 2, 3... and never reuses a number. Sending the same Submit again, to any
     gateway, is safe and gets the same answer. A Failure that is `final` is in the log: the number is used up, no
@@ -158,10 +188,15 @@ class Catalogue(Message):
 
 
 class History(Message):
-    """Answered by Records: the entries after `after`, or the newest if it is None."""
+    """Answered by Records: the entries after `after`, or the newest if it is None.
+
+    A schedule's record is followed by one for its action, with the same index; `limit` doesn't count those.
+    With `scheduled`, there are only the schedules whose actions are still to run.
+    """
 
     after: int | None = None
     limit: int = 100
+    scheduled: bool = False
 
 
 class Record(Struct, frozen=True):
@@ -230,7 +265,7 @@ class Failure(Message):
     def error(self) -> errors.SteeringError:
         if self.code == errors.Overloaded.code:
             return errors.Overloaded(self.message, self.retry_after_s or 0.1)
-        kinds = {kind.code: kind for kind in (errors.BadRequest, errors.Unauthorized)}
+        kinds = {kind.code: kind for kind in (errors.BadRequest, errors.Unauthorized, errors.RankDied)}
         return kinds.get(self.code, errors.Unavailable)(self.message)
 
 

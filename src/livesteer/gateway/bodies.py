@@ -1,0 +1,96 @@
+"""Turns what a client submits into the body of an entry, or refuses it with the cause."""
+
+from __future__ import annotations
+
+import math
+import time
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from livesteer import commands
+from livesteer.gateway.blob_store import BlobStore
+from livesteer.gateway.picture import Picture
+from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Blob, Command
+from livesteer.model.errors import BadRequest
+from livesteer.model.region import brief
+from livesteer.wire import api, codec
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+_Args = TypeVar("_Args", bound=Struct)
+
+
+class Bodies:
+    def __init__(self, log: CommandLog, picture: Picture, blobs: BlobStore) -> None:
+        self._log, self._picture, self._blobs = log, picture, blobs
+
+    def make(self, user: str, request: api.Submit) -> bytes:
+        if self._log.sealed:
+            raise BadRequest("the run has ended, and takes no more commands")
+        call = api.Call(request.object, request.command, request.args, request.incarnation)
+        command = self._command(call, [request.blob] if request.blob else [])
+        body = codec.encode(replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time()))
+        if len(body) > ENTRY_BYTES_MAX:
+            raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
+        return body
+
+    def _command(self, call: api.Call, uploads: list[Blob]) -> Command:
+        if call.object:
+            return self._for_object(call, uploads)
+        if call.command == GROUP:
+            return self._group(_read(call, api.Group), uploads)
+        if uploads:
+            raise BadRequest(f"{call.command[:100]} takes no large array, since checkpoints would have to hold it")
+        if call.command == SCHEDULE:
+            return self._schedule(_read(call, api.Schedule))
+        if call.command == CANCEL:
+            return Command("", CANCEL, {"index": _read(call, api.Cancel).index})
+        raise BadRequest(f"the run has no command {brief(call.command)}; its own are {GROUP}, {SCHEDULE} and {CANCEL}")
+
+    def _for_object(self, call: api.Call, uploads: list[Blob]) -> Command:
+        spec = self._picture.spec(call.object)
+        if call.incarnation not in (None, spec.incarnation):
+            raise BadRequest(f"{spec.name!r} has been deleted and made again since this client looked it up")
+        blob = uploads[0] if uploads else None
+        args, effects = commands.prepare(spec, call.command, call.args, blob)
+        if blob:
+            self._blobs.vouch(spec, call.command, args, blob)
+        declared = spec.commands[call.command]
+        traits = {"effects": tuple(effects), "checked": declared.checked, "stock": declared.stock, "blob": blob}
+        return Command(spec.key, call.command, args, **traits)  # type: ignore[arg-type]
+
+    def _group(self, group: api.Group, uploads: list[Blob]) -> Command:
+        """An upload's `param` is its command's place from 0, a dot, and the name."""
+        parts: list[Command] = []
+        for place, call in enumerate(group.commands):
+            prefix = f"{place}."
+            own = [replace(it, param=it.param.removeprefix(prefix)) for it in uploads if it.param.startswith(prefix)]
+            try:
+                parts.append(self._for_object(call, own))
+            except BadRequest as error:
+                raise BadRequest(f"command {place + 1} of {len(group.commands)}: {error}") from None
+        command = Command("", GROUP, {}, parts=tuple(parts))
+        if len(command.uploads) != len(uploads):
+            raise BadRequest("an upload belongs to none of the commands")
+        return command
+
+    def _schedule(self, schedule: api.Schedule) -> Command:
+        """Only the ranks can say for certain that its moment has passed, so that is left to them."""
+        moment = {name: at for name in ("at_step", "at_time") if (at := getattr(schedule, name)) is not None}
+        if len(moment) != 1 or not all(map(math.isfinite, moment.values())):
+            raise BadRequest("a schedule needs either at_step, a whole number, or at_time, a finite model time")
+        if not schedule.action.object and schedule.action.command != GROUP:
+            raise BadRequest("only a command of an object, or a group of those, can be scheduled")
+        return Command("", SCHEDULE, moment, parts=(self._command(schedule.action, []),))
+
+
+def _read(call: api.Call, kind: type[_Args]) -> _Args:
+    args: Any = call.args
+    try:
+        return msgspec.convert(args, kind)
+    except msgspec.ValidationError as error:
+        raise BadRequest(f"the arguments of {call.command} are wrong: {error}") from None
