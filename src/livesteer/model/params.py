@@ -109,6 +109,8 @@ def _declare_one(parameter: inspect.Parameter, hint: Any) -> Param:
 def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]) -> dict[str, Any]:
     """Every parameter's value in wire form, defaults included. A region defaults to the whole domain."""
     check_names(params, args)
+    if not spec.ids and args.get("ids") is not None:
+        raise BadRequest(f"the points of {spec.name} have no ids that last from step to step; choose them by region")
     checked = {}
     for name, param in params.items():
         if param.type is None:
@@ -165,8 +167,8 @@ def _float(spec: ObjectSpec, name: str, param: Param, value: Any) -> float:
     if type(value) is not float:
         if isinstance(value, bool) or not isinstance(value, NUMBERS):
             raise BadRequest(f"{name} must be a number, not {brief(value)}")
-        value = float(value) if abs(value) < 1e308 else math.inf
-    if not math.isfinite(value):
+        value = math.inf if isinstance(value, int) and abs(value) > 1e308 else float(value)
+    if not math.isfinite(value) and repr(value) != repr(param.default):  # a default may stand for no limit
         raise BadRequest(f"{name} must be finite, not {value}")
     check_range(name, value, param.low, param.high, param.unit)
     return value
@@ -258,7 +260,7 @@ def _from_lists(name: str, lists: Any) -> np.ndarray:
 
 
 def check_array(spec: ObjectSpec, name: str, param: Param, value: Any) -> np.ndarray:
-    """A rectangular array of finite numbers within the parameter's range."""
+    """A rectangular array of numbers within the parameter's range, which are finite unless its default's aren't."""
     if isinstance(value, (list, tuple)):
         value = _from_lists(name, value)
     if not isinstance(value, np.ndarray) or value.dtype.kind not in "biuf" or not 1 <= value.ndim <= ARRAY_DIMS_MAX:
@@ -266,8 +268,10 @@ def check_array(spec: ObjectSpec, name: str, param: Param, value: Any) -> np.nda
     if value.size:
         least, greatest = value.min().item(), value.max().item()
         if not (math.isfinite(least) and math.isfinite(greatest)):
-            at = np.argwhere(~np.isfinite(value))[0].tolist()
-            raise BadRequest(f"{name} must be finite, but {name}{at} is {value[tuple(at)]}")
+            wrong = np.isnan(value) | (np.isinf(value) & ~np.isin(value, param.default))
+            if wrong.any():
+                at = np.argwhere(wrong)[0].tolist()
+                raise BadRequest(f"{name} must be finite, but {name}{at} is {value[tuple(at)]}")
         check_range(name, least, param.low, None, param.unit)
         check_range(name, greatest, None, param.high, param.unit)
     return value

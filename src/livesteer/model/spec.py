@@ -69,7 +69,7 @@ class ObjectSpec(Struct, frozen=True):
     domain: tuple[float, ...] = ()  # low corner, then high corner, x first
     cells: tuple[int, ...] = ()  # across the domain at level 0, x first
     levels: int = 1
-    ratio: int = 2
+    ratio: int | tuple[int, ...] = 2  # one for each level above 0, where they differ
     ghosts: int = 0
     nested: bool = False  # False: patches tile the domain. True: they overlap, and the finest wins.
     fields: dict[str, Field] = {}
@@ -79,6 +79,9 @@ class ObjectSpec(Struct, frozen=True):
     views: dict[str, ViewSpec] = {}
     commands: dict[str, CommandSpec] = {}
     crs: str = ""  # the coordinate reference system of x and y, in any form that PROJ reads
+    unit: str = ""  # of the coordinates
+    time_unit: str = ""  # of the model time
+    ids: bool = True  # of a point set: whether an id names the same point for the whole run
 
     @property
     def key(self) -> str:

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from livesteer.model.errors import UsageError
+from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout
 from livesteer.model.region import Region, brief
 from livesteer.model.spec import Field, Kind, ObjectSpec
@@ -51,18 +52,33 @@ def spatial_spec(
         raise UsageError(f"the domain of {name} must be a low corner then a high one, in 2-D or 3-D, not {box}")
     if kind == "mesh" and (np.shape(cells) != (dim,) or any(count < 1 or count % 1 for count in cells)):
         raise UsageError(f"{name} needs a positive whole number of cells along each of its {dim} axes, not {cells}")
-    for key, least in (("levels", 1), ("ratio", 2), ("ghosts", 0)):
+    for key, least in (("levels", 1), ("ghosts", 0)):
         if key in mesh:
             if not isinstance(mesh[key], int | np.integer) or mesh[key] < least:
                 raise UsageError(f"{key} of {name} must be a whole number, {least} or more, not {mesh[key]!r}")
             mesh[key] = int(mesh[key])
-    if mesh and math.log2(max(cells)) + (mesh["levels"] - 1) * math.log2(mesh["ratio"]) > _CELLS_BITS_MAX:
+    if mesh:
+        mesh["ratio"], bits = _checked_ratio(name, mesh["ratio"], mesh["levels"])
+    if mesh and math.log2(max(cells)) + bits > _CELLS_BITS_MAX:
         raise UsageError(f"the finest level of {name} is over 2^{_CELLS_BITS_MAX} cells across; declare fewer levels")
     declared = {key: Field(field) if isinstance(field, str) else field for key, field in fields.items()}
     declared = {key: _checked_field(name, key, declared) for key in declared}
     named = {key: Region.parse(region).to_wire() for key, region in (regions or {}).items()}
     counts, system = tuple(map(int, cells)), _crs_text(crs)
     return ObjectSpec(name, kind, domain=box, cells=counts, fields=declared, regions=named, crs=system, **mesh)
+
+
+def _checked_ratio(name: str, given: Any, levels: int) -> tuple[int | tuple[int, ...], float]:
+    """One number if all levels share it. Also log2 of how much finer the finest level is than level 0."""
+    ratios = list(given) if np.ndim(given) else [given]
+    if not all(isinstance(it, int | np.integer) and it >= 2 for it in ratios):
+        raise UsageError(f"ratio of {name} must be a whole number, 2 or more, or one for each level above 0: {given!r}")
+    if np.ndim(given) and len(ratios) != levels - 1:
+        raise UsageError(f"{name} has {levels} levels, so it needs one ratio or {levels - 1}, not {len(ratios)}")
+    if len(set(ratios)) > 1:
+        return tuple(map(int, ratios)), sum(map(math.log2, ratios))
+    ratio = int(ratios[0]) if ratios else 2
+    return ratio, (levels - 1) * math.log2(ratio)
 
 
 def _crs_text(crs: Any) -> str:
@@ -119,7 +135,7 @@ def check_layout(spec: ObjectSpec, layout: Layout, corners: Sequence[Any]) -> No
     level, lo, hi = layout.level, layout.lo, layout.hi
     if any(np.any(np.asarray(corner) % 1) for corner in corners):
         raise UsageError(f"the corners of patches of {spec.name} are counted in whole cells, not in model units")
-    cells = np.array(spec.cells) * float(spec.ratio) ** level.clip(0, spec.levels)[:, None]
+    cells = np.array(spec.cells) * grid_of(spec).refinement[level.clip(0, spec.levels - 1), None]
     for wrong, problem in (
         ((level < 0) | (level >= spec.levels), f"is not on one of the {spec.levels} declared levels"),
         ((hi <= lo).any(1), "is empty: hi is exclusive"),

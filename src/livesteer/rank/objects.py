@@ -206,6 +206,8 @@ class Fielded(Steerable):
         raise NotImplementedError
 
     def _check_dtype(self, field: str, array: np.ndarray) -> None:
+        if hasattr(array, "mask"):
+            raise self._misfit(field, "is a masked array, whose masked cells would count; bind one with NaN in them")
         if array.dtype != self._dtypes[field]:
             raise self._misfit(
                 field,
@@ -300,10 +302,21 @@ class Mesh(Fielded):
 class Points(Fielded):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         super().__init__(spec, rank, publisher)
-        self.set_rows([], [])
+        self.set_rows([] if spec.ids else None, [])
 
-    def set_rows(self, ids: Any, positions: Any, ghost: Any = None) -> None:
-        """Say which points this rank holds now. `ghost` marks copies of points that other ranks own."""
+    def set_rows(self, ids: Any = None, positions: Any = (), ghost: Any = None) -> None:
+        """Say which points this rank holds now. `ghost` marks copies of points that other ranks own.
+
+        An id must name the same point for the whole run. A set that was declared with `ids=False` takes none.
+        """
+        if (ids is None) == self.spec.ids:
+            raise UsageError(
+                f"{self.spec.name} needs an id for each point; if it has none that last, declare it with ids=False"
+                if ids is None
+                else f"{self.spec.name} was declared with ids=False, so give set_rows only positions"
+            )
+        if ids is None:  # replies still tell one step's points apart, by numbers that can't be taken for the solver's
+            ids = np.arange(np.size(positions) // self.spec.dim) - ((self._rank + 1) << 32)
         try:
             ids = _as_ids(ids)
         except (ValueError, OverflowError) as error:

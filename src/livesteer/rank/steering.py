@@ -114,11 +114,14 @@ class Steering:
         nested: bool = False,
         regions: Mapping[str, Any] | None = None,
         crs: Any = None,
+        unit: str = "",
+        time_unit: str = "",
     ) -> Mesh:
         """Declare a mesh of boxes. `domain` is the low corner then the high one, and `cells` spans it at level 0."""
         shape = {"levels": levels, "ratio": ratio, "ghosts": ghosts, "nested": nested}
         with declaring(f"the mesh {name!r}"):
-            return self._declare(Mesh, spatial_spec(name, "mesh", domain, fields, regions, crs, cells, **shape))
+            spec = spatial_spec(name, "mesh", domain, fields, regions, crs, cells, **shape)
+            return self._declare(Mesh, replace(spec, unit=unit, time_unit=time_unit))
 
     def points(
         self,
@@ -128,10 +131,14 @@ class Steering:
         fields: Mapping[str, str | Field],
         regions: Mapping[str, Any] | None = None,
         crs: Any = None,
+        unit: str = "",
+        time_unit: str = "",
+        ids: bool = True,
     ) -> Points:
-        """Declare a set of points, such as gauges or the centroids of triangles."""
+        """Declare a set of points, such as gauges or the centroids of triangles. See `Points.set_rows` for `ids`."""
         with declaring(f"the points {name!r}"):
-            return self._declare(Points, spatial_spec(name, "points", domain, fields, regions, crs))
+            spec = spatial_spec(name, "points", domain, fields, regions, crs)
+            return self._declare(Points, replace(spec, unit=unit, time_unit=time_unit, ids=ids))
 
     def parameters(self, name: str, /, effects: Sequence[str] = (), **declared: Param) -> Parameters:
         """Declare values that clients may set. After a resume they start from the checkpoint's."""
