@@ -10,8 +10,8 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Awaitable, Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,9 +19,16 @@ import msgspec
 import psutil
 
 from livesteer.log.etcd_client import connect
-from livesteer.log.member import etcd_pid, member_folder
+from livesteer.log.etcd_process import QUOTA_BYTES
+from livesteer.log.member import etcd_pid, member_folder, require_etcd
 from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
 from livesteer.model.errors import Unavailable
+
+_MEMBER = """
+from livesteer.log import etcd_process, member
+etcd_process._SETTINGS["quota-backend-bytes"] = {}
+member.main()
+"""
 
 
 def free_ports(count: int) -> list[int]:
@@ -43,6 +50,30 @@ async def until(check: Callable[[], Awaitable[Any]], timeout_s: float = 120) -> 
     return result
 
 
+@contextmanager
+def plain_etcd(folder: Path, *options: str, **credentials: str) -> Iterator[str]:
+    """One etcd of the kind that a user might already have."""
+    client, peer = (f"http://127.0.0.1:{port}" for port in free_ports(2))
+    client = client.replace("http", "https") if credentials else client
+    urls = ["--listen-client-urls", client, "--advertise-client-urls", client, "--listen-peer-urls", peer]
+    arguments = [require_etcd(), "--data-dir", str(folder / "etcd"), *urls, "--heartbeat-interval", "10", *options]
+    process = subprocess.Popen([*arguments, "--election-timeout", "100"], stderr=subprocess.DEVNULL)
+
+    async def answers() -> bool:
+        etcd = connect(Cluster("", "", [], [], [], LogPlace([client], **credentials)))
+        with suppress(Unavailable):
+            async with etcd.session:
+                return bool(await etcd.call("kv/range", {"key": b"none"}))
+        return False
+
+    try:
+        asyncio.run(until(answers))
+        yield client
+    finally:
+        process.kill()
+        process.wait()
+
+
 class Members:
     def __init__(self, folder: Path) -> None:
         urls = [f"https://127.0.0.1:{port}" for port in free_ports(6)]
@@ -51,10 +82,10 @@ class Members:
         (folder / FILE_NAME).write_bytes(msgspec.json.encode(self.cluster))
         self.supervisors: dict[int, subprocess.Popen[bytes]] = {}
 
-    def start(self, *indices: int) -> None:
+    def start(self, *indices: int, quota_bytes: int = QUOTA_BYTES) -> None:
         for index in indices:
             with open(self.folder / f"member{index}.txt", "ab") as output:
-                command = [sys.executable, "-m", "livesteer.log.member", str(self.folder), str(index), "--verbose"]
+                command = [sys.executable, "-c", _MEMBER.format(quota_bytes), str(self.folder), str(index), "--verbose"]
                 self.supervisors[index] = subprocess.Popen(command, stderr=output)
 
     def kill(self, *indices: int) -> None:

@@ -2,18 +2,21 @@
 
 import asyncio
 import os
+import subprocess
+from contextlib import ExitStack
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from livesteer.log import command_log, open_log
+from livesteer.log import Submission, command_log, open_log, state
 from livesteer.log.etcd import key_prefix
-from livesteer.log.etcd_client import connect, delete, get
+from livesteer.log.etcd_client import Etcd, _Failure, connect, delete, get
+from livesteer.log.store import cancel
 from livesteer.model.cluster import Cluster, LogPlace
 from livesteer.model.errors import Unavailable, UsageError
-from tests.log.helpers import Sender, check_log, command
-from tests.log.members import free_ports, until
+from tests.log.helpers import Sender, all_entries, check_log, command
+from tests.log.members import free_ports, plain_etcd, until
 
 
 def cluster_on(*urls, **credentials):
@@ -119,3 +122,62 @@ async def test_settings_that_cannot_work_name_the_cause(tmp_path):
     ):
         with pytest.raises(UsageError, match=cause):
             await open_log(cluster, tmp_path)
+
+
+async def test_large_records_are_read_through_a_cap_on_the_size_of_answers(etcd_url, tmp_path, monkeypatch):
+    """The cap is that of etcd 3.4.16, which later releases lack."""
+    post = Etcd._post
+
+    async def capped(self, endpoint, method, body):
+        if len(answer := await post(self, endpoint, method, body)) * 3 // 4 > 4 << 20:
+            raise self._explain(endpoint, _Failure(8, "grpc: received message larger than max (4200000 vs. 4194304)"))
+        return answer
+
+    monkeypatch.setattr(Etcd, "_post", capped)
+    monkeypatch.setattr(state, "SNAPSHOT_EVERY_BYTES", 1 << 30)
+    cluster = replace(cluster_on(etcd_url), run_id="large")
+    log, lagging = await open_log(cluster, tmp_path), await open_log(cluster, tmp_path)
+    await cancel(lagging.store._watcher)
+    bodies = [os.urandom(250_000) for _ in range(24)]
+    for seq, body in enumerate(bodies, 1):
+        await log.submit(Submission("a", 0, seq, b"", body))
+    assert await lagging.submit(command("b", 1)) == 25
+    late = await open_log(cluster, tmp_path)
+    assert [entry.body for entry in await all_entries(late)][:24] == bodies
+    for it in (log, lagging, late):
+        await it.close()
+
+
+async def test_certificates_that_etcd_refuses_are_not_taken_for_a_lost_quorum(tmp_path):
+    def openssl(name, subject, *more):
+        files = ["-keyout", tmp_path / f"{name}.key", "-out", tmp_path / f"{name}.pem"]
+        kind = ["-x509", "-nodes", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1"]
+        subprocess.run(["openssl", "req", *kind, *files, "-subj", subject, *more], check=True, capture_output=True)
+        return {"cert_file": str(files[3]), "key_file": str(files[1])}
+
+    ca = openssl("ca", "/O=authority")
+    signed = ["-CA", ca["cert_file"], "-CAkey", ca["key_file"], "-addext", "subjectAltName=IP:127.0.0.1"]
+    nameless, named = openssl("nameless", "/O=lab", *signed), openssl("named", "/CN=root", *signed)
+    trust, login = {"ca_file": ca["cert_file"]}, {"user": "root", "password": "word"}
+    serving = ["--cert-file", nameless["cert_file"], "--key-file", nameless["key_file"], "--bcrypt-cost", "4"]
+    serving += ["--client-cert-auth", "--trusted-ca-file", ca["cert_file"]]
+    with ExitStack() as stack:
+        url = await asyncio.to_thread(stack.enter_context, plain_etcd(tmp_path, *serving, **trust, **nameless))
+        admin = connect(cluster_on(url, **trust, **nameless))
+        await admin.call("auth/user/add", {"name": "root", "password": "word"})
+        await admin.call("auth/role/add", {"name": "root"})
+        await admin.call("auth/user/grant", {"user": "root", "role": "root"})
+        await admin.call("auth/enable", {})
+        await admin.close()
+        for credentials, cause in (
+            (trust | named, "CommonName"),
+            (trust | named | login, "CommonName"),
+            (nameless | login, "--etcd-ca"),
+            (trust | login, "--etcd-cert"),
+            (trust | login | openssl("stranger", "/O=elsewhere"), "--etcd-cert"),
+        ):
+            with pytest.raises(UsageError, match=cause):
+                await asyncio.wait_for(open_log(cluster_on(url, **credentials), tmp_path), 10)
+        log = await open_log(cluster_on(url, **trust, **nameless, **login), tmp_path)
+        assert await log.submit(command("a", 1)) == 1
+        await log.close()

@@ -3,16 +3,19 @@
 import asyncio
 import os
 import signal
+import sqlite3
 import ssl
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
+from unittest import mock
 
 import aiohttp
 import psutil
 import pytest
 from msgspec.structs import replace
 
-from livesteer.log import export_run, open_log, read_script, wal
+from livesteer.log import Submission, export_run, open_log, read_script, wal
 from livesteer.log.certificates import AUTHORITY, CERTIFICATE, KEY, write_certificates
+from livesteer.log.etcd_client import NoSpace
 from livesteer.log.member import require_etcd
 from livesteer.model.cluster import LogPlace
 from livesteer.model.entries import Outcome
@@ -198,7 +201,8 @@ def test_a_missing_etcd_says_how_to_get_it(monkeypatch, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("version", "complaint"), [("3.3.27", "too old"), ("3.5.2", "lose a committed write"), ("x", "names no version")]
+    ("version", "complaint"),
+    [("3.3.27", "too old"), ("3.5.2", "lose a committed write"), ("3.7.0", "format"), ("x", "names no version")],
 )
 def test_an_etcd_that_is_not_safe_is_refused(monkeypatch, tmp_path, version, complaint):
     (tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
@@ -206,3 +210,71 @@ def test_an_etcd_that_is_not_safe_is_refused(monkeypatch, tmp_path, version, com
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(UsageError, match=complaint):
         require_etcd()
+
+
+async def test_members_restart_at_their_quota_and_win_back_what_space_they_can(tmp_path):
+    members, quota_bytes = Members(tmp_path), 3_000_000
+
+    async def restart():
+        members.close()
+        members.start(0, 1, 2, quota_bytes=quota_bytes)
+        await members.whole()
+        return await open_log(members.cluster, tmp_path)
+
+    try:
+        log = await restart()
+        await log.submit(command("a", 1))
+        with pytest.raises(NoSpace):
+            while True:
+                await log.store.etcd.call("kv/put", {"key": b"rewritten", "value": os.urandom(400_000)})
+        await log.close()
+
+        log, acked = await restart(), 2
+
+        async def takes_commands():
+            await asyncio.sleep(1.0)  # so that every member has tidied its own disk
+            with suppress(Unavailable):
+                return await log.submit(command("a", 2))
+
+        await until(takes_commands, 30)
+        with pytest.raises(Unavailable, match="quota"):
+            while True:
+                acked = await log.submit(Submission("a", 0, acked + 1, b"", os.urandom(200_000)))
+        await log.close()
+        assert acked > 3
+
+        quota_bytes //= 4
+        log = await restart()
+        assert log.head >= acked
+        with pytest.raises(Unavailable, match="quota"):
+            await log.submit(command("b", 1))
+        await log.close()
+        await export_run(tmp_path, tmp_path / "copy")
+        with closing(sqlite3.connect(tmp_path / "copy")) as copy:
+            assert copy.execute("SELECT count(*) FROM records").fetchone() == (log.position,)
+    finally:
+        members.close()
+        print(*(line[:300] for index in range(3) for line in members.said(index).splitlines()[-12:]), sep="\n")
+
+
+async def test_a_disk_in_an_unknown_format_is_never_taken_for_an_empty_one(members):
+    log = await open_log(members.cluster, members.folder)
+    await log.submit(command("a", 1))
+    await log.close()
+    members.close()
+    files = [next(members.disk(index).glob("data-*/member/wal/*.wal")) for index in range(3)]
+    data, tail = files[0].parents[2], wal.read_tail(files[0].parents[2])
+    with mock.patch.object(wal, "_STATE", 9):  # a well-formed record of a kind that a later release might add
+        wal.commit_all(tail, 1)
+    with pytest.raises(UsageError, match="format"):
+        wal.read_tail(data)
+    for file in files[1:]:
+        file.write_bytes(b"etcd wal, version 2\n" * 100)
+    members.start(0, 1, 2)
+
+    async def refused():
+        return all("unreachable" in members.said(index).partition("not in the format")[2] for index in range(3))
+
+    await until(refused)
+    assert all(members.said(index).count("not in the format") == 1 for index in range(3))
+    assert all(file.exists() for file in files) and not any(map(members.pid, range(3)))

@@ -1,6 +1,8 @@
 """The file: its mode, its failures, and reading it from outside."""
 
 import asyncio
+import gc
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -11,7 +13,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from livesteer.log import Refused, export, export_run, log_path, open_log, read_script, records
+from livesteer.log import Refused, export, export_run, log_path, open_log, read_script, records, sqlite, sqlite_files
 from livesteer.model.cluster import FILE_NAME, Cluster
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import Unavailable, UsageError
@@ -200,3 +202,69 @@ async def test_an_export_finds_the_log_where_the_gateway_put_it(tmp_path):
     (folder / "runs").symlink_to(scratch)
     await export_run(folder, tmp_path / "by link")
     assert read_script(tmp_path / "by option").steps == read_script(tmp_path / "by link").steps == [7]
+
+
+@pytest.mark.parametrize("suffixes", [("",), ("-wal",), ("", "-wal")])
+async def test_a_backup_copied_over_the_live_files_stops_the_acks(tmp_path, monkeypatch, suffixes):
+    """`cp` keeps the inodes. The copy must also be left as it is, since the gateway's pages don't belong in it."""
+    monkeypatch.setattr(sqlite, "JOURNAL_BYTES_MAX", 100_000)
+    log, files = await open_log(CLUSTER, tmp_path), [Path(f"{log_path(CLUSTER, tmp_path)}{it}") for it in suffixes]
+    await log.submit(command("a", 1))
+    backup = [file.read_bytes() for file in files]
+    for seq in range(2, 40):
+        await log.submit(command("a", seq))
+    for file, data in zip(files, backup, strict=True):
+        file.write_bytes(data)
+    for seq in (39, 40):  # a repeat is not acked either
+        with pytest.raises(Unavailable, match="overwritten"):
+            await log.submit(command("a", seq))
+    await log.close()
+    gc.collect()
+    assert [file.read_bytes() for file in files] == backup
+
+
+async def test_touching_the_files_is_harmless(log, tmp_path):
+    await fill(log, 1)
+    for file in tmp_path.iterdir():
+        os.utime(file, (0, 0))
+    assert await log.submit(command("a", 1)) == 2
+
+
+async def test_readers_take_no_lock_change_nothing_and_see_every_earlier_ack(log, tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite, "JOURNAL_BYTES_MAX", 200_000)  # so that folds overlap the readers' copies
+    path, opened, connect = log_path(CLUSTER, tmp_path), [], sqlite3.connect
+    monkeypatch.setattr(sqlite3, "connect", lambda name, **options: opened.append(name) or connect(name, **options))
+
+    async def steer():
+        for seq in range(1, 401):
+            await log.save_outcomes(1, [Outcome(await log.submit(command("a", seq, pad=2000)), seq)])
+
+    steering = asyncio.create_task(steer())
+    while not steering.done():
+        saved, steps = log.saved, (await asyncio.to_thread(read_script, path)).steps
+        assert steps == list(range(1, len(steps) + 1)) and len(steps) >= saved
+    await steering
+    assert len(opened) > 3 and not any(path.name in name for name in opened)
+    assert not Path(f"{path}-shm").exists()
+
+
+async def test_a_second_gateway_is_refused_where_locks_are_seen(log, tmp_path):
+    with pytest.raises(Unavailable, match="another gateway"):
+        await open_log(CLUSTER, tmp_path)
+    assert await log.submit(command("a", 1)) == 1
+
+
+async def test_a_gateway_that_sees_no_locks_takes_over_with_every_ack_and_fences_the_first(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_files, "try_lock", lambda _: False)
+    first = await open_log(CLUSTER, tmp_path)
+    await fill(first, 3)
+    second = await open_log(CLUSTER, tmp_path)
+    assert await second.submit(command("a", 1)) == 4
+    with pytest.raises(Unavailable, match="taken over"):
+        await first.submit(command("b", 1))
+    await first.close()
+    assert await second.submit(command("a", 2)) == 5
+    await second.close()
+    third = await open_log(CLUSTER, tmp_path)
+    assert third.head == 5
+    await third.close()

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import fcntl
 import os
 import random
 import shutil
@@ -13,6 +12,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from livesteer.launch.folder import LaunchError
+from livesteer.log.disk import try_lock
 from livesteer.model.cluster import split_address
 
 PORTS = range(16_384, 32_768)  # below Linux's ephemeral ports, so no outgoing connection can take one
@@ -58,7 +58,7 @@ class Claims(ExitStack):
     def folder(self, path: Path) -> None:
         """Wait a moment for a cluster that is just ending there."""
         deadline = time.monotonic() + LOCK_WAIT_S
-        while (lock := _try_lock(path)) is None:
+        while (lock := _lock_folder(path)) is None:
             if time.monotonic() > deadline:
                 raise LaunchError(f"another cluster is running in {path}; end it, or choose another --dir")
             time.sleep(0.05)
@@ -71,7 +71,7 @@ class Claims(ExitStack):
             with suppress(OSError):
                 status = leftover.lstat()
                 ours = status.st_uid == os.getuid() and time.time() - status.st_mtime > SWEEP_AGE_S
-                if ours and (lock := _try_lock(leftover)) is not None:
+                if ours and (lock := _lock_folder(leftover)) is not None:
                     shutil.rmtree(leftover, ignore_errors=True)
                     os.close(lock)
         path = Path(tempfile.mkdtemp(prefix=SHM_PREFIX, dir=root))
@@ -80,10 +80,10 @@ class Claims(ExitStack):
         return path
 
 
-def _try_lock(folder: Path) -> int | None:
+def _lock_folder(folder: Path) -> int | None:
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        try_lock(descriptor)
     except BlockingIOError:
         os.close(descriptor)
         return None

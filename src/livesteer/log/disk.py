@@ -1,5 +1,6 @@
 """Durability that SQLite and etcd don't give for us. Ranks use it too, so it imports nothing heavy."""
 
+import fcntl
 import os
 from pathlib import Path
 
@@ -11,3 +12,14 @@ def sync_folder(folder: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def try_lock(descriptor: int) -> bool:
+    """False on a file system with no locks, as Lustre may be mounted. Raises BlockingIOError if another holds it."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise
+    except OSError:
+        return False
+    return True

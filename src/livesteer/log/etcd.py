@@ -17,9 +17,9 @@ from typing import Any
 
 import msgspec
 
-from livesteer.log.etcd_client import Etcd, Transaction, absent, delete, get, holds, present, put
+from livesteer.log.etcd_client import Etcd, TooLarge, Transaction, absent, delete, get, holds, present, put
 from livesteer.log.records import Damaged, tag_of
-from livesteer.log.store import READ_RECORDS_MAX, Store, Wake, cancel, page
+from livesteer.log.store import READ_BYTES_MAX, READ_RECORDS_MAX, Store, Wake, cancel, page
 from livesteer.model.errors import SteeringError, Unavailable
 
 LOOSE_READ_MAX = 32  # etcd can't limit a read by bytes, and a record may have 1 MiB
@@ -45,6 +45,7 @@ class EtcdStore(Store):
         self._prefix, self._closed = key_prefix(run_id), closed_key(run_id)
         self._head = self._prefix + b"head"
         self._pack: tuple[int, list[bytes]] = (0, [])  # the one read last: its first position, and its records
+        self._loose_max = LOOSE_READ_MAX  # as many as should fit in an answer, to judge by the last
         self._watcher: asyncio.Task[None] | None = None
         self._claimer: asyncio.Task[None] | None = None
 
@@ -54,22 +55,30 @@ class EtcdStore(Store):
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
         follows = holds(self._head, b"%d %s" % (position - 1, link)) if position > 1 else absent(self._head)
         writes = [put(self._key(b"r", position), record), put(self._head, b"%d %s" % (position, tag_of(record)))]
-        answer = await self.etcd.transact(
-            writes, [follows, absent(self._closed)], self._reads(position, LOOSE_READ_MAX)
-        )
+        answer = await self._transact_or_read(position, LOOSE_READ_MAX, writes, [follows, absent(self._closed)])
         return [record] if answer.succeeded else self._found(answer, position, READ_RECORDS_MAX)
 
     async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
         if found := self._from_pack(position, count_max):
             return found
-        return self._found(await self.etcd.transact(self._reads(position, count_max)), position, count_max)
+        return self._found(await self._transact_or_read(position, count_max, [], []), position, count_max)
+
+    async def _transact_or_read(self, position: int, count: int, writes: list[Any], when: list[Any]) -> Transaction:
+        """Reads unless it writes. One record and one pack always fit in an answer."""
+        reads = self._reads(position, min(count, self._loose_max))
+        try:
+            return await (self.etcd.transact(writes, when, reads) if writes else self.etcd.transact(reads))
+        except TooLarge:
+            if count == 1:
+                raise
+            return await self._transact_or_read(position, 1, writes, when)
 
     def _reads(self, position: int, count_max: int) -> list[Any]:
         return [
             get(self._closed),
             get(self._head),
             get(self._key(b"p", position), self._key(b"p", position + PACK_RECORDS_MAX), limit=1),
-            get(self._key(b"r", position), self._key(b"r", position + min(count_max, LOOSE_READ_MAX))),
+            get(self._key(b"r", position), self._key(b"r", position + count_max)),
         ]
 
     def _found(self, answer: Transaction, position: int, count_max: int) -> list[bytes]:
@@ -77,6 +86,8 @@ class EtcdStore(Store):
         if closed:
             raise Unavailable("the log's members are starting, and only one holds the log so far")
         last = int(head[0].value.partition(b" ")[0]) if head else 0
+        if loose:
+            self._loose_max = min(max(READ_BYTES_MAX // max(len(it.value) for it in loose), 1), LOOSE_READ_MAX)
         if pack:
             records = msgspec.msgpack.decode(zlib.decompress(pack[0].value), type=list[bytes])
             self._pack = int(pack[0].key.rpartition(b"/")[2]) - len(records) + 1, records

@@ -8,6 +8,7 @@ takes the first answer. Every request must therefore be safe to repeat.
 from __future__ import annotations
 
 import asyncio
+import re
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import suppress
@@ -27,10 +28,19 @@ WATCH_SILENCE_S = 5.0
 
 _PERMISSION_DENIED, _RESOURCE_EXHAUSTED, _UNAUTHENTICATED = 7, 8, 16
 _NETWORK_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+_TLS_REFUSAL = re.compile(r"ALERT_(BAD_CERTIFICATE|CERTIFICATE_\w+|UNKNOWN_CA)|WRONG_VERSION_NUMBER")
 
 
 class NoSpace(Unavailable):
     """etcd has reached its quota."""
+
+
+class TooLarge(Unavailable):
+    """The answer is over the 4 MiB that some releases, such as 3.4.16, allow their JSON interface."""
+
+
+class Rejected(Unavailable):
+    """One endpoint won't deal with this client as it is set up. Waiting won't help, but another endpoint may."""
 
 
 class Pair(Struct):
@@ -119,7 +129,7 @@ class Etcd:
         loop = asyncio.get_running_loop()
         deadline, why = loop.time() + DEADLINE_S + 2 * resend_s, "no answer"
         tries: dict[asyncio.Task[bytes], int] = {}
-        endpoint = self._preferred
+        endpoint, rejected = self._preferred, set()
         try:
             while loop.time() < deadline:
                 tries[asyncio.create_task(self.call_one(self.endpoints[endpoint], method, body))] = endpoint
@@ -129,7 +139,11 @@ class Etcd:
                     if error is None:
                         self._prefer(source)
                         return task.result()
-                    if type(error) is not Unavailable:
+                    if type(error) is Rejected:
+                        rejected.add(source)
+                        if len(rejected) == len(self.endpoints) and not self._place.peers:
+                            raise UsageError(str(error))
+                    elif type(error) is not Unavailable:
                         raise error
                     why = str(error)
                 endpoint = (endpoint + 1) % len(self.endpoints)
@@ -155,14 +169,25 @@ class Etcd:
                 answer = await response.read()
                 if response.status == 200:
                     return answer
+                if response.status == 404 and response.content_type != "application/json":
+                    raise Rejected(f"{endpoint} has no JSON interface; etcd needs --enable-grpc-gateway")
                 is_json = response.content_type == "application/json"
                 failure = msgspec.json.decode(answer, type=_Failure) if is_json else _Failure(0, repr(answer[:200]))
         except _NETWORK_ERRORS as error:
+            if isinstance(error, aiohttp.ClientConnectorCertificateError) or _TLS_REFUSAL.search(str(error)):
+                raise Rejected(f"{endpoint}: {error}; check --etcd-ca, --etcd-cert and --etcd-key") from error
             raise Unavailable(f"{endpoint}: {error}") from error
         raise self._explain(endpoint, failure)
 
     def _explain(self, endpoint: str, failure: _Failure) -> SteeringError:
         message = f"{endpoint}: {failure.message}"
+        if "CommonName" in message:
+            return Rejected(
+                f"{endpoint} has authentication on, and etcd's JSON interface then refuses client certificates that "
+                "have a CommonName; use one with none, and name the user with --etcd-user"
+            )
+        if failure.code == _RESOURCE_EXHAUSTED and "received message larger" in message:
+            return TooLarge(message)
         if failure.code == _UNAUTHENTICATED or "revision of auth store is old" in message:
             self._headers = {}  # the token has expired
         elif failure.code == _PERMISSION_DENIED or "authentication" in message or "user name is empty" in message:

@@ -58,12 +58,17 @@ def require_etcd() -> str:
     """The path of the etcd program."""
     path = shutil.which("etcd")
     if path is None:
-        raise UsageError(f"several gateways need etcd 3.4 or newer on the PATH. {_GET_ETCD}")
+        raise UsageError(f"several gateways need etcd 3.4 to 3.6 on the PATH. {_GET_ETCD}")
     version = _version(path)
-    if version < (3, 4) or (3, 5) <= version < (3, 5, 6):
-        why = "is too old" if version < (3, 4) else "can lose a committed write in a crash; 3.5.6 mends that"
-        raise UsageError(f"{path} is etcd {'.'.join(map(str, version))}, which {why}. {_GET_ETCD}")
-    return path
+    if version < (3, 4):
+        why = "is too old"
+    elif (3, 5) <= version < (3, 5, 6):
+        why = "can lose a committed write in a crash; 3.5.6 mends that"
+    elif version >= wal.UNKNOWN_FROM:
+        why = "may keep its disk in a format that Livesteer can't repair; use 3.4 to 3.6, or run it yourself for --etcd"
+    else:
+        return path
+    raise UsageError(f"{path} is etcd {'.'.join(map(str, version))}, which {why}. {_GET_ETCD}")
 
 
 @cache

@@ -17,9 +17,10 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import re
 import signal
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Container
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any, Literal
@@ -34,7 +35,7 @@ from msgspec import Struct
 from livesteer.log import wal
 from livesteer.log.certificates import tls_context
 from livesteer.log.etcd import closed_key
-from livesteer.log.etcd_client import connect
+from livesteer.log.etcd_client import NoSpace, connect
 from livesteer.log.etcd_process import LOOPBACK, Disk, EtcdProcess, etcd_pid, member_folder, require_etcd
 from livesteer.log.store import cancel
 from livesteer.model.cluster import Cluster, load_cluster
@@ -46,6 +47,7 @@ TICK_S = 0.1
 CHECK_S = 0.25
 ASK_S = 1.0  # for an answer that needs no disk
 CHANGE_S = 3.0  # for a change to the membership
+RECLAIM_S = 600.0  # for compacting or defragmenting a full log
 QUORUM_LOST_S = 3.0  # several elections
 DEFERRALS_MAX = 30  # ticks for which an earlier member, or a learner that doesn't run, may hold up a joiner
 REPORT_PATH = "/livesteer/member"
@@ -123,7 +125,7 @@ class Member:
             self._deferred = 0
             while True:
                 reports = await self._reports()
-                if all(other.state == "waiting" for other in reports.values()):
+                if all(other.state == "waiting" for other in (report, *reports.values())):
                     reports[self._url] = report
                     furthest = max(self._cluster.log.endpoints, key=lambda url: (reports[url].term, reports[url].index))
                     if furthest == self._url:
@@ -145,8 +147,12 @@ class Member:
     async def _waiting(self) -> AsyncIterator[tuple[Report, tuple[Path, wal.Tail] | None]]:
         """Holds etcd's client port, which also shows that no earlier etcd of this member is alive."""
         self._disk.home.mkdir(mode=0o700, parents=True, exist_ok=True)
-        best = await asyncio.to_thread(self._disk.best)
-        report = Report("waiting", best[1].term, best[1].index, best[1].term_seen) if best else Report("waiting")
+        try:
+            best = await asyncio.to_thread(self._disk.best)
+            report = Report("waiting", best[1].term, best[1].index, best[1].term_seen) if best else Report("waiting")
+        except wal.UnknownFormat as error:  # it may be the furthest disk, so only a quorum of the others can go on
+            logger.error("log member %d: %s; move its data folder away to do without it", self._index, error)
+            best, report = None, Report("unreachable")
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if request.path == REPORT_PATH:
@@ -273,29 +279,59 @@ class Member:
             data = self._disk.fresh()
         with socket.create_server((LOOPBACK, 0)) as probe:
             private = f"https://{LOOPBACK}:{probe.getsockname()[1]}"
-
-        async def close_log() -> bool:
-            request = {"key": closed_key(self._cluster.run_id), "value": b"1"}
-            return await self._call(private, "kv/put", request, CHANGE_S) is not None
-
         async with self._etcd.running(data, {"force-new-cluster": "true"} if best else {}, private):
-            await self._until(close_log, None)
+            await self._until(lambda: self._close_log(private), None)
+        if not await asyncio.to_thread(wal.read_tail, data):
+            raise wal.UnknownFormat(data)
         self._disk.trust(data)
         async with self._etcd.running(data, {}):
             await self._until(lambda: self._serves(self._url), None)
             await self._vote(closed=True)
 
+    async def _close_log(self, url: str) -> bool:
+        """A log that is still at its quota after tidying takes no writes, and so is closed already."""
+        request = msgspec.json.encode({"key": closed_key(self._cluster.run_id), "value": b"1"})
+        for reclaimed in (False, True):
+            try:
+                async with asyncio.timeout(CHANGE_S):
+                    return bool(await self._client.call_one(url, "kv/put", request))
+            except NoSpace:
+                if not reclaimed:
+                    await self._reclaim_space(url)
+            except (SteeringError, TimeoutError):
+                return False
+        logger.error("the log is at etcd's quota: it can be read and exported, but takes no more commands")
+        return True
+
+    async def _reclaim_space(self, url: str, others: Container[str] = ()) -> bool:
+        """Whether there was an alarm for this member to deal with. Those of `others`, by id, are left to them."""
+        status = msgspec.json.decode(await self._call(url, "maintenance/status", {}) or b"{}")
+        alarms = re.findall(r"memberID:(\d+) +alarm:NOSPACE", " ".join(status.get("errors", ())))
+        if not (alarms := [member for member in alarms if member not in others]):
+            return False
+        await self._call(url, "kv/compaction", {"revision": status["header"]["revision"], "physical": True}, RECLAIM_S)
+        await self._call(url, "maintenance/defragment", {}, RECLAIM_S)
+        for member in alarms:
+            request = {"action": "DEACTIVATE", "memberID": member, "alarm": "NOSPACE"}
+            await self._call(url, "maintenance/alarm", request, CHANGE_S)
+        return True
+
     async def _vote(self, closed: bool = False) -> None:
         """Returns when this member must stop, so that all can compare their disks."""
         self.state = "voting"
         self._say("is a voter")
-        healthy = self._now()
+        healthy, reclaimed = self._now(), False
         while True:
             self._etcd.check()
             # An election fails the read that waited for it, just when a second would succeed.
             if seats := await self._seats(self._url) or await self._seats(self._url):
                 healthy = self._now()
-                if closed and sum(not seat.learner for seat in seats) >= 2:
+                shared = sum(not seat.learner for seat in seats) >= 2
+                if shared and not reclaimed:  # once a life: a member that has just joined holds all old revisions
+                    reclaimed = await self._reclaim_space(
+                        self._url, [it.id for it in seats if self._peer not in it.peers]
+                    )
+                if shared and closed:
                     request = {"key": closed_key(self._cluster.run_id)}
                     closed = await self._call(self._url, "kv/deleterange", request) is None
             else:

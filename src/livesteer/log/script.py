@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import sqlite3
-from contextlib import closing
 from pathlib import Path
 
 from livesteer.log.records import Control, Damaged, decode_record, first_link, tag_of
+from livesteer.log.sqlite_files import reading
 from livesteer.model.entries import Entry, Outcome, Script
 from livesteer.model.errors import UsageError
 
@@ -14,9 +14,9 @@ from livesteer.model.errors import UsageError
 def read_script(path: str | Path) -> Script:
     """The entries whose steps are saved, as of one moment. The log's gateway may be running."""
     try:
-        with closing(sqlite3.connect(f"{Path(path).resolve().as_uri()}?mode=ro", uri=True)) as database:
+        with reading(Path(path)) as database:
             return _read(database)
-    except (sqlite3.Error, Damaged) as error:
+    except (sqlite3.Error, OSError, Damaged) as error:
         raise UsageError(
             f"cannot read {path} as a command log: {error}. Give a run's log-RUN_ID.sqlite, or an exported log"
         ) from error

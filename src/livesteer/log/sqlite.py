@@ -3,21 +3,31 @@
 from __future__ import annotations
 
 import asyncio
+import ctypes
 import os
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
 from livesteer.log.disk import sync_folder
 from livesteer.log.records import Damaged, tag_of
+from livesteer.log.sqlite_files import Fingerprint, Ownership, reading
 from livesteer.log.store import READ_RECORDS_MAX, Store, page
 from livesteer.model.errors import Unavailable
 
 T = TypeVar("T")
+JOURNAL_BYTES_MAX = 4 << 20
 
+_SETTINGS = (
+    "locking_mode = EXCLUSIVE",  # before all else, so that there is no -shm file
+    "journal_mode = WAL",
+    "wal_autocheckpoint = 0",
+    "synchronous = FULL",
+    "fullfsync = ON",
+)
 _TABLES = (
     "run (id TEXT NOT NULL)",
     "records (position INTEGER PRIMARY KEY, record BLOB NOT NULL)",
@@ -28,15 +38,19 @@ _TABLES = (
 class SqliteStore(Store):
     """All calls run in order on one thread. The file is opened on first use, and again after any error.
 
-    All but the gateway must be `read_only`. On a network file system they may not see its locks, and a writer that
-    believes itself alone folds the `-wal` file into the log and removes it.
+    All but the gateway must be `read_only`, and then see the log as it was at their first call. Once another program
+    has written to the files, every call raises Damaged.
     """
 
     def __init__(self, path: Path, run_id: str, read_only: bool = False) -> None:
         self.path, self._run_id, self._read_only = path.absolute(), run_id, read_only
         self._thread = ThreadPoolExecutor(1, "log")
         self._database: sqlite3.Connection | None = None
-        self._inodes: list[int] = []
+        self._opened = ExitStack()
+        self._ownership: Ownership | None = None
+        self._fingerprint: Fingerprint | None = None
+        self._folded = False  # since it was opened; until then the -wal file may end with a torn write
+        self._damage = ""
 
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
         return await self._run(self._append, position, [record], link)
@@ -53,7 +67,7 @@ class SqliteStore(Store):
         return await self._run(lambda database: database.execute(query).fetchone()[1])
 
     async def save_snapshot(self, position: int, snapshot: bytes) -> None:
-        await self._run(_replace_snapshot, position, snapshot)
+        await self._run(self._replace_snapshot, position, snapshot)
 
     async def close(self) -> None:
         with suppress(RuntimeError):  # already closed
@@ -64,37 +78,38 @@ class SqliteStore(Store):
         return await asyncio.get_running_loop().run_in_executor(self._thread, self._guarded, work, args)
 
     def _guarded(self, work: Callable[..., T], args: tuple[Any, ...]) -> T:
+        if self._damage:
+            raise Damaged(self._damage)
         try:
-            return work(self._database or self._connect(), *args)
-        except (sqlite3.Error, OSError, Damaged) as error:
-            self._disconnect()
-            if isinstance(error, Damaged):
+            try:
+                self._check()
+                return work(self._database or self._connect(), *args)
+            except (sqlite3.Error, OSError, Damaged):
+                self._disconnect()
                 raise
+        except BlockingIOError:
+            raise Unavailable(f"the command log {self.path} is in use by another gateway; end that first") from None
+        except (sqlite3.Error, OSError) as error:
             raise Unavailable(
                 f"cannot use the command log {self.path}: {error}; check its disk and free space"
             ) from error
 
     def _connect(self) -> sqlite3.Connection:
-        if self._read_only:
-            database = self._database = sqlite3.connect(f"{self.path.as_uri()}?mode=ro", uri=True, timeout=2.0)
-        else:
-            database = self._open_for_writing()
+        database = self._opened.enter_context(reading(self.path)) if self._read_only else self._open_for_writing()
         (owner,) = database.execute("SELECT max(id) FROM run").fetchone()
         if owner != self._run_id:
             raise Damaged(f"{self.path} is the log of run {owner}, not of run {self._run_id}; move it away")
-        # A process that died between its write and its sync left a record that can be read but is not yet safe.
-        with suppress(FileNotFoundError), open(self._files()[1], "rb") as journal:
-            os.fsync(journal.fileno())
+        self._database = database
         return database
 
     def _open_for_writing(self) -> sqlite3.Connection:
+        ownership = self._ownership = self._ownership or Ownership(self.path)
         with suppress(FileExistsError):  # SQLite gives its side files the same mode
             os.close(os.open(self.path, os.O_CREAT | os.O_EXCL, 0o600))
-        database = self._database = sqlite3.connect(self.path, isolation_level=None, timeout=2.0)
-        database.execute("PRAGMA journal_mode = WAL")
-        database.execute("PRAGMA synchronous = FULL")
-        database.execute("PRAGMA fullfsync = ON")
-        database.execute("PRAGMA journal_size_limit = 8388608")
+        uri = f"{self.path.as_uri()}?vfs={'unix' if ownership.locks else 'unix-none'}"
+        database = self._database = sqlite3.connect(uri, uri=True, isolation_level=None, timeout=2.0)
+        for setting in _SETTINGS:
+            database.execute(f"PRAGMA {setting}")
         if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'run'").fetchall():
             with database:
                 database.execute("BEGIN IMMEDIATE")
@@ -104,45 +119,81 @@ class SqliteStore(Store):
         sync_folder(self.path.parent)
         with suppress(PermissionError):  # the run's folder may be new too
             sync_folder(self.path.parent.parent)
-        self._inodes = [os.stat(file).st_ino for file in self._files()]
+        self._fingerprint, self._folded = Fingerprint(self.path), False
+        self._opened.callback(self._fingerprint.close)
         return database
 
-    def _files(self) -> tuple[Path, str]:
-        return self.path, f"{self.path}-wal"
-
     def _append(self, database: sqlite3.Connection, position: int, records: list[bytes], link: bytes) -> list[bytes]:
-        with database:
-            database.execute("BEGIN IMMEDIATE")
-            last, record = database.execute("SELECT max(position), record FROM records").fetchone()
-            if (last or 0) != position - 1 or (record and tag_of(record) != link):
-                return _read(database, position, READ_RECORDS_MAX)
-            database.executemany("INSERT INTO records VALUES (?, ?)", enumerate(records, position))
-        # Writes to a file that has been deleted or replaced succeed, and are lost.
-        if [os.stat(file).st_ino for file in self._files()] != self._inodes:
-            raise OSError("the file was replaced while in use")
+        last, record = database.execute("SELECT max(position), record FROM records").fetchone()
+        if (last or 0) != position - 1 or (record and tag_of(record) != link):
+            return _read(database, position, READ_RECORDS_MAX)
+        if records:
+            with self._writing(database):
+                database.executemany("INSERT INTO records VALUES (?, ?)", enumerate(records, position))
         return records
 
+    def _replace_snapshot(self, database: sqlite3.Connection, position: int, snapshot: bytes) -> None:
+        with self._writing(database):
+            database.execute("DELETE FROM snapshots")
+            database.execute("INSERT INTO snapshots VALUES (?, ?)", (position, snapshot))
+
+    @contextmanager
+    def _writing(self, database: sqlite3.Connection) -> Iterator[None]:
+        """A transaction that returns only if it is synced to files that are still the log."""
+        assert self._fingerprint
+        if not self._folded or self._fingerprint.journal_bytes > JOURNAL_BYTES_MAX:
+            self._fold(database, self._fingerprint)
+        with database:
+            database.execute("BEGIN IMMEDIATE")
+            yield
+        self._check(wrote=True)
+
+    def _fold(self, database: sqlite3.Connection, fingerprint: Fingerprint) -> None:
+        """Moves the `-wal` file's pages into the log, whose header then differs from that of any older copy."""
+        try:
+            (folds,) = database.execute("PRAGMA user_version").fetchone()
+            database.execute(f"PRAGMA user_version = {(folds + 1) % 2**31}")
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+        finally:
+            fingerprint.take()
+        self._folded = True
+
+    def _check(self, wrote: bool = False) -> None:
+        fingerprint, ownership = self._fingerprint, self._ownership
+        if ownership and ownership.taken:
+            what = "has been taken over by a gateway on another machine"
+        elif fingerprint and not (fingerprint.extend() if wrote else fingerprint.matches()):
+            what = "was deleted, replaced or overwritten while in use, so records may have been lost or rolled back"
+        else:
+            return
+        # Closing would write pages over a file that is no longer the one they belong to, so it must never happen.
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._database))
+        self._database = self._fingerprint = None
+        self._damage = f"cannot use the command log {self.path}: it {what}; start one gateway, on the newest copy"
+        raise Damaged(self._damage)
+
     def _finish(self) -> None:
-        if self._database and not self._read_only:
-            with suppress(sqlite3.Error):  # leave one file, which can be copied alone or read from a read-only folder
-                self._database.execute("PRAGMA busy_timeout = 0")
+        with suppress(sqlite3.Error, OSError, Damaged):
+            self._check()
+            if self._database and not self._read_only:  # leave one file, which can be copied alone
+                self._fingerprint = None
                 self._database.execute("PRAGMA journal_mode = DELETE")
         self._disconnect()
+        if ownership := self._ownership:
+            self._ownership = None
+            ownership.release()
 
     def _disconnect(self) -> None:
-        database, self._database = self._database, None
+        if self._database:
+            with suppress(Damaged, OSError):
+                self._check()
+        database, self._database, self._fingerprint = self._database, None, None
         if database:
             database.close()
+        self._opened.close()
 
 
 def _read(database: sqlite3.Connection, position: int, count_max: int) -> list[bytes]:
     query = "SELECT record FROM records WHERE position >= ? ORDER BY position LIMIT ?"
     with closing(database.execute(query, (position, count_max))) as rows:
         return page(record for (record,) in rows)
-
-
-def _replace_snapshot(database: sqlite3.Connection, position: int, snapshot: bytes) -> None:
-    with database:
-        database.execute("BEGIN IMMEDIATE")
-        database.execute("DELETE FROM snapshots")
-        database.execute("INSERT INTO snapshots VALUES (?, ?)", (position, snapshot))

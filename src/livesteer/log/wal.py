@@ -4,7 +4,8 @@ etcd has no tool for either. Its --force-new-cluster throws away the entries tha
 committed, and those can include acked ones: a follower hears of a commit only after the client does.
 
 A file is a series of frames: 8 bytes of length (the top byte counts padding), then a protobuf record of a kind, a
-running CRC-32C and data.
+running CRC-32C and data. That is the format of etcd 3.4 to 3.6. Anything else is refused: taken for an empty disk, or
+for a shorter one, it would be thrown away.
 """
 
 from __future__ import annotations
@@ -17,8 +18,18 @@ from typing import Any
 
 import google_crc32c
 
+from livesteer.model.errors import UsageError
+
+UNKNOWN_FROM = (3, 7)  # the first release whose format is not known
+
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
 _CHANGE_OF_MEMBERS, _ADD_VOTER = 1, 0
+_FIELDS = {_METADATA: {1, 2}, _ENTRY: {1, 2, 3, 4}, _STATE: {1, 2, 3}, _CRC: set(), _SNAPSHOT: {1, 2, 3}}
+
+
+class UnknownFormat(UsageError):
+    def __init__(self, path: Path) -> None:
+        super().__init__(f"{path} is damaged, or is not in the format of etcd 3.4 to 3.6")
 
 
 @dataclass
@@ -79,16 +90,32 @@ def _records(data: bytes) -> Iterator[tuple[int, bytes, int, int]]:
         at = end
 
 
+def _known_records(file: Path) -> Iterator[tuple[int, dict[int, Any], int, int]]:
+    """With their data's fields. A file is put in place only once it has a CRC record, so it always starts with one."""
+    count = 0
+    for count, (kind, payload, crc, end) in enumerate(_records(file.read_bytes()), 1):
+        try:
+            fields = _fields(payload)
+        except (IndexError, ValueError):
+            raise UnknownFormat(file) from None
+        if kind not in _FIELDS or not fields.keys() <= _FIELDS[kind] or (count == 1 and kind != _CRC):
+            raise UnknownFormat(file)
+        yield kind, fields, crc, end
+    if not count:
+        raise UnknownFormat(file)
+
+
 def read_tail(data_dir: Path) -> Tail | None:
-    """None if the folder holds no entries."""
+    """None if the folder holds no entries. Raises UnknownFormat if that can't be told."""
     files = sorted(data_dir.glob("member/wal/*.wal"))
     if not files:
+        if any(data_dir.glob("member/wal/*")):
+            raise UnknownFormat(data_dir)
         return None
     tail, me = Tail(files[0]), None
     for file in files[-2:]:  # the newest may have just been started
-        for kind, payload, crc, end in _records(file.read_bytes()):
+        for kind, fields, crc, end in _known_records(file):
             tail.file, tail.offset, tail.crc = file, end, crc
-            fields = _fields(payload) if kind in (_METADATA, _ENTRY, _STATE, _SNAPSHOT) else {}
             if kind == _METADATA:
                 me = fields[1]
             elif kind == _ENTRY:  # it replaces any earlier entries from its index on
