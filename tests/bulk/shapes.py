@@ -23,7 +23,7 @@ def main():
     steering = livesteer.attach(None)
     fields = {"heat": livesteer.Field("K", dtype="float32")}
     nested = steering.mesh(
-        "nested", domain=(-8, 0, 24, 6), cells=(16, 6), levels=3, nested=True, ghosts=2, fields=fields
+        "nested", domain=(-8, 0, 24, 6), cells=(16, 6), levels=3, nested=True, ghosts=2, fields=fields, crs=27700
     )
     fields = {"count": livesteer.Field("whatsits", dtype="int32")}
     solid = steering.mesh("solid", domain=(0, 0, 0, 1, 2, 4), cells=(4, 4, 4), levels=1, ghosts=1, fields=fields)

@@ -1,27 +1,33 @@
-"""Other kinds of mesh, and exports read back by the real VTK and yt."""
+"""Other kinds of mesh, and their exports from a running cluster."""
 
+import json
+import subprocess
 import sys
 
 import numpy as np
 import pytest
-from vtkmodules.util.numpy_support import vtk_to_numpy
-from vtkmodules.vtkIOHDF import vtkHDFReader
+import rasterio
 
 import livesteer
+from livesteer.bulk import open_gather
 from livesteer.launch import LocalCluster
 from tests.bulk import shapes
 from tests.bulk.helpers import TIMEOUT_S
+from tests.export.test_amr import vtk_images
 
 MESHES = [("nested", "heat", shapes.NESTED, "float32"), ("solid", "count", shapes.SOLID, "int32")]
 
 
 @pytest.fixture(scope="module")
-def run(tmp_path_factory):
+def cluster(tmp_path_factory):
     command = [sys.executable, shapes.__file__]
-    with (
-        LocalCluster(tmp_path_factory.mktemp("run"), nodes=1, ranks=1, command=command) as cluster,
-        livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run,
-    ):
+    with LocalCluster(tmp_path_factory.mktemp("run"), nodes=1, ranks=1, command=command) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def run(cluster):
+    with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
         yield run
 
 
@@ -33,34 +39,6 @@ def test_patches_come_without_ghosts_in_their_own_dtype(run, tmp_path, name, fie
     for number, patch in enumerate(got.patches):
         assert (patch.level, tuple(patch.lo), tuple(patch.hi)) in patches
         assert np.array_equal(got.patch(number), shapes.cells(patch.level, patch.lo, patch.hi, got.step))
-
-
-def assert_vtk_reads(path, got, name=None):
-    reader = vtkHDFReader()
-    reader.SetFileName(str(path))
-    reader.Update()
-    amr, found, dim = reader.GetOutputDataObject(0), {}, got.spec.dim
-    for level in range(amr.GetNumberOfLevels()):
-        for block in range(amr.GetNumberOfBlocks(level)):
-            image = amr.GetDataSetAsImageData(level, block)
-            bounds = tuple(np.round(image.GetBounds()[: 2 * dim], 6))
-            found[bounds] = vtk_to_numpy(image.GetCellData().GetArray(name or got.field))
-            assert image.GetNumberOfCells() == len(found[bounds])
-    assert len(found) == len(got)
-    for number, box in enumerate(np.stack(got.edges(), 2).reshape(len(got), -1)):
-        assert np.array_equal(found[tuple(np.round(box, 6))], got.patch(number).ravel())
-
-
-@pytest.mark.parametrize(("name", "field"), [mesh[:2] for mesh in MESHES])
-def test_vtk_reads_nested_and_solid_meshes(run, tmp_path, name, field):
-    assert_vtk_reads(tmp_path / "x.vtkhdf", run[name].gather(field, out=tmp_path / "x.vtkhdf"))
-
-
-def test_vtk_reads_a_field_with_a_slash_in_its_name(run, tmp_path):
-    got = run["nested"].gather("heat")
-    got.field = "dT/dt"
-    got.to_vtkhdf(tmp_path / "x.vtkhdf")
-    assert_vtk_reads(tmp_path / "x.vtkhdf", got, "dT_dt")
 
 
 def test_a_missing_folder_is_named_before_anything_is_fetched(run, tmp_path):
@@ -85,14 +63,32 @@ def test_yt_loads_a_solid_mesh_with_a_unit_that_it_does_not_know(run):
     assert value.d == shapes.cells(0, (1, 2, 3), (2, 3, 4), got.step).item()
 
 
-def test_vtk_and_yt_read_a_region_of_saltmarsh(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=2, ranks=2, saltmarsh=["--patches", "300", "--patch-size", "8"])
-    with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
-        got = run["water"].gather("bed", region="estuary", out=tmp_path / "bed.vtkhdf")
-    assert len(set(got.patches.level)) > 1
-    assert_vtk_reads(tmp_path / "bed.vtkhdf", got)
-    data, (low, high) = got.to_yt(), got.edges()
-    cells = data.all_data()
-    integral = (cells["stream", "bed"] * cells["index", "cell_volume"]).sum().d
-    assert cells["stream", "bed"].size == got.value.size
-    assert integral == pytest.approx((got.value.mean((1, 2)) * (high - low).prod(1)).sum(), rel=1e-9)
+def test_the_suffix_chooses_the_format(run, tmp_path):
+    got = run["nested"].gather("heat", out=tmp_path / "h.tif")
+    got.save(tmp_path / "h.nc")
+    for name, driver in (("h.tif", "GTiff"), ("h.nc", "netCDF")):
+        with rasterio.open(tmp_path / name) as file:
+            assert (file.driver, file.crs.to_epsg(), tuple(file.bounds)) == (driver, 27700, (-8, 0, 24, 6))
+            assert next(file.sample([(-2.25, 1.875)])) == shapes.cells(2, (11, 7), (12, 8), got.step).item()
+    run["solid"].gather("count", out=tmp_path / "h.VTKHDF")
+    assert len(vtk_images(tmp_path / "h.VTKHDF")) == len(shapes.SOLID)
+    with pytest.raises(livesteer.BadRequest, match=r"no format has the suffix '\.csv'"):
+        run["nested"].gather("heat", out=tmp_path / "h.csv")
+    assert len(list(tmp_path.iterdir())) == 3
+
+
+def test_a_store_can_be_exported_later(run, tmp_path):
+    got = run["nested"].gather("heat", region=(-4, 0, 8, 3), out=tmp_path / "h.zarr")
+    heat = open_gather(tmp_path / "h.zarr").to_xarray()["heat"]
+    assert heat.shape == (12, 24) and "British National Grid" in heat["spatial_ref"].attrs["crs_wkt"]
+    assert heat.sel(x=-2.25, y=1.875) == shapes.cells(2, (11, 7), (12, 8), got.step).item()
+
+
+@pytest.mark.parametrize("suffix", [".tif", ".nc"])
+def test_the_command_line_saves_a_window_on_the_map(cluster, tmp_path, suffix):
+    argv = [sys.executable, "-m", "livesteer", "query", "nested", "window", "heat", "region=-4,0,8,3", "shape=12,24"]
+    argv += ["--out", f"w{suffix}", "--json", "--dir", cluster.connection]
+    step = json.loads(subprocess.run(argv, cwd=tmp_path, capture_output=True, check=True).stdout)["step"]
+    with rasterio.open(tmp_path / f"w{suffix}") as file:
+        assert (file.crs.to_epsg(), tuple(file.bounds)) == (27700, (-4, 0, 8, 3))
+        assert next(file.sample([(-2.25, 1.875)])) == shapes.cells(2, (11, 7), (12, 8), step).item()

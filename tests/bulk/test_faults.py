@@ -174,13 +174,16 @@ def test_a_lent_chunk_is_void_if_its_buffer_is_taken_before_the_reader_has_it(st
     """The agent has sent all of the chunk by then, but only as references to the rank's pages."""
     cluster = start()
     remote = Remote(*locate(cluster.connection, None, None))
-    manifest = remote.pin(bulk.Pin("water", "age", lease_s=30.0, chunk_bytes=1 << 20), TIMEOUT_S)
+    manifest = remote.pin(bulk.Pin("water", ["age"], lease_s=30.0, chunk_bytes=1 << 20), TIMEOUT_S)
     portion, control = manifest.portions[1], readers(cluster)[1].control
     (slot,) = [slot for slot, until in enumerate(control.pins) if until > time.monotonic()]
 
     def receive_values(stream):
         head = bulk.expect(stream, bulk.Head)
-        table, value = np.empty(head.shape[0], bulk.table_dtype(manifest.spec)), np.empty(head.shape, manifest.dtype)
+        table, value = (
+            np.empty(head.shape[0], bulk.table_dtype(manifest.spec)),
+            np.empty(head.shape, manifest.dtypes["age"]),
+        )
         for array in (table, value):
             bulk.receive_into(stream, bulk.raw(array))
         assert head.lent and (value == manifest.mark.step).all()

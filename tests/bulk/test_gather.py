@@ -15,6 +15,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+import rasterio
+import xarray
 import zarr
 
 import livesteer
@@ -58,6 +60,25 @@ async def test_the_asyncio_client_gathers_too(cluster):
         first, second = await asyncio.gather(water.gather("age"), water.gather("age"))
         assert (first.value == first.step).all() and (second.value == second.step).all()
         assert_whole(water.spec, [chunk async for chunk in water.stream("age")])
+
+
+@pytest.mark.parametrize("out", [None, "several.zarr"])
+def test_several_fields_come_from_one_step(run, tmp_path, out):
+    got = run["water"].gather(["speed", "age", "u", "v"], out=out and tmp_path / out, chunk_bytes=20_000)
+    speed, age, u, v = (value[...] for value in got.values.values())
+    assert (age == got.step).all() and (speed == np.sqrt(u**2 + v**2)).all() and area_share(got.spec, got.patches) == 1
+    assert (got["u"].patch(3) == u[3]).all() and got["u"].unit == "m/s" and got.nbytes == 4 * u.nbytes
+    with pytest.raises(livesteer.BadRequest, match="4 fields here; choose one"):
+        got.patch(3)
+    for chunk in run["water"].stream(["level", "age"]):
+        assert (chunk.values["age"] == chunk.step).all() and chunk.values["level"].shape == chunk.values["age"].shape
+
+
+def test_the_command_line_saves_several_fields_as_bands(cluster, tmp_path):
+    argv = [sys.executable, "-m", "livesteer", "gather", "water", "level,age", "two.tif", "--json"]
+    done = subprocess.run([*argv, "--dir", cluster.connection], cwd=tmp_path, capture_output=True, check=True)
+    with rasterio.open(tmp_path / "two.tif") as file:
+        assert file.descriptions == ("level", "age") and (file.read(2) == json.loads(done.stdout)["step"]).all()
 
 
 def test_a_store_holds_the_field_and_opens_in_zarr(run, tmp_path, monkeypatch):
@@ -136,12 +157,20 @@ def test_points_are_gathered_with_their_ids(run, tmp_path):
     rows = run["gauges"].rows().value
     order = got.patches.id.argsort()
     assert got.value.shape == (16, 256) and (got.patches.position[order] == rows["position"]).all()
+    both = run["gauges"].gather(["level", "history"], out=tmp_path / "gauges.nc")
+    with xarray.open_dataset(tmp_path / "gauges.nc") as data:
+        assert (data["id"] == rows["id"]).all() and (data["x"] == rows["position"][:, 0]).all()
+        for field, value in both.values.items():
+            np.testing.assert_array_equal(data[field], value[both.patches.id.argsort()])
 
 
 @pytest.mark.parametrize(
     ("name", "field", "options", "message"),
     [
         ("water", "depth", {}, "no field 'depth'"),
+        ("water", ["age", "depth"], {}, "no field 'depth'"),
+        ("water", ["age", "age"], {}, "each field to gather once"),
+        ("water", [], {}, "each field to gather once"),
         ("water", "age", {"region": "moon"}, "no region 'moon'"),
         ("water", "age", {"streams": 0}, "streams must be"),
         ("water", "age", {"chunk_bytes": 1}, "chunk_bytes must be"),
@@ -156,8 +185,8 @@ def test_a_bad_gather_names_its_cause(run, name, field, options, message):
 
 def test_bulk_connections_need_a_token(cluster):
     with secure.connect_blocking(secure.Keys(), cluster.cluster.gateways[0].public, TIMEOUT_S) as stream:
-        bulk.greet(stream, "wrong", bulk.Pin("water", "age"))
-        with pytest.raises(ConnectionError):
+        bulk.greet(stream, "wrong", bulk.Pin("water", ["age"]))
+        with pytest.raises(livesteer.Unauthorized):
             bulk.receive(stream)
 
 
@@ -185,6 +214,10 @@ def test_http_gives_a_tar_that_ends_with_its_description(cluster, run):
     arrays = [np.load(io.BytesIO(data)) for data in files.values()]
     assert len(arrays) == 2 * facts["chunks"] and all((values == facts["step"]).all() for values in arrays[1::2])
     assert area_share(run["water"].spec, np.concatenate(arrays[::2])) == 1
+    with fetch(cluster, "field=u&field=age") as response, tarfile.open(fileobj=response, mode="r|") as tar:
+        files = {member.name: tar.extractfile(member).read() for member in tar}
+    assert "000000.value_u.npy" in files
+    assert (np.load(io.BytesIO(files["000000.value_age.npy"])) == json.loads(files["gather.json"])["step"]).all()
     with pytest.raises(urllib.error.HTTPError) as refusal:
         fetch(cluster, "field=depth")
     assert refusal.value.code == 400 and b"no field 'depth'" in refusal.value.read()

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import msgspec
 import numpy as np
+import pytest
 
 import livesteer
 from livesteer.agent.bulk import single_frame
@@ -19,7 +20,7 @@ from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import arena, pool
 from livesteer.frames.control import LEAN_UNTIL, NEWEST, RESERVED_SPANS, STEP_S
-from livesteer.frames.reader import RankReader
+from livesteer.frames.reader import FrameLost, RankReader
 from livesteer.frames.writer import FrameWriter
 from livesteer.gateway.gathers import Gathers
 from livesteer.model.view import load_view
@@ -166,11 +167,14 @@ class HeldBack:
     def __init__(self, folder):
         self.writer = FrameWriter(folder, 1, 0, 1)
         self.writer.appear(0, 0)
-        spec = spatial_spec("water", "mesh", (0, 0, 1, 1), {"age": "f8"}, None, cells=(1024, 1024))
+        spec = spatial_spec(
+            "water", "mesh", (0, 0, 1, 1), dict.fromkeys(["age", *"bcde"], "m"), None, cells=(1024, 1024)
+        )
         publisher = Publisher(self.writer)
         water = Mesh(spec, 0, publisher)
         water.set_layout([0], [[0, 0]], [[1024, 1024]])
-        water["age"] = np.ones((1, 1024, 1024))
+        for field in spec.fields:
+            water[field] = [np.ones((1024, 1024))]
         publisher.publish(1, 1, 0.0, 0, [water], True)
         frames, meter = NodeFrames(folder), SimpleNamespace(shared=True)
         frames.scan()
@@ -180,6 +184,7 @@ class HeldBack:
         self.single_frame = SingleFrame(frames, self.answerer)
         self.holds = Holds("node", frames, meter, self.reserves, self.single_frame)
         self.gathers = Gathers(None, SimpleNamespace(spec=lambda _: spec, vitals=meter), self, None, self.counters)
+        self.gathers.keep = self.keep
         self.control = frames.readers[0].control
 
     def submit(self, caller, query, answer, view):
@@ -187,6 +192,9 @@ class HeldBack:
         offers, _ = self.holds.pin(SimpleNamespace(attempt=1, serial=1, key=self.spec.key), args)
         answer(api.Reply(0, 1, 1, 0.0, 0, {"value": msgspec.to_builtins(offers, builtin_types=[bytes])}))
         self.asks.put_nowait(query)
+
+    async def keep(self, request):
+        self.holds.keep(None, msgspec.structs.asdict(request))
 
     @property
     def reserved_bytes(self):
@@ -196,7 +204,7 @@ class HeldBack:
 def test_a_gather_waits_with_nothing_pinned_until_its_reserve_is_allocated(tmp_path):
     async def gather():
         node = HeldBack(tmp_path)
-        pinning = asyncio.create_task(node.gathers.pin(None, bulk.Pin("water", "age", timeout_s=TIMEOUT_S)))
+        pinning = asyncio.create_task(node.gathers.pin(None, bulk.Pin("water", ["age"], timeout_s=TIMEOUT_S)))
         pinning.add_done_callback(node.asks.put_nowait)
         try:
             for _ in range(3):
@@ -213,6 +221,31 @@ def test_a_gather_waits_with_nothing_pinned_until_its_reserve_is_allocated(tmp_p
     asyncio.run(gather())
 
 
+async def test_a_gather_of_a_fifth_field_is_told_to_wait(tmp_path):
+    node = HeldBack(tmp_path)
+    node.go.set()
+    try:
+        for field in ("age", *"bcd"):
+            await node.gathers.pin(None, bulk.Pin("water", [field], timeout_s=TIMEOUT_S))
+        with pytest.raises(livesteer.Overloaded, match="other gathers"):
+            await node.gathers.pin(None, bulk.Pin("water", ["e"], timeout_s=TIMEOUT_S))
+        assert len(node.holds.by_gather) == 4
+    finally:
+        node.holds.close()
+
+
+async def test_a_frame_that_is_overwritten_is_lost_and_the_simulation_is_not_blamed(tmp_path):
+    node = HeldBack(tmp_path)
+    for reader, ref in node.holds._frames.frame(1, 1).refs(node.spec.key, ["age"]):
+        node.control.generations[ref.slot] += 1
+        node.writer.pool._memory[ref.offset : ref.offset + reader.array(ref).nbytes] = (
+            b"\x7f" * reader.array(ref).nbytes
+        )
+    with pytest.raises(FrameLost):
+        await node.gathers.pin(None, bulk.Pin("water", ["age"]))
+    assert not node.holds.by_gather
+
+
 def test_a_large_gather_with_long_steps_allocates_only_once_queries_miss_the_older_frame(tmp_path, monkeypatch):
     monkeypatch.setattr(single_frame, "_LACKING_BYTES_MIN", 1 << 20)
 
@@ -227,7 +260,7 @@ def test_a_large_gather_with_long_steps_allocates_only_once_queries_miss_the_old
             node.holds._tick()
 
         try:
-            await asyncio.wait_for(node.gathers.pin(None, bulk.Pin("water", "age", timeout_s=TIMEOUT_S)), TIMEOUT_S)
+            await asyncio.wait_for(node.gathers.pin(None, bulk.Pin("water", ["age"], timeout_s=TIMEOUT_S)), TIMEOUT_S)
             for new_frames, lost in [(0, 0), (1, 3), (0, 2), (0, 0), (0, 0)]:  # as a step ends
                 look(new_frames, lost)
             assert not node.reserves.filling and not node.reserved_bytes

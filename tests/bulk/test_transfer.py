@@ -23,8 +23,10 @@ class Nodes:
     ways, near = 1, False
 
     def __init__(self, nodes, chunks, before=lambda number, part: None):
-        portions = [bulk.Portion(f"node{n}", b"\1", chunks, 64 * chunks, chunks, 64, SHAPE[1:]) for n in range(nodes)]
-        self.manifest = bulk.Manifest("g", 1, tree.Mark(1, 1, 0.0, 0), SPEC, "level", None, portions, [], False)
+        portions = [
+            bulk.Portion(f"node{n}", b"\1", chunks, 64 * chunks, chunks, 64, SHAPE[1:], [()]) for n in range(nodes)
+        ]
+        self.manifest = bulk.Manifest("g", 1, tree.Mark(1, 1, 0.0, 0), SPEC, ["level"], None, portions, [], False)
         self.before = before
 
     def read(self, request, turn):
@@ -119,3 +121,28 @@ def test_a_link_that_is_too_slow_for_receipts_gets_copies(monkeypatch):
             return False
 
     assert gather(Impatient(1, 2, lambda *_: time.sleep(0.05)), Throttle(1, 1), timeout_s=0.01).resumed == 1
+
+
+@pytest.mark.parametrize("broken", [None, 0])
+def test_streams_spread_over_all_gateways_that_work(broken):
+    """Each gateway's link carries one chunk at a time."""
+    links, chunks, own = [threading.Lock() for _ in range(3)], [0, 0, 0], threading.local()
+
+    class Linked(Nodes):
+        ways = 3
+
+        def read(self, request, turn):
+            if turn == broken:
+                raise ConnectionError
+            ours, theirs = socket.socketpair()
+            threading.Thread(target=lambda: (setattr(own, "way", turn), self.serve(request, theirs))).start()
+            return ours
+
+    def cross(number, part):
+        if not part:
+            with links[own.way]:
+                chunks[own.way] += 1
+                time.sleep(0.002)
+
+    job = gather(Linked(24, 8, cross), Throttle(6, 6))
+    assert all(count >= 32 for way, count in enumerate(chunks) if way != broken) and job.resumed <= 3

@@ -287,7 +287,11 @@ def test_hostile_bulk_requests(target):
     requests = st.one_of(
         st.builds(
             bulk.Pin,
-            *(mostly(objects, texts), mostly(st.just("level"), texts), mostly(values.regions)),
+            *(
+                mostly(objects, texts),
+                st.lists(mostly(st.just("level"), texts), min_size=1, max_size=2),
+                mostly(values.regions),
+            ),
             *(mostly(st.just(api.Seen()), seen), mostly(st.just(0.2), waits), mostly(st.just(2.0), floats)),
             mostly(st.just(4096), integers),
         ),

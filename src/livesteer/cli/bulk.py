@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 @click.command()
 @click.argument("name", metavar="OBJECT")
-@click.argument("field")
+@click.argument("field", metavar="FIELD[,FIELD...]")
 @click.argument("target_path", metavar="[OUT]", required=False, type=click.Path(path_type=Path))
 @click.option("--out", "-o", type=click.Path(path_type=Path), help="Where to save it. [default: FIELD.zarr]")
 @click.option("--region", help="X0,Y0,X1,Y1, a region's name, or a GeoJSON file. [default: the whole domain]")
@@ -37,18 +37,19 @@ def gather(
     region: str | None,
     **options: object,
 ) -> None:
-    """Save a field, all from one step, as a Zarr store or as a .vtkhdf file for ParaView.
+    """Save whole fields, all from one step, as Zarr, GeoTIFF (.tif), NetCDF (.nc) or for ParaView (.vtkhdf).
 
     \b
     livesteer gather water level
-    livesteer gather water speed estuary.vtkhdf --region estuary
+    livesteer gather water level,speed estuary.tif --region estuary
     """
     if out and target_path:
         raise click.UsageError("give OUT or --out, not both")
     out, started = out or target_path or Path(f"{field}.zarr".replace("/", "_")), time.monotonic()
     where = parse_arguments((f"region={region}",), {"region": Param(type="region")}) if region else {}
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that a job's time limit leaves no half store
-    got = run[name].gather(field, out=out, **where, **options)
+    target = run[name]
+    got = target.gather(field if field in target.spec.fields else field.split(","), out=out, **where, **options)
     seconds = time.monotonic() - started
     if as_json:
         facts = {"out": str(out), "step": got.step, "time": got.time, "patches": len(got), "bytes": got.nbytes}

@@ -61,7 +61,7 @@ def objects(run: Run, as_json: bool, names: tuple[str, ...]) -> None:
 @click.command(context_settings=FREE_ARGUMENTS)
 @_call("view")
 @_partial
-@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Also save the reply, as a .npz file.")
+@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Also save it, as .npz, .nc or .tif.")
 @connected
 def query(
     run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], allow_partial: bool, out: Path | None
@@ -71,19 +71,20 @@ def query(
     \b
     livesteer query water max speed region=estuary
     livesteer query water probe level at=6000,4000
-    livesteer query water window level region=0,0,6000,4000 shape=200,300 --out level.npz
+    livesteer query water window level region=0,0,6000,4000 shape=200,300 --out level.tif
     livesteer query water mean level region=district.geojson
     """
     from livesteer.cli import client_output as output
+    from livesteer.client.labelled import SUFFIXES
 
-    if out is not None and out.suffix != ".npz":
-        raise UsageError(f"--out writes NumPy's .npz format, so name it {out.with_suffix('.npz')}; or use --json")
+    if out is not None and out.suffix != ".npz" and out.suffix.lower() not in SUFFIXES:
+        raise UsageError(f"--out writes NumPy's .npz, NetCDF (.nc) or GeoTIFF (.tif), not {out.name}; or use --json")
     target = run[name]
     values, named = _view_arguments(target, view, words)
     reply = target.query(view, *values, **named, allow_partial=True)
     _check_whole(reply, allow_partial)
     if out is not None:
-        output.save(reply, out)
+        output.save(reply, out) if out.suffix == ".npz" else reply.save(out, overwrite=True)
     output.print_json(output.reply_fields(reply)) if as_json else output.show_reply(reply)
 
 

@@ -85,13 +85,13 @@ class Object(Declared):
 
         return Subscription(Follower(ask, every, seconds(timeout, self.run.timeout)), wrap)
 
-    async def gather(self, field: str, **options: Any) -> Any:
-        """Fetch a whole field, all from one step."""
-        return await calls.gather(calls.Target(self.session, self.spec.name, self.run.timeout), field, **options)
+    async def gather(self, field: str | list[str], **options: Any) -> Any:
+        """Fetch a whole field, or a list of them, all from one step."""
+        return await calls.gather(calls.Target(self.session, self.spec, self.run.timeout), field, **options)
 
-    def stream(self, field: str, **options: Any) -> AsyncIterator[Any]:
-        """A whole field from one step, in chunks of whole patches."""
-        return calls.stream(calls.Target(self.session, self.spec.name, self.run.timeout), field, **options)
+    def stream(self, field: str | list[str], **options: Any) -> AsyncIterator[Any]:
+        """A whole field, or a list of them, from one step, in chunks of whole patches."""
+        return calls.stream(calls.Target(self.session, self.spec, self.run.timeout), field, **options)
 
     def _view_args(self, view: str, args: tuple[Any, ...], named: dict[str, Any], timeout: Any) -> dict[str, Any]:
         given = arguments.named(f"{self.spec.name}.{view}", self.view_params(view), args, named, timeout)

@@ -166,12 +166,12 @@ class Object(Declared):
         """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
         return Items(self._worker, self._worker.call(self._inner.subscribe, view, *args, **named))
 
-    def gather(self, field: str, **options: Any) -> Any:
-        """Fetch a whole field, all from one step."""
+    def gather(self, field: str | list[str], **options: Any) -> Any:
+        """Fetch a whole field, or a list of them, all from one step."""
         return self._worker.call(self._inner.gather, field, **options)
 
-    def stream(self, field: str, **options: Any) -> Items:
-        """A whole field from one step, in chunks of whole patches."""
+    def stream(self, field: str | list[str], **options: Any) -> Items:
+        """A whole field, or a list of them, from one step, in chunks of whole patches."""
         return Items(self._worker, self._worker.call(self._inner.stream, field, **options))
 
 

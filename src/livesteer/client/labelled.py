@@ -1,26 +1,40 @@
-"""Replies as xarray objects. The keys of a result say how it is laid out, so a simulation's own views can use them."""
+"""Replies as xarray objects and as files. A result's keys say how it is laid out, so any view can use them."""
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any
+from pathlib import Path
+from typing import Any, Protocol
 
 import numpy as np
 
-from livesteer.model.errors import UsageError
+from livesteer.export import geotiff, netcdf
+from livesteer.export.files import PathLike, drafting
+from livesteer.export.raster import Raster, with_gaps
+from livesteer.model.errors import BadRequest
+from livesteer.model.extras import library
+from livesteer.model.spec import ObjectSpec
 
-if TYPE_CHECKING:
-    from livesteer.client.reply import Reply
 
+class Reply(Protocol):
+    """What is needed of `client.reply.Reply`."""
+
+    spec: ObjectSpec
+    view: str
+    args: dict[str, Any]
+    result: dict[str, Any]
+    attempt: int
+    step: int
+    time: float
+    complete: bool
+
+
+SUFFIXES = (*geotiff.SUFFIXES, *netcdf.SUFFIXES)
 AXES = "xyz"
 _LAYOUT_KEYS = {"value", "mask", "unit", "units", "extent", "start", "end", "position", "positions", "ids"}
 
 
 def to_xarray(reply: Reply) -> Any:
-    try:
-        import xarray
-    except ImportError:
-        raise UsageError("to_xarray needs xarray: pip install 'livesteer[xarray]'") from None
-    result = reply.result
+    xarray, result = library("xarray", "xarray"), reply.result
     attrs = {
         key: item for key, item in result.items() if key not in _LAYOUT_KEYS and isinstance(item, int | float | str)
     }
@@ -35,7 +49,40 @@ def to_xarray(reply: Reply) -> Any:
         attrs["units"] = result["unit"]
     if "mask" in result and np.shape(result["mask"]) == value.shape:
         coords["missing"] = (dims, result["mask"])
-    return xarray.DataArray(value, coords | when, dims, reply.args.get("field") or reply.view, attrs)
+    name = reply.args.get("field") or reply.view
+    return netcdf.placed(xarray.DataArray(value, coords | when, dims, name, attrs), reply.spec.crs, _spacing(result))
+
+
+def save(reply: Reply, path: PathLike, overwrite: bool) -> None:
+    suffix = Path(path).suffix.lower()
+    if suffix not in SUFFIXES:
+        raise BadRequest(
+            f"a reply is saved as GeoTIFF (.tif) or NetCDF (.nc), not as {suffix or 'a name with no suffix'}"
+        )
+    with drafting(path, overwrite) as draft:
+        if suffix in geotiff.SUFFIXES:
+            geotiff.write(_raster(reply), draft)
+        else:
+            netcdf.write(to_xarray(reply), draft)
+
+
+def _raster(reply: Reply) -> Raster:
+    result, name = reply.result, reply.args.get("field") or reply.view
+    if not (spacing := _spacing(result)):
+        raise BadRequest(f"a GeoTIFF holds a picture such as a window, and {reply.view} gives none; use .nc")
+    value = result["value"]
+    values = {name: with_gaps(name, value, np.broadcast_to(result.get("mask", False), value.shape))}
+    crs = reply.spec.crs if reply.args.get("axis", "z") == "z" else ""  # an upright plane is on no map
+    facts = {"object": reply.spec.name, "step": reply.step, "time": reply.time, "complete": int(reply.complete)}
+    return Raster(values, {name: result.get("unit", "")}, result["extent"][:2], spacing, crs, facts)
+
+
+def _spacing(result: dict[str, Any]) -> list[float]:
+    """Of a picture's samples, across and up. Empty if the result is no picture."""
+    if "extent" not in result or len(shape := np.shape(result.get("value", 0))) != 2:
+        return []
+    x0, y0, x1, y1 = result["extent"]
+    return [(x1 - x0) / shape[1], (y1 - y0) / shape[0]]
 
 
 def _coordinates(reply: Reply, value: np.ndarray) -> tuple[list[str], dict[str, Any]]:

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import os
 from typing import Any
 
 import numpy as np
 
+from livesteer.client import labelled
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api
 
@@ -69,9 +71,11 @@ class Reply:
 
     def to_xarray(self) -> Any:
         """A DataArray with coordinates, units, step and time, or a Dataset if `value` has several columns."""
-        from livesteer.client.labelled import to_xarray
+        return labelled.to_xarray(self)
 
-        return to_xarray(self)
+    def save(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
+        """As NetCDF (.nc), or for a window as GeoTIFF (.tif), by the name's suffix."""
+        labelled.save(self, path, overwrite)
 
     def __getattr__(self, name: str) -> Any:
         result = self.__dict__.get("result", {})

@@ -17,7 +17,7 @@ from aiohttp import web
 
 from livesteer.client.arguments import from_text
 from livesteer.client.bulk.chunk_queue import ChunkQueue
-from livesteer.client.bulk.gathered import describe
+from livesteer.client.bulk.gathered import array_names, describe
 from livesteer.client.bulk.throttle import Throttle
 from livesteer.client.bulk.transfer import Transfer, incomplete, lease_s
 from livesteer.front.http import Options, caller_of
@@ -31,7 +31,7 @@ GATHERS_MAX, CHUNK_BYTES, HELD_BYTES_MAX, PATCH_BYTES_MAX = 2, 1 << 19, 8 << 20,
 
 
 class GatherOptions(Options):
-    field: str = ""
+    field: tuple[str, ...] = ()
     region: str | None = None
 
 
@@ -62,7 +62,9 @@ class TarRoute:
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         try:
-            options = msgspec.convert(dict(request.query), GatherOptions, strict=False)
+            options = msgspec.convert(
+                dict(request.query) | {"field": request.query.getall("field", [])}, GatherOptions, strict=False
+            )
         except msgspec.ValidationError as error:
             raise BadRequest(f"bad query string: {error} (the options are field, region and timeout)") from None
         if self._gathers >= GATHERS_MAX:
@@ -75,10 +77,10 @@ class TarRoute:
 
     async def _pin(self, request: web.Request, options: GatherOptions) -> Transfer:
         gathers, region = self._gateway.gathers, options.region and from_text(options.region)
-        wanted = bulk.Pin(request.match_info["object"], options.field, region or None, timeout_s=options.timeout)
+        wanted = bulk.Pin(request.match_info["object"], list(options.field), region or None, timeout_s=options.timeout)
         wanted = msgspec.structs.replace(wanted, lease_s=lease_s(options.timeout), chunk_bytes=CHUNK_BYTES)
         manifest = await gathers.pin(caller_of(request), wanted)
-        largest = max([portion.chunk_cells_max for portion in manifest.portions], default=1) * manifest.dtype.itemsize
+        largest = max([portion.chunk_cells_max for portion in manifest.portions], default=1) * manifest.cell_bytes
         if manifest.missing or largest > PATCH_BYTES_MAX:
             await gathers.keep(bulk.Keep(manifest.gather, manifest.attempt, 0, end=True))
             if manifest.missing:
@@ -96,7 +98,8 @@ class TarRoute:
             async with contextlib.aclosing(ChunkQueue(lambda: transfer, Transfer.run, transfer.stop)) as chunks:
                 async for chunk in chunks:
                     await _add(response, f"{count:06}.patches.npy", *_as_npy(np.asarray(chunk.patches)))
-                    await _add(response, f"{count:06}.value.npy", *_as_npy(chunk.value))
+                    for field, name in array_names(manifest.fields).items():
+                        await _add(response, f"{count:06}.{name}.npy", *_as_npy(chunk.values[field]))
                     count += 1
         except SteeringError as error:
             await _add(response, "error.txt", f"{error}\n".encode())

@@ -77,27 +77,29 @@ class Gathers:
             raise BadRequest(f"chunk_bytes must be from {_CHUNK_BYTES_MIN} to {bulk.CHUNK_BYTES}")
         gather, seen = secrets.token_hex(16), request.seen
         reply, offers = await self._ask_until_ready(caller, request, gather)
-        mark = offers[0].pinned[0] if offers else tree.Mark(0, reply.step, reply.time, reply.index)
         if full := [offer for offer in offers if offer.portion is None]:
             step_min = seen.step if seen.attempt == reply.attempt else -1
             usable = [mark for mark in full[0].pinned if mark.step >= step_min and mark.index >= seen.index]
             if usable:
-                mark = max(usable, key=lambda mark: mark.serial)
-                reply, offers = await self._ask(caller, request, gather, mark.serial)
+                reply, offers = await self._ask(caller, request, gather, max(mark.serial for mark in usable))
             if not usable or not all(offer.portion for offer in offers):
                 await self.keep(bulk.Keep(gather, reply.attempt, 0, end=True))
                 raise Overloaded(
                     "the nodes keep as many steps for other gathers as they can; one has to finish first", 0.5
                 )
+        mark = offers[0].pinned[0] if offers else tree.Mark(0, reply.step, reply.time, reply.index)
         spec = self._picture.spec(request.object)
-        region = check(spec, PinView.params, {"field": request.field, "region": request.region})["region"]
+        region = check(spec, PinView.params, {"region": request.region})["region"]
         portions = sorted(
             (offer.portion for offer in offers if offer.portion and offer.portion.items),
             key=lambda portion: portion.node,
         )
+        if any(portion.columns != portions[0].columns for portion in portions):
+            await self.keep(bulk.Keep(gather, reply.attempt, 0, end=True))
+            raise BadRequest(f"the ranks give a field of {spec.name} different numbers of columns")
         shared = self._picture.vitals.shared
         self._counters["gathers_joined" if full else "gathers"] += 1
-        return bulk.Manifest(gather, reply.attempt, mark, spec, request.field, region, portions, reply.missing, shared)
+        return bulk.Manifest(gather, reply.attempt, mark, spec, request.fields, region, portions, reply.missing, shared)
 
     async def keep(self, request: bulk.Keep) -> None:
         if not self._picture.heard:
@@ -121,7 +123,7 @@ class Gathers:
             await asyncio.sleep(min(max(_AGAIN_SHARE * (monotonic() - began), _AGAIN_S_MIN), _AGAIN_S_MAX))
 
     async def _ask(self, caller: Caller, request: bulk.Pin, gather: str, join: int) -> tuple[api.Reply, list[Offer]]:
-        args = {name: getattr(request, name) for name in ("field", "region", "lease_s", "chunk_bytes")}
+        args = {name: getattr(request, name) for name in ("fields", "region", "lease_s", "chunk_bytes")}
         query = api.Query(0, request.object, "gather", args | {"gather": gather, "join": join}, request.timeout_s)
         query.seen = request.seen
         answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()

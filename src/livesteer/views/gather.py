@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from typing import Any, ClassVar
 
 from msgspec import Struct
 
 from livesteer.model.errors import BadRequest
-from livesteer.model.params import check
+from livesteer.model.params import check, offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan, View
 from livesteer.views.common import FIELD, REGION, plan_region
@@ -15,6 +16,7 @@ from livesteer.wire import bulk, tree
 
 PIN, KEEP = "livesteer.views.gather:PinView", "livesteer.views.gather:KeepView"
 LATE_STEPS = 2  # for which the budget may keep a renewal waiting
+FIELDS_MAX = 8  # of stored ones, each of which costs the ranks a buffer while it is pinned
 _PIN_S = 1e-3
 
 
@@ -31,13 +33,27 @@ class KeepView(View):
         return [offer for partial in partials for offer in partial]
 
 
+def stored_inputs(spec: ObjectSpec, fields: Iterable[str]) -> list[str]:
+    """The stored fields that these are, or are derived from."""
+    return sorted(
+        {name for field in fields for name in (spec.fields[field].inputs if spec.fields[field].derive else [field])}
+    )
+
+
 class PinView(KeepView):
-    params: ClassVar = {"field": FIELD, "region": REGION}
+    params: ClassVar = {"region": REGION}
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         if spec.kind == "parameters":
             raise BadRequest(f"{spec.name} has no fields to gather; ask for its values")
-        checked = args | check(spec, self.params, {name: args[name] for name in self.params})
+        fields = args["fields"]
+        if not fields or len(set(fields)) < len(fields):
+            raise BadRequest(f"name each field to gather once; {offer('fields', spec.fields)}")
+        for field in fields:
+            check(spec, {"field": FIELD}, {"field": field})
+        if (stored := len(stored_inputs(spec, fields))) > FIELDS_MAX:
+            raise BadRequest(f"this gather reads {stored} stored fields, and the limit is {FIELDS_MAX}")
+        checked = args | check(spec, self.params, {"region": args["region"]})
         if spec.kind == "points":
             return Plan(checked, cost_s=_PIN_S)
         plan = plan_region(spec, checked, nodes, _PIN_S)

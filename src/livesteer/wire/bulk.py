@@ -3,7 +3,7 @@
 Bulk data is what is too large for a message: gathers out of the simulation, and large arrays into it. It has sockets
 and threads of its own, so no query or command ever queues behind it.
 
-Read:    Ready from the gateway; then for each chunk Head, its table, its values, and Done.
+Read:    Ready from the gateway; then for each chunk Head, its table, each field's values, and Done.
          If the values were lent, Done waits for the reader's RECEIPT, and so for the last read of the rank's buffer.
 Upload:  Ready, the bytes, Done.
 Fetch:   Begin, the bytes, and Checked; or Elsewhere; or, to a gateway that asks for a blob that isn't there, Done.
@@ -42,7 +42,7 @@ class Pin(Message, frozen=True):
     """Answered by Manifest."""
 
     object: str
-    field: str
+    fields: list[str]
     region: Any = None
     seen: api.Seen = api.Seen()
     timeout_s: float = 10.0
@@ -97,7 +97,7 @@ class Opening(Struct, frozen=True):
 
 
 class Portion(Struct, frozen=True, array_like=True):
-    """One node's share of a gather. Items are patches or points."""
+    """One node's share of a gather. Items are patches or points, and a point counts as one cell."""
 
     node: str
     ranks: bytes
@@ -106,6 +106,7 @@ class Portion(Struct, frozen=True, array_like=True):
     chunks: int
     chunk_cells_max: int
     shape: tuple[int, ...] | None  # of every item, if they are all alike
+    columns: list[tuple[int, ...]]  # by field: the shape of a cell's value, which is () unless points hold vectors
 
 
 class Manifest(Message, frozen=True):
@@ -113,15 +114,16 @@ class Manifest(Message, frozen=True):
     attempt: int
     mark: tree.Mark
     spec: ObjectSpec
-    field: str
+    fields: list[str]
     region: Any
     portions: list[Portion]
     missing: list[api.Gap]
     shared: bool  # agents take CPU from the ranks, so each gives only a trickle
 
     @property
-    def dtype(self) -> np.dtype:
-        return value_dtype(self.spec, self.field)
+    def dtypes(self) -> dict[str, np.dtype]:
+        """Of one cell of each field. NumPy turns a vector's into a last axis of whatever array is made with it."""
+        return cell_dtypes(self.spec, self.fields, self.portions[0].columns if self.portions else None)
 
     @property
     def items(self) -> int:
@@ -132,12 +134,16 @@ class Manifest(Message, frozen=True):
         return sum(portion.cells for portion in self.portions)
 
     @property
+    def cell_bytes(self) -> int:
+        return sum(dtype.itemsize for dtype in self.dtypes.values())
+
+    @property
     def nbytes(self) -> int:
-        return self.cells * self.dtype.itemsize
+        return self.cells * self.cell_bytes
 
     @property
     def shape(self) -> tuple[int, ...]:
-        """Of all the values together: a stack if the items are alike, and otherwise their cells end to end."""
+        """Of all the cells together: a stack if the items are alike, and otherwise their cells end to end."""
         shapes = {portion.shape for portion in self.portions}
         shape = shapes.pop() if len(shapes) == 1 else None
         return (self.cells,) if shape is None else (self.items, *shape)
@@ -179,9 +185,13 @@ decode_inner = codec.decoder(Fetch | Replicate).decode
 _decode_answer = codec.decoder(Manifest | Head | Ready | Done | Begin | Checked | Elsewhere | api.Failure).decode
 
 
-def value_dtype(spec: ObjectSpec, field: str) -> np.dtype:
-    declared = spec.fields[field]
-    return np.dtype("float64" if declared.derive else declared.dtype).newbyteorder("<")
+def cell_dtypes(
+    spec: ObjectSpec, fields: list[str], columns: list[tuple[int, ...]] | None = None
+) -> dict[str, np.dtype]:
+    columns = columns or [()] * len(fields)
+    names = ["float64" if spec.fields[field].derive else spec.fields[field].dtype for field in fields]
+    dtypes = [np.dtype((np.dtype(name).newbyteorder("<"), shape)) for name, shape in zip(names, columns, strict=True)]
+    return dict(zip(fields, dtypes, strict=True))
 
 
 def table_dtype(spec: ObjectSpec) -> np.dtype:

@@ -8,18 +8,20 @@ or the ranks can do without them (see `single_frame`).
 from __future__ import annotations
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 from time import monotonic
 from typing import Any
 
-from livesteer.agent.bulk.chunks import MeshChunks, NodeChunks, PointsChunks, stored_inputs
+from livesteer.agent.bulk.chunks import MeshChunks, NodeChunks, PointsChunks
 from livesteer.agent.bulk.reserves import Reserves, lacking_bytes
 from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrame, NodeFrames
+from livesteer.agent.meter import Meter
 from livesteer.frames import control
 from livesteer.frames.control import Ref
-from livesteer.frames.fence import fence
-from livesteer.frames.reader import FrameLost, RankReader
-from livesteer.views.gather import LATE_STEPS, Offer
+from livesteer.frames.reader import FrameLost, RankReader, Reads
+from livesteer.views.gather import LATE_STEPS, Offer, stored_inputs
 from livesteer.wire import tree
 
 HOLDS_MAX = 64
@@ -32,10 +34,18 @@ _BRIEF = 1 / 16  # of the pinned bytes: so few are read in less than the step th
 
 
 class Hold:
-    def __init__(self, frame: NodeFrame, key: str, fields: list[str], chunks: NodeChunks, lease_s: float) -> None:
-        self.frame, self.key, self.fields, self.chunks = frame, key, fields, chunks
+    """One gather's claim on some stored fields of a frame."""
+
+    chunks: NodeChunks
+
+    def __init__(self, frame: NodeFrame, key: str, fields: list[str], lease_s: float) -> None:
+        self.frame, self.key, self.fields = frame, key, fields
         self.refs = frame.refs(key, fields)
-        self._lease_s, self._last_until = lease_s, monotonic() + AGE_S_MAX
+        self._reads = Reads()  # apart from the frame's, since its other fields will be overwritten meanwhile
+        for reader, ref in self.refs:
+            self._reads.add(reader.intact, [ref])
+        self._lease_s = lease_s + LATE_STEPS * frame.frames[0].reader.floats[control.STEP_S]
+        self._last_until = monotonic() + AGE_S_MAX
         self.until = 0.0
         self.ended = False
         self.covered = False  # there have been reserves for its buffers
@@ -47,72 +57,57 @@ class Hold:
     def pin(self) -> None:
         self.frame.pin(self.key, self.until - monotonic() + _PIN_SLACK_S, self.fields)
 
-    def intact(self) -> bool:
-        """Whether all that has been read so far was still the pinned step's."""
-        fence()
-        return all(reader.intact([ref]) for reader, ref in self.refs)
+    @contextlib.contextmanager
+    def reading(self) -> Iterator[None]:
+        """Every use of its buffers goes in here. If one was reused, FrameLost replaces the result or the error."""
+        try:
+            yield
+        finally:
+            if self.ended or not self._reads.intact():
+                raise FrameLost
 
 
 class Holds:
-    def __init__(
-        self, node: str, frames: NodeFrames, meter: Any, reserves: Reserves, single_frame: SingleFrame
-    ) -> None:
+    def __init__(self, node: str, frames: NodeFrames, meter: Meter, reserves: Reserves, single: SingleFrame) -> None:
         self.by_gather: dict[str, Hold] = {}
-        self._node, self._frames, self._meter, self._reserves, self._single_frame = (
-            node,
-            frames,
-            meter,
-            reserves,
-            single_frame,
-        )
+        self._node, self._frames, self._meter = node, frames, meter
+        self._reserves, self._single_frame = reserves, single
         self._timer: asyncio.TimerHandle | None = None
 
     def pin(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
-        """The service behind the Pin view."""
+        """The service behind PinView."""
         self._end(args["gather"])  # an earlier try, at a step that some other node had lost
         if args["join"]:
             frames = (hold.frame for hold in self._of(ask.key) if hold.frame.mark.serial == args["join"])
             if not (frame := next(frames, None)):
                 return [Offer(None)], self._frames.ranks
-        elif not (frame := self._frames.frame(ask.attempt, ask.serial)):
-            raise FrameLost
+        else:
+            frame = self._frames.frame(ask.attempt, ask.serial)
+            if not frame or frame.fleeting or frame.ranks != self._frames.ranks:
+                raise FrameLost
         if ask.key not in frame.specs:
             return None, frame.ranks
-        fields = stored_inputs(frame.specs[ask.key], args["field"])
-        steps = {hold.frame.mark for hold in self._of(ask.key) if set(fields) <= set(hold.fields)}
-        room = not args["join"] and self._has_room(frame, ask.key, fields)
+        hold = Hold(frame, ask.key, stored_inputs(frame.specs[ask.key], args["fields"]), args["lease_s"])
+        steps = {it.frame.mark for it in self._of(ask.key) if set(hold.fields) <= set(it.fields)}
+        room = not args["join"] and self._has_room(frame, ask.key, hold.fields)
         if len(self.by_gather) >= HOLDS_MAX or not (room or frame.mark in steps):
             return [Offer(None, list(steps))], frame.ranks
-        refs = frame.refs(ask.key, fields)
-        if self._reserves.filling and not args["join"] and (lacking := self._prepare(refs)):
+        if self._reserves.filling and not args["join"] and (lacking := self._prepare(hold.refs)):
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
-        frame.pin(ask.key, _PIN_SLACK_S, fields)
-        pieces = frame.pieces(ask.key)
-        bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
-        chunks = (MeshChunks if pieces.spec.kind == "mesh" else PointsChunks)(pieces, args, bytes_max)
-        lease_s = args["lease_s"] + LATE_STEPS * frame.frames[0].reader.floats[control.STEP_S]
-        hold = Hold(frame, ask.key, fields, chunks, lease_s)
-        hold.pin()
-        if not hold.intact():
-            raise FrameLost
         self.by_gather[args["gather"]] = hold
-        portion, pinned_bytes = (
-            chunks.portion(self._node, frame.ranks),
-            sum(it.control.pages[ref.slot] for it, ref in refs),
-        )
-        if not args["join"] and portion.cells * chunks.dtype.itemsize > _BRIEF * pinned_bytes:
-            if len(self.by_gather) == 1 and self._single_frame.suits(pieces.spec, fields, lacking_bytes(refs)):
-                self._single_frame.begin(hold.until + _PIN_SLACK_S)
-            elif lacking := self._prepare(refs):
-                self._end(args["gather"])
-                return [Offer(None, lacking_bytes=lacking)], frame.ranks
-            else:
-                hold.covered = True
+        try:
+            self._cut(hold, args)
+        except BaseException:
+            self._end(args["gather"])
+            raise
+        if not args["join"] and (lacking := self._replace_buffers(hold)):
+            self._end(args["gather"])
+            return [Offer(None, lacking_bytes=lacking)], frame.ranks
         self._keep_ticking()
-        return [Offer(portion, [frame.mark])], frame.ranks
+        return [Offer(hold.chunks.portion(self._node, frame.ranks), [frame.mark])], frame.ranks
 
     def keep(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
-        """The service behind the Keep view."""
+        """The service behind KeepView."""
         hold = self.by_gather.get(args["gather"])
         if args["end"] or (hold and hold.frame.mark.serial != args["serial"]):
             self._end(args["gather"])
@@ -127,6 +122,24 @@ class Holds:
         self._single_frame.end()
         for gather in list(self.by_gather):
             self._end(gather)
+
+    def _cut(self, hold: Hold, args: dict[str, Any]) -> None:
+        hold.pin()
+        bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
+        with hold.reading():
+            pieces = hold.frame.pieces(hold.key)
+            hold.chunks = (MeshChunks if pieces.spec.kind == "mesh" else PointsChunks)(pieces, args, bytes_max)
+
+    def _replace_buffers(self, hold: Hold) -> int:
+        """See that the ranks can do without a new hold's buffers. Returns the bytes that must be allocated first."""
+        if hold.chunks.nbytes <= _BRIEF * sum(reader.control.pages[ref.slot] for reader, ref in hold.refs):
+            return 0
+        spec, lacking = hold.frame.specs[hold.key], lacking_bytes(hold.refs)
+        if len(self.by_gather) == 1 and self._single_frame.suits(spec, hold.fields, lacking):
+            self._single_frame.begin(hold.until + _PIN_SLACK_S)
+            return 0
+        hold.covered = True
+        return self._prepare([])
 
     def _prepare(self, refs: list[tuple[RankReader, Ref]]) -> int:
         """The bytes that reserves lack, if these are to be pinned as well."""

@@ -23,6 +23,7 @@ from livesteer.agent.bulk.reserves import Reserves
 from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
+from livesteer.frames.reader import FrameLost
 from livesteer.model.cluster import Cluster, split_address
 from livesteer.model.entries import Entry
 from livesteer.model.errors import BadRequest, SteeringError
@@ -106,9 +107,11 @@ class BulkPort:
         lend = request.lend and not isinstance(stream, ssl.SSLSocket)
         with PageSender(stream, self._pacer.slice_bytes) if lend else contextlib.nullcontext() as pages:
             for number in range(request.first, request.end):
-                self._send_chunk(hold, number, stream, pages)
-                if hold.ended or not hold.intact():
-                    raise BadRequest(_LOST)
+                try:
+                    with hold.reading():
+                        self._send_chunk(hold, number, stream, pages)
+                except FrameLost:
+                    raise BadRequest(_LOST) from None
                 bulk.send(stream, bulk.Done())
                 hold.renew()
 

@@ -6,61 +6,60 @@ import contextlib
 import os
 import sys
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from livesteer import export
 from livesteer.client import arguments
 from livesteer.client.bulk.chunk_queue import ChunkQueue, in_thread
-from livesteer.client.bulk.gathered import Gathered, MemorySink, check_free
+from livesteer.client.bulk.gathered import Gathered, MemorySink
 from livesteer.client.bulk.remote import Remote
 from livesteer.client.bulk.throttle import STREAMS_MAX, Throttle
 from livesteer.client.bulk.transfer import Chunk, Transfer, incomplete, lease_s, release
+from livesteer.client.bulk.zarr_store import ZarrSink, check_target
 from livesteer.client.session import Session, seconds
+from livesteer.export.files import resolved
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Unavailable
+from livesteer.model.spec import ObjectSpec
 from livesteer.wire import blobs, bulk
 
 Progress = bool | Callable[[int, int], None] | None
-VTKHDF_SUFFIXES = (".vtkhdf", ".hdf")
+Names = str | Sequence[str]
+_STORE_SUFFIXES = (".zarr", "")
 
 
 class Target(NamedTuple):
     """The object to gather from, and its client's default timeout."""
 
     session: Session
-    name: str
+    spec: ObjectSpec
     timeout_s: float
 
 
 async def gather(
-    target: Target, field: str, *, out: str | os.PathLike[str] | None = None, overwrite: bool = False, **options: Any
+    target: Target, field: Names, *, out: str | os.PathLike[str] | None = None, overwrite: bool = False, **options: Any
 ) -> Gathered:
-    """Into memory, a Zarr store, or a VTKHDF file if `out` ends in .vtkhdf. The options are those of `stream`."""
-    order, path = _Gather(target, field, **options), None if out is None else Path(out).expanduser()
-    if path is None:
+    """Into memory, or as the suffix of `out` says. The other options are those of `stream`."""
+    order = _Gather(target, field, **options)
+    if out is None:
         return await order.start(partial(_collect, order, MemorySink))
-    from livesteer.client.bulk.export import write_vtkhdf
-    from livesteer.client.bulk.zarr_store import ZarrSink, check_target
-
     if order.allow_partial:
         raise BadRequest("a file never holds part of a gather; leave out allow_partial, or out")
-    if not path.parent.is_dir():
-        raise BadRequest(f"there is no folder {path.parent}")
-    is_store, path = path.suffix.lower() not in VTKHDF_SUFFIXES, Path(os.path.realpath(path))  # a link stays a link
-    if is_store:
-        check_target(path, overwrite)
+    if Path(out).suffix.lower() in _STORE_SUFFIXES:
+        check_target(path := resolved(out), overwrite)
         return await order.start(partial(_collect, order, partial(ZarrSink, path=path, overwrite=overwrite)))
-    check_free(path, overwrite)
+    export.check_fields_target(target.spec, out, overwrite)
     gathered = await order.start(partial(_collect, order, MemorySink))
-    await in_thread(partial(write_vtkhdf, gathered, path, overwrite))
+    await in_thread(partial(gathered.save, out, overwrite), daemon=False)
     return gathered
 
 
-def stream(target: Target, field: str, **options: Any) -> Stream:
+def stream(target: Target, field: Names, **options: Any) -> Stream:
     return Stream(_Gather(target, field, **options))
 
 
@@ -81,7 +80,7 @@ class _Gather:
     def __init__(
         self,
         target: Target,
-        field: str,
+        field: Names,
         *,
         region: Any = None,
         timeout: float | None = None,
@@ -92,8 +91,9 @@ class _Gather:
     ) -> None:
         session = target.session
         session.check_open()
-        if not isinstance(field, str) or not isinstance(chunk_bytes, int):
-            raise BadRequest("field must be a name, and chunk_bytes a whole number")
+        fields: list[Any] = list(field) if isinstance(field, list | tuple) else [field]
+        if not all(isinstance(it, str) for it in fields) or not isinstance(chunk_bytes, int):
+            raise BadRequest("field must be a name or a list of names, and chunk_bytes a whole number")
         if streams is not None and not (isinstance(streams, int) and 1 <= streams <= STREAMS_MAX):
             raise BadRequest(f"streams must be a whole number from 1 to {STREAMS_MAX}, not {streams!r}")
         self.allow_partial = allow_partial
@@ -101,7 +101,12 @@ class _Gather:
         self._session, self._remote, self._progress, self._streams = session, _remote(session), progress, streams
         self._timeout_s = timeout_s = seconds(timeout, target.timeout_s)
         self._request = partial(
-            bulk.Pin, target.name, field, arguments.region(region), lease_s=lease_s(timeout_s), chunk_bytes=chunk_bytes
+            bulk.Pin,
+            target.spec.name,
+            fields,
+            arguments.region(region),
+            lease_s=lease_s(timeout_s),
+            chunk_bytes=chunk_bytes,
         )
 
     async def start(self, work: Callable[[], Any]) -> Any:
@@ -215,5 +220,5 @@ def _progress_bar(progress: Progress, manifest: bulk.Manifest) -> Iterator[Calla
         columns = (bars.BarColumn(), bars.DownloadColumn(), bars.TransferSpeedColumn(), bars.TimeRemainingColumn())
         title = bars.TextColumn("{task.description}", markup=False)
         with bars.Progress(title, *columns, console=console.Console(stderr=True), redirect_stdout=False) as bar:
-            task = bar.add_task(f"{manifest.field} at step {manifest.mark.step}", total=manifest.nbytes)
+            task = bar.add_task(f"{', '.join(manifest.fields)} at step {manifest.mark.step}", total=manifest.nbytes)
             yield lambda done, total: bar.update(task, completed=done)

@@ -1,35 +1,38 @@
-"""A whole gather, as users hold it."""
+"""A whole gather, as users hold it, and how one is put together in memory."""
 
 from __future__ import annotations
 
+import copy
 import math
 import os
-from functools import cached_property
 from typing import Any
+from urllib.parse import quote
 
 import msgspec
 import numpy as np
-import psutil
 
+from livesteer import export
 from livesteer.client.bulk.transfer import Chunk
+from livesteer.export.fields import Fields, only
 from livesteer.model.errors import BadRequest
-from livesteer.model.grid import grid_of
+from livesteer.model.memory import available_bytes
+from livesteer.model.params import offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api, bulk
 
-FORMAT = 1
-_GEOMETRY = ("name", "kind", "domain", "cells", "levels", "ratio", "nested")
+FORMATS = (1, 2)  # for one field, and for several
+_GEOMETRY = ("name", "kind", "domain", "cells", "levels", "ratio", "nested", "crs")
 
 
 def describe(manifest: bulk.Manifest) -> dict[str, Any]:
     """All that is needed to make sense of the arrays, as JSON."""
-    spec, mark = manifest.spec, manifest.mark
+    spec, mark, units = manifest.spec, manifest.mark, {it: manifest.spec.fields[it].unit for it in manifest.fields}
+    several = len(units) > 1
     facts = {
-        "format": FORMAT,
+        "format": FORMATS[several],
         "complete": not manifest.missing,
         "object": {name: getattr(spec, name) for name in _GEOMETRY},
-        "field": manifest.field,
-        "unit": spec.fields[manifest.field].unit,
+        **({"fields": list(units.items())} if several else {"field": manifest.fields[0], "unit": only(units)}),
         "region": manifest.region,
         "attempt": manifest.attempt,
         "step": mark.step,
@@ -41,59 +44,83 @@ def describe(manifest: bulk.Manifest) -> dict[str, Any]:
     return msgspec.to_builtins(facts)
 
 
-class Gathered:
-    """One field at one step.
+def units_in(facts: dict[str, Any]) -> dict[str, str]:
+    """By field, from what `describe` gave."""
+    return dict(facts.get("fields") or [(facts["field"], facts["unit"])])
+
+
+def array_names(fields: list[str]) -> dict[str, str]:
+    """What each field's values are called in a store or a tar."""
+    return {field: f"value_{quote(field, safe='')}" if len(fields) > 1 else "value" for field in fields}
+
+
+class Gathered(Fields):
+    """One or more fields at one step. `gathered[name]` is a gather of just that field.
 
     `value` is (patches, [z,] y, x) if all patches have one shape, and otherwise their cells end to end. It is a NumPy
     array, or a Zarr array for a store. `patches` has their level, lo, hi and rank; for points, id, position and rank.
     """
 
-    def __init__(self, facts: dict[str, Any], patches: np.ndarray, value: Any, missing: list[api.Gap]) -> None:
-        self.spec = msgspec.convert(facts["object"], ObjectSpec)
-        self.field, self.unit, self.region = facts["field"], facts["unit"], facts["region"]
-        self.attempt, self.step, self.time, self.index = facts["attempt"], facts["step"], facts["time"], facts["index"]
-        self.patches, self.value = patches.view(np.recarray), value
+    def __init__(
+        self, facts: dict[str, Any], patches: np.ndarray, values: dict[str, Any], missing: list[api.Gap]
+    ) -> None:
+        spec, table = msgspec.convert(facts["object"], ObjectSpec), patches.view(np.recarray)
+        super().__init__(spec, table, values, units_in(facts), facts["region"], facts["step"], facts["time"])
+        self.attempt, self.index = facts["attempt"], facts["index"]
         self.missing, self.complete = missing, not missing
-        self.nbytes = facts["cells"] * value.dtype.itemsize
 
     def __len__(self) -> int:
         return len(self.patches)
 
+    def __getitem__(self, field: str) -> Gathered:
+        if field not in self.values:
+            raise KeyError(f"this gather has no field {field!r}; {offer('fields', self.values)}")
+        one = copy.copy(self)
+        one.values, one.units = {field: self.values[field]}, {field: self.units[field]}
+        return one
+
     def __repr__(self) -> str:
         items = f"{len(self)} {'points' if self.spec.kind == 'points' else 'patches'}"
-        gaps = "" if self.complete else ", INCOMPLETE"
-        return f"<{self.spec.name}.{self.field} at step {self.step}: {items}, {self.nbytes / 1e6:.1f} MB{gaps}>"
+        name, gaps = f"{self.spec.name}.{','.join(self.values)}", "" if self.complete else ", INCOMPLETE"
+        return f"<{name} at step {self.step}: {items}, {self.nbytes / 1e6:.1f} MB{gaps}>"
 
-    @cached_property
-    def starts(self) -> np.ndarray:
-        """The cells before each patch, and last their total."""
-        return np.append(0, (self.patches["hi"] - self.patches["lo"]).prod(1).cumsum())
+    @property
+    def field(self) -> str:
+        return only({name: name for name in self.values})
+
+    @property
+    def value(self) -> Any:
+        return only(self.values)
+
+    @property
+    def unit(self) -> str:
+        return only(self.units)
+
+    @property
+    def nbytes(self) -> int:
+        return sum(math.prod(value.shape) * value.dtype.itemsize for value in self.values.values())
 
     def patch(self, number: int) -> np.ndarray:
         """One patch's cells, as ([z,] y, x)."""
-        number = range(len(self))[number]
-        if self.spec.kind == "points" or self.value.ndim > 1:
-            return self.value[number]
-        shape = (self.patches["hi"][number] - self.patches["lo"][number])[::-1]
-        return self.value[self.starts[number] : self.starts[number + 1]].reshape(shape)
+        return self.cells(self.field, range(len(self))[number])
 
-    def edges(self) -> tuple[np.ndarray, np.ndarray]:
-        """Each patch's low and high corner in model coordinates, x first."""
-        grid = grid_of(self.spec)
-        spacing = grid.spacing[self.patches["level"]]
-        return grid.low + self.patches["lo"] * spacing, grid.low + self.patches["hi"] * spacing
+    def save(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
+        """As GeoTIFF (.tif), NetCDF (.nc) or VTKHDF (.vtkhdf), by the name's suffix."""
+        if self.missing:
+            raise BadRequest("a file never holds part of a gather, and this one lacks some nodes")
+        export.save_fields(self, path, overwrite)
 
     def to_vtkhdf(self, path: str | os.PathLike[str]) -> None:
         """Save as an AMR data set that ParaView opens."""
-        from livesteer.client.bulk.export import write_vtkhdf
+        export.save_fields(self, path, overwrite=True, suffix=".vtkhdf")
 
-        write_vtkhdf(self, path)
+    def to_xarray(self) -> Any:
+        """A Dataset: a mesh's selected cells on a regular grid at their finest level, or the points by id."""
+        return export.to_dataset(self)
 
     def to_yt(self, length_unit: str = "m") -> Any:
-        """A yt data set, with the field as ("stream", name)."""
-        from livesteer.client.bulk.export import load_in_yt
-
-        return load_in_yt(self, length_unit)
+        """A yt data set, with each field as ("stream", name)."""
+        return export.load_in_yt(self, length_unit)
 
 
 class Sink:
@@ -103,7 +130,7 @@ class Sink:
         self.manifest = manifest
         self.table = np.empty(manifest.items, bulk.table_dtype(manifest.spec))
 
-    def place(self, start: int, shape: tuple[int, ...]) -> np.ndarray:
+    def place(self, start: int, shape: tuple[int, ...]) -> dict[str, np.ndarray]:
         """Where the calling thread should receive its next chunk's values."""
         raise NotImplementedError
 
@@ -116,22 +143,27 @@ class Sink:
 
 class MemorySink(Sink):
     def __init__(self, manifest: bulk.Manifest) -> None:
-        if manifest.nbytes > (free := psutil.virtual_memory().available) * 0.8:
+        if manifest.nbytes > (free := available_bytes()) * 0.8:
             raise BadRequest(
                 f"the gather takes {manifest.nbytes / 1e9:.1f} GB, and this machine has {free / 1e9:.1f} GB free; "
                 "give a region, write it to a .zarr, or stream it"
             )
         super().__init__(manifest)
-        self._cells = np.empty(manifest.cells, manifest.dtype)
+        self._cells = allocate(manifest, manifest.cells)
 
-    def place(self, start: int, shape: tuple[int, ...]) -> np.ndarray:
-        return self._cells[start : start + math.prod(shape)].reshape(shape)
+    def place(self, start: int, shape: tuple[int, ...]) -> dict[str, np.ndarray]:
+        return stretch(self._cells, start, shape)
 
     def finish(self) -> Gathered:
         manifest = self.manifest
-        return Gathered(describe(manifest), self.table, self._cells.reshape(manifest.shape), manifest.missing)
+        return Gathered(describe(manifest), self.table, self.place(0, manifest.shape), manifest.missing)
 
 
-def check_free(path: os.PathLike[str], overwrite: bool) -> None:
-    if os.path.lexists(path) and not overwrite:
-        raise BadRequest(f"{path} already exists; choose another name, or say overwrite")
+def allocate(manifest: bulk.Manifest, count: int) -> dict[str, np.ndarray]:
+    """Room for so many cells of each field, end to end."""
+    return {field: np.empty(count, dtype) for field, dtype in manifest.dtypes.items()}
+
+
+def stretch(cells: dict[str, np.ndarray], start: int, shape: tuple[int, ...]) -> dict[str, np.ndarray]:
+    """Views of what `allocate` gave."""
+    return {field: it[start : start + math.prod(shape)].reshape(*shape, *it.shape[1:]) for field, it in cells.items()}

@@ -16,6 +16,7 @@ import numpy as np
 
 from livesteer.client.bulk.throttle import Throttle
 from livesteer.client.reply import Reply, shortfall
+from livesteer.export.fields import only
 from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unavailable
 from livesteer.wire import api, bulk
@@ -23,6 +24,7 @@ from livesteer.wire import api, bulk
 SILENCE_S = 3.0  # an agent that is short of budget still sends something every second
 STALL_S = 60.0  # a reader that takes no chunk for this long gives up the pin
 _STRIPE_CHUNKS_MIN, _STRIPES_PER_STREAM = 8, 4
+_SHUN_S = 10.0
 _RETRY_S, _PROBE_S, _RENEW_S_MAX = 0.1, 0.25, 2.0
 
 
@@ -33,13 +35,18 @@ class Chunk:
     step: int
     time: float
     node: str
-    value: np.ndarray
+    values: dict[str, np.ndarray]  # by field
     patches: np.recarray  # level, lo, hi and rank; for points id, position and rank
     start: int  # of its first patch, and of its first cell, in the order of the whole gather
     start_cell: int
 
+    @property
+    def value(self) -> np.ndarray:
+        return only(self.values)
 
-Place = Callable[[int, tuple[int, ...]], np.ndarray]  # where to receive values, given their first cell and shape
+
+# Where to receive each field's values, given their first cell and their shape.
+Place = Callable[[int, tuple[int, ...]], dict[str, np.ndarray]]
 
 
 class Source(Protocol):
@@ -66,6 +73,35 @@ class _Stripe:
     end: int
 
 
+class _Ways:
+    """Puts each stream on the gateway that carries the fewest, so that all their links are used, and faster ones more.
+
+    A gateway on which a stream has failed lately comes after the others, and the latest to fail comes last.
+    """
+
+    def __init__(self, ways: int) -> None:
+        self._lock = threading.Lock()
+        self._streams, self._taken, self._shunned_until = [0] * ways, [0] * ways, [0.0] * ways
+
+    def take(self) -> int:
+        with self._lock:
+            now = monotonic()
+            ranking = [
+                (max(until, now), *load)
+                for until, *load in zip(self._shunned_until, self._streams, self._taken, strict=True)
+            ]
+            way = ranking.index(min(ranking))
+            self._streams[way] += 1
+            self._taken[way] += 1
+            return way
+
+    def leave(self, way: int, failed: bool) -> None:
+        with self._lock:
+            self._streams[way] -= 1
+            if failed:
+                self._shunned_until[way] = monotonic() + _SHUN_S
+
+
 def lease_s(timeout_s: float) -> float:
     return min(max(timeout_s, bulk.LEASE_S_MIN), bulk.LEASE_S_MAX)
 
@@ -73,7 +109,7 @@ def lease_s(timeout_s: float) -> float:
 def incomplete(manifest: bulk.Manifest, gaps: list[api.Gap]) -> Incomplete:
     mark = manifest.mark
     answer = api.Reply(0, manifest.attempt, mark.step, mark.time, mark.index, {"value": None}, gaps)
-    reply = Reply(answer, manifest.spec, "gather", {"field": manifest.field, "region": manifest.region})
+    reply = Reply(answer, manifest.spec, "gather", {"field": ", ".join(manifest.fields), "region": manifest.region})
     return Incomplete(f"the gather of {shortfall(reply)}", reply)
 
 
@@ -93,15 +129,15 @@ class Transfer:
         self.done_bytes = self.resumed = 0
         self.stopped = threading.Event()
         self._source, self._timeout_s, self._lend = source, timeout_s, source.near
-        self._dtypes = bulk.table_dtype(manifest.spec), manifest.dtype
+        self._table_dtype, dtypes = bulk.table_dtype(manifest.spec), manifest.dtypes
         self._stripes = _stripes(manifest.portions, throttle.most)
         self._lock = threading.Lock()
         self._open: set[socket.socket] = set()
         self._threads: list[threading.Thread] = []
         self._working = self._delivering = 0
         self._moved_at, self._round_trip_s = monotonic(), 0.0
-        self.place: Place = lambda start_cell, shape: np.empty(shape, self._dtypes[1])
-        self._turns, self._pings = count(), count()
+        self.place: Place = lambda start_cell, shape: {name: np.empty(shape, it) for name, it in dtypes.items()}
+        self._pings, self._ways = count(), _Ways(source.ways)
         self._gaps: dict[str, api.Gap] = {}
         self._error: BaseException | None = None
 
@@ -143,7 +179,7 @@ class Transfer:
             self._threads = [thread for thread in self._threads if thread.is_alive()] or self._threads[:1]
             for _ in range(min(self._throttle.allowed - self._working, len(self._stripes))):
                 if not self.stopped.is_set():
-                    thread = threading.Thread(target=self._work, args=(next(self._turns), deliver), daemon=True)
+                    thread = threading.Thread(target=self._work, args=(deliver,), daemon=True)
                     thread.start()
                     self._threads.append(thread)
                     self._working += 1
@@ -173,11 +209,11 @@ class Transfer:
             with contextlib.suppress(OSError, SteeringError):
                 self._source.keep(bulk.Keep(manifest.gather, manifest.attempt, manifest.mark.serial))
 
-    def _work(self, turn: int, deliver: Callable[[Chunk], None]) -> None:
+    def _work(self, deliver: Callable[[Chunk], None]) -> None:
         try:
             stripe = None
             while stripe := self._next_stripe(stripe):
-                turn = self._carry(stripe, turn, deliver)
+                self._carry(stripe, deliver)
         except BaseException as error:
             self.stop(error)
 
@@ -193,16 +229,18 @@ class Transfer:
                 self.stopped.set()
             return None
 
-    def _carry(self, stripe: _Stripe, turn: int, deliver: Callable[[Chunk], None]) -> int:
-        """Read a stripe by whichever way works, until it ends or is one stream too many. Returns that way's turn."""
+    def _carry(self, stripe: _Stripe, deliver: Callable[[Chunk], None]) -> None:
+        """Read a stripe by whichever way works, until it ends or is one stream too many."""
         failures, failing_since, failed_at = 0, monotonic(), (stripe.next, self._lend)
         while stripe.next < stripe.end and not self.stopped.is_set():
-            trouble = self._try(stripe, turn, deliver)
+            way = self._ways.take()
+            trouble = self._try(stripe, way, deliver)
+            self._ways.leave(way, failed=trouble is not None and not isinstance(trouble, Overloaded))
             if trouble is None or self.stopped.is_set():
                 break
             if (stripe.next, self._lend) != failed_at:
                 failures, failing_since, failed_at = 0, monotonic(), (stripe.next, self._lend)
-            failures, turn, self.resumed = failures + 1, turn + 1, self.resumed + 1
+            failures, self.resumed = failures + 1, self.resumed + 1
             patience_s = STALL_S if isinstance(trouble, Overloaded) else self._timeout_s
             tired = failures >= self._source.ways and monotonic() - failing_since > patience_s
             if tired or isinstance(trouble, BadRequest):
@@ -211,7 +249,6 @@ class Transfer:
                 self._halt()
             elif failures >= self._source.ways:
                 self.stopped.wait(_RETRY_S)
-        return turn
 
     def _try(self, stripe: _Stripe, turn: int, deliver: Callable[[Chunk], None]) -> Exception | None:
         """Returns what went wrong on the way here. What goes wrong in `deliver` is raised."""
@@ -250,7 +287,7 @@ class Transfer:
         with self._lock:
             self._delivering -= 1
             self._moved_at = monotonic()
-            self.done_bytes += chunk.value.nbytes
+            self.done_bytes += sum(value.nbytes for value in chunk.values.values())
 
     def _receive(self, stream: socket.socket, stripe: _Stripe) -> Chunk:
         stream.settimeout(bulk.patience_s(SILENCE_S, self._round_trip_s))
@@ -258,16 +295,16 @@ class Transfer:
         if head.number != stripe.next:
             raise ConnectionError(f"chunk {head.number} came in place of {stripe.next}")
         start, start_cell = stripe.start + head.item, stripe.start_cell + head.cell
-        table, value = np.empty(head.shape[0], self._dtypes[0]), self.place(start_cell, head.shape)
+        table, values = np.empty(head.shape[0], self._table_dtype), self.place(start_cell, head.shape)
         began = monotonic()
-        bulk.receive_into(stream, bulk.raw(table))
-        bulk.receive_into(stream, bulk.raw(value))
+        for array in (table, *values.values()):
+            bulk.receive_into(stream, bulk.raw(array))
         if head.lent:
             if monotonic() - began > bulk.IDLE_S / 2:  # on so slow a link, the agent may not wait for receipts
                 self._lend = False
             stream.sendall(bulk.RECEIPT)
         bulk.expect(stream, bulk.Done)
-        return Chunk(mark.step, mark.time, stripe.portion.node, value, table.view(np.recarray), start, start_cell)
+        return Chunk(mark.step, mark.time, stripe.portion.node, values, table.view(np.recarray), start, start_cell)
 
 
 def _gap(portion: bulk.Portion, reason: str) -> api.Gap:

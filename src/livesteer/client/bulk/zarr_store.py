@@ -19,10 +19,12 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.client.bulk.gathered import FORMAT, Gathered, Sink, check_free, describe
+from livesteer.client.bulk.gathered import FORMATS, Gathered, Sink, allocate, array_names, describe, stretch, units_in
 from livesteer.client.bulk.transfer import Chunk
+from livesteer.export.files import check_free
 from livesteer.log.disk import sync_folder as sync  # it syncs a file too
-from livesteer.model.errors import BadRequest, UsageError
+from livesteer.model.errors import BadRequest
+from livesteer.model.extras import library
 from livesteer.wire import bulk
 
 FILE_BYTES = 16 << 20
@@ -30,11 +32,7 @@ ATTRIBUTE = "livesteer"
 
 
 def _zarr() -> Any:
-    try:
-        import zarr
-    except ImportError:
-        raise UsageError("Zarr stores need zarr: pip install 'livesteer[zarr]'") from None
-    return zarr
+    return library("zarr", "zarr")
 
 
 def check_target(path: Path, overwrite: bool) -> None:
@@ -49,16 +47,17 @@ def open_gather(path: str | os.PathLike[str]) -> Gathered:
     path = Path(path).expanduser()
     group = _open_group(path)
     facts, arrays = dict(group.attrs[ATTRIBUTE]), dict(group.arrays())
-    if facts["format"] != FORMAT:
+    if facts["format"] not in FORMATS:
         raise BadRequest(f"{path} has format {facts['format']}, from a later release; upgrade livesteer")
     names = ("id", "position", "rank") if facts["object"]["kind"] == "points" else ("level", "lo", "hi", "rank")
-    for name in ("value", *names):
+    values = array_names(list(units_in(facts)))
+    for name in (*values.values(), *names):
         if name not in arrays or (arrays[name].size and arrays[name].nchunks_initialized != arrays[name].nchunks):
             raise BadRequest(f"{path} lacks part of its array {name!r}; it may have been copied only in part")
     table = np.empty(facts["patches"], [(name, arrays[name].dtype, arrays[name].shape[1:]) for name in names])
     for name in names:
         table[name] = arrays[name][...]
-    return Gathered(facts, table, arrays["value"], [])
+    return Gathered(facts, table, {field: arrays[name] for field, name in values.items()}, [])
 
 
 def _open_group(path: Path) -> Any:
@@ -72,32 +71,18 @@ def _open_group(path: Path) -> Any:
     return group
 
 
-class ZarrSink(Sink):
-    def __init__(self, manifest: bulk.Manifest, path: Path, overwrite: bool) -> None:
-        if manifest.nbytes > (free := shutil.disk_usage(path.parent).free):
-            raise BadRequest(f"the gather takes {manifest.nbytes / 1e9:.1f} GB, and {free / 1e9:.1f} GB are free there")
-        super().__init__(manifest)
-        self._path, self._overwrite = path, overwrite
-        self._shape, self._itemsize = manifest.shape, manifest.dtype.itemsize
-        row_bytes = max(math.prod(self._shape[1:]), 1) * self._itemsize
-        self._rows = max(1, min(FILE_BYTES // row_bytes, self._shape[0]))
-        self._file_bytes = self._rows * row_bytes
-        self._scratch = Path(tempfile.mkdtemp(prefix=f"{path.name}.unfinished-", dir=path.parent))
-        self._values = self._scratch / "store" / "value"
-        self._values.mkdir(parents=True)
-        self._own = threading.local()
+class _ValueFiles:
+    """The chunk files of one field's array."""
 
-    def place(self, start: int, shape: tuple[int, ...]) -> np.ndarray:
-        if len(getattr(self._own, "cells", ())) < (count := math.prod(shape)):
-            self._own.cells = np.empty(count, self.manifest.dtype)
-        return self._own.cells[:count].reshape(shape)
-
-    def take(self, chunk: Chunk) -> None:
-        super().take(chunk)
-        self.write(chunk.start_cell, chunk.value)
+    def __init__(self, folder: Path, shape: tuple[int, ...], cell: np.dtype) -> None:
+        self.folder, self.shape, self.dtype = folder, (*shape, *cell.shape), cell.base
+        row_bytes = max(math.prod(shape[1:]) * cell.itemsize, 1)
+        self.rows = max(1, min(FILE_BYTES // row_bytes, shape[0]))
+        self._cell_bytes, self._file_bytes = cell.itemsize, self.rows * row_bytes
+        folder.mkdir(parents=True)
 
     def write(self, start: int, cells: np.ndarray) -> None:
-        data, at = bulk.raw(cells), start * self._itemsize
+        data, at = bulk.raw(cells), start * self._cell_bytes
         while data:
             number, offset = divmod(at, self._file_bytes)
             fd = os.open(self._file(number), os.O_WRONLY | os.O_CREAT, 0o666)
@@ -108,13 +93,47 @@ class ZarrSink(Sink):
                 os.close(fd)
             data, at = data[count:], at + count
 
-    def finish(self) -> Gathered:
-        store = self._scratch / "store"
-        files = [self._file(number) for number in range(-(-self._shape[0] // self._rows))]
+    def finish(self) -> None:
+        files = [self._file(number) for number in range(-(-self.shape[0] // self.rows))]
         if files:
             os.truncate(files[-1], self._file_bytes)  # Zarr's last chunk is as large as the others
-        for file in (*files, self._values):
+        for file in (*files, self.folder):
             sync(file)
+
+    def _file(self, number: int) -> Path:
+        return self.folder / ".".join(["c", str(number), *"0" * (len(self.shape) - 1)])
+
+
+class ZarrSink(Sink):
+    def __init__(self, manifest: bulk.Manifest, path: Path, overwrite: bool) -> None:
+        if manifest.nbytes > (free := shutil.disk_usage(path.parent).free):
+            raise BadRequest(f"the gather takes {manifest.nbytes / 1e9:.1f} GB, and {free / 1e9:.1f} GB are free there")
+        super().__init__(manifest)
+        self._path, self._overwrite = path, overwrite
+        self._scratch = Path(tempfile.mkdtemp(prefix=f"{path.name}.unfinished-", dir=path.parent))
+        self._files = {
+            field: _ValueFiles(self._scratch / "store" / name, manifest.shape, manifest.dtypes[field])
+            for field, name in array_names(manifest.fields).items()
+        }
+        self._own = threading.local()
+
+    def place(self, start: int, shape: tuple[int, ...]) -> dict[str, np.ndarray]:
+        if getattr(self._own, "count", 0) < (count := math.prod(shape)):
+            self._own.cells, self._own.count = allocate(self.manifest, count), count
+        return stretch(self._own.cells, 0, shape)
+
+    def take(self, chunk: Chunk) -> None:
+        super().take(chunk)
+        self.write(chunk.start_cell, chunk.values)
+
+    def write(self, start: int, values: dict[str, np.ndarray]) -> None:
+        for field, cells in values.items():
+            self._files[field].write(start, cells)
+
+    def finish(self) -> Gathered:
+        store = self._scratch / "store"
+        for files in self._files.values():
+            files.finish()
         self._describe(store)
         for path in store.rglob("*"):
             sync(path)
@@ -129,23 +148,22 @@ class ZarrSink(Sink):
     def close(self) -> None:
         shutil.rmtree(self._scratch, ignore_errors=True)
 
-    def _file(self, number: int) -> Path:
-        return self._values / ".".join(["c", str(number), *"0" * (len(self._shape) - 1)])
-
     def _describe(self, store: Path) -> None:
         spec, group = self.manifest.spec, _zarr().create_group(store, zarr_format=3)
-        item, within = ("point", ["column"]) if spec.kind == "points" else ("patch", [*"zyx"[-spec.dim :]])
-        stacked = len(self._shape) > 1 or spec.kind == "points"
-        group.create_array(
-            "value",
-            shape=self._shape,
-            chunks=(self._rows, *self._shape[1:]),
-            dtype=self.manifest.dtype,
-            compressors=None,
-            chunk_key_encoding={"name": "default", "separator": "."},
-            dimension_names=[item, *within][: len(self._shape)] if stacked else ["cell"],
-            attributes={"units": spec.fields[self.manifest.field].unit},
-        )
+        item = "point" if spec.kind == "points" else "patch"
+        for field, files in self._files.items():
+            within = [files.folder.name.replace("value", "column", 1)] if item == "point" else [*"zyx"[-spec.dim :]]
+            stacked = len(files.shape) > 1 or item == "point"
+            group.create_array(
+                files.folder.name,
+                shape=files.shape,
+                chunks=(files.rows, *files.shape[1:]),
+                dtype=files.dtype,
+                compressors=None,
+                chunk_key_encoding={"name": "default", "separator": "."},
+                dimension_names=[item, *within][: len(files.shape)] if stacked else ["cell"],
+                attributes={"units": spec.fields[field].unit, "long_name": field},
+            )
         for name in self.table.dtype.names or ():
             column = self.table[name]
             group.create_array(

@@ -1,0 +1,86 @@
+"""Some fields of one object at one step, which is what every export is made from."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, TypeVar
+
+import numpy as np
+
+from livesteer.model.errors import BadRequest
+from livesteer.model.grid import grid_of
+from livesteer.model.spec import ObjectSpec
+
+Item = TypeVar("Item")
+
+
+def only(by_field: dict[str, Item]) -> Item:
+    if len(by_field) != 1:
+        first = next(iter(by_field))
+        raise BadRequest(f"there are {len(by_field)} fields here; choose one, as in .values[{first!r}]")
+    return next(iter(by_field.values()))
+
+
+def array_labels(fields: Iterable[str], reserved: Iterable[str] = ()) -> dict[str, str]:
+    """Distinct names for fields in an HDF5 or NetCDF file, which would take du/dt for a group."""
+    taken, labels = set(reserved), {}
+    for field in sorted(fields, key=lambda field: "/" in field):
+        label = field.replace("/", "_")
+        while label in taken:
+            label += "_value"
+        taken.add(label)
+        labels[field] = label
+    return labels
+
+
+@dataclass(eq=False, repr=False)
+class Fields:
+    spec: ObjectSpec
+    patches: np.recarray
+    values: dict[str, Any]  # by field: a NumPy or Zarr array, with a row for each patch or all cells end to end
+    units: dict[str, str]
+    region: Any  # in wire form, or None
+    step: int
+    time: float
+
+    @cached_property
+    def starts(self) -> np.ndarray:
+        """The cells before each patch, and last their total."""
+        return np.append(0, (self.patches["hi"] - self.patches["lo"]).prod(1).cumsum())
+
+    def cells(self, field: str, number: int) -> np.ndarray:
+        """Of one patch, as ([z,] y, x)."""
+        value = self.values[field]
+        if self.spec.kind == "points" or value.ndim > 1:
+            return value[number]
+        shape = (self.patches["hi"][number] - self.patches["lo"][number])[::-1]
+        return value[self.starts[number] : self.starts[number + 1]].reshape(shape)
+
+    def edges(self) -> tuple[np.ndarray, np.ndarray]:
+        """Each patch's low and high corner in model coordinates, x first."""
+        grid = grid_of(self.spec)
+        spacing = grid.spacing[self.patches["level"]]
+        return grid.low + self.patches["lo"] * spacing, grid.low + self.patches["hi"] * spacing
+
+
+def in_memory(fields: Fields) -> Fields:
+    """With a store's values read. Raises BadRequest if there are none."""
+    if not len(fields.patches):
+        raise BadRequest(f"the region holds nothing of {fields.spec.name}, so there is nothing to export")
+    values = {name: np.asarray(value[...]) for name, value in fields.values.items()}
+    return Fields(fields.spec, fields.patches, values, fields.units, fields.region, fields.step, fields.time)
+
+
+def enlarged(cells: np.ndarray, origin: Iterable[int], factor: int, lo: Iterable[int], hi: Iterable[int]) -> np.ndarray:
+    """The box from `lo` to `hi` of a level that is `factor` times finer than `cells`, whose low corner is `origin`."""
+    ranges = list(zip(origin, lo, hi, strict=True))[::-1]
+    if factor == 1:
+        return cells[tuple(slice(first - at, end - at) for at, first, end in ranges)]
+    return cells[np.ix_(*[np.arange(first, end) // factor - at for at, first, end in ranges])]
+
+
+def check_mesh(spec: ObjectSpec, what: str) -> None:
+    if spec.kind != "mesh":
+        raise BadRequest(f"{what} takes a mesh, and {spec.name} is a set of points; use .nc or .zarr")

@@ -1,0 +1,116 @@
+"""Fields on a regular grid, which is all that GeoTIFF and NetCDF hold."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from livesteer.export.fields import Fields, enlarged, in_memory
+from livesteer.model.errors import BadRequest
+from livesteer.model.grid import grid_of
+from livesteer.model.memory import available_bytes
+from livesteer.model.region import Region
+
+_COPIES = 4  # of a raster, that making and writing it may hold at once
+
+
+@dataclass
+class Raster:
+    values: dict[str, np.ndarray]  # by field, as ([z,] y, x) with every axis rising; NaN where there is no value
+    units: dict[str, str]
+    low: list[float]  # the corner of the first cell, x first
+    spacing: list[float]
+    crs: str
+    facts: dict[str, Any]  # such as the step
+
+
+def flatten(fields: Fields) -> Raster:
+    """The cells that the region selects, at the finest level among them. Coarser cells are repeated."""
+    fields = in_memory(fields)
+    grid, levels = grid_of(fields.spec), fields.patches["level"]
+    region, finest = None if fields.region is None else Region.from_wire(fields.region), int(levels.max())
+    factors = grid.scales[levels] // grid.scales[finest]
+    lows, highs = fields.patches["lo"] * factors[:, None], fields.patches["hi"] * factors[:, None]
+    lo, hi = lows.min(0), highs.max(0)
+    if region is not None:
+        lo, hi = _around(fields, region, factors, lo, hi)
+    shape = (hi - lo)[::-1].tolist()
+    _check_size(fields, shape, finest)
+    values = {name: np.zeros(shape, value.dtype) for name, value in fields.values.items()}
+    selected = np.zeros(shape, bool)
+    for number in np.argsort(levels, kind="stable").tolist():
+        first, end = np.maximum(lows[number], lo), np.minimum(highs[number], hi)
+        if (first < end).all():
+            where = tuple(map(slice, (first - lo)[::-1], (end - lo)[::-1]))
+            box = fields.patches["lo"][number], factors[number], first, end
+            selected[where] = True if region is None else enlarged(_mask(fields, number, region), *box)
+            for name, raster in values.items():
+                raster[where] = enlarged(fields.cells(name, number), *box)
+    crop = _bounding(selected)
+    values = {name: with_gaps(name, raster[crop], ~selected[crop]) for name, raster in values.items()}
+    low = grid.low + (lo + [it.start for it in crop[::-1]]) * grid.spacing[finest]
+    facts = {"object": fields.spec.name, "step": fields.step, "time": fields.time}
+    return Raster(values, fields.units, low.tolist(), grid.spacing[finest].tolist(), fields.spec.crs, facts)
+
+
+def common_dtype(dtypes: Iterable[Any]) -> np.dtype:
+    """One that holds them all, and that file formats have."""
+    dtype = np.result_type(*dtypes)
+    if dtype.kind == "f":
+        return np.dtype(np.float32 if dtype.itemsize <= 4 else np.float64)
+    return np.dtype(np.uint8) if dtype.kind == "b" else dtype
+
+
+def converted(name: str, values: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    if values.dtype.kind in "iu" and dtype.kind == "f" and max(int(values.max()), -int(values.min())) > 1 << 53:
+        raise BadRequest(f"{name} has whole numbers beyond 2^53, which this file would round; use .zarr")
+    return values.astype(dtype, copy=False)
+
+
+def with_gaps(name: str, values: np.ndarray, gaps: np.ndarray) -> np.ndarray:
+    """With NaN in the gaps. Whole numbers keep their type only if there are none."""
+    if not gaps.any():
+        return values.astype(common_dtype([values.dtype]), copy=False)
+    values = np.where(gaps, values.dtype.type(0), values)
+    values = converted(name, values, common_dtype([values.dtype, np.float32]))
+    values[gaps] = np.nan
+    return values
+
+
+def _around(
+    fields: Fields, region: Region, factors: np.ndarray, lo: np.ndarray, hi: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Narrow a box of the raster's cells to the patches' cells whose centres may be within the region's bounds."""
+    grid, patches = grid_of(fields.spec), fields.patches
+    bounds = np.reshape(grid.box(region.bounds), (2, 1, 3))[..., : grid.dim]
+    at = (np.clip(bounds, grid.low, grid.high) - grid.low) / grid.spacing[patches["level"]]
+    first = np.maximum(np.floor(at[0]).astype(np.int64), patches["lo"]) * factors[:, None]
+    end = np.minimum(np.ceil(at[1]).astype(np.int64), patches["hi"]) * factors[:, None]
+    return np.maximum(first.min(0), lo), np.minimum(end.max(0), hi)
+
+
+def _mask(fields: Fields, number: int, region: Region) -> np.ndarray:
+    grid, (level, lo, hi) = grid_of(fields.spec), (fields.patches[it][number] for it in ("level", "lo", "hi"))
+    centres = [grid.centres(level, axis, np.arange(lo[axis], hi[axis])) for axis in range(grid.dim)]
+    return region.contains(*np.meshgrid(*centres[::-1], indexing="ij", sparse=True)[::-1])
+
+
+def _bounding(selected: np.ndarray) -> tuple[slice, ...]:
+    if not selected.any():
+        raise BadRequest("the region holds no cell's centre, so there is nothing to export")
+    axes = range(selected.ndim)
+    used = [np.flatnonzero(selected.any(tuple(other for other in axes if other != axis))) for axis in axes]
+    return tuple(slice(int(it[0]), int(it[-1]) + 1) for it in used)
+
+
+def _check_size(fields: Fields, shape: list[int], finest: int) -> None:
+    size = math.prod(shape) * sum(max(value.dtype.itemsize, 4) for value in fields.values.values())
+    if _COPIES * size > available_bytes():
+        raise BadRequest(
+            f"as one grid at level {finest}, this has {' x '.join(map(str, shape[::-1]))} cells and takes "
+            f"{size / 1e9:.3g} GB, too much for this machine; give a smaller region, save a window, or use .zarr"
+        )

@@ -1,0 +1,73 @@
+"""A mesh as an overlapping AMR data set in a VTKHDF file, for ParaView.
+
+VTK's reader takes only solid boxes, so a 2-D mesh is written one cell thick, with the same thickness on all levels. VTK
+doesn't hide such a mesh's covered cells by itself, so the file marks them.
+"""
+
+from __future__ import annotations
+
+from itertools import groupby
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from livesteer.export.blocks import Block, blocks, cells_of
+from livesteer.export.fields import Fields, array_labels, check_mesh, in_memory
+from livesteer.export.raster import common_dtype
+from livesteer.model.errors import BadRequest
+from livesteer.model.extras import library
+from livesteer.model.grid import grid_of
+from livesteer.model.spec import ObjectSpec
+
+SUFFIXES = (".vtkhdf", ".hdf")
+_GHOSTS, _HIDDEN = "vtkGhostType", 32  # VTK clears its flag for refined cells on reading, but keeps this one
+
+
+def check(spec: ObjectSpec) -> None:
+    check_mesh(spec, "VTKHDF")
+    library("h5py", "vtk")
+
+
+def write(fields: Fields, path: Path) -> None:
+    fields = in_memory(fields)
+    grid, found = grid_of(fields.spec), blocks(fields)
+    hidden = _hidden(found, grid.scales.tolist())
+    with library("h5py", "vtk").File(path, "w") as file:
+        root = file.create_group("VTKHDF", track_order=True)
+        root.attrs["Version"], root.attrs["Origin"] = [2, 2], [*grid.low, 0.0][:3]
+        root.attrs["Type"] = np.bytes_("OverlappingAMR")
+        root.attrs["GridDescription"] = np.bytes_("XYZ")
+        # VTK wants levels numbered without gaps. Each has its own spacing, so they need not be the mesh's.
+        for number, (level, members) in enumerate(groupby(range(len(found)), lambda at: found[at].level)):
+            chosen, group = list(members), root.create_group(f"Level{number}")
+            group.attrs["Spacing"] = [*grid.spacing[level], grid.spacing[0, 0]][:3]
+            _write_level(group, fields, [found[at] for at in chosen])
+            if hidden:
+                group["CellData"][_GHOSTS] = np.concatenate([hidden[at].ravel() for at in chosen])
+
+
+def _write_level(group: Any, fields: Fields, level: list[Block]) -> None:
+    boxes, dim = np.zeros((len(level), 3, 2), np.int64), fields.spec.dim
+    boxes[:, :dim, 0], boxes[:, :dim, 1] = [it.lo for it in level], np.array([it.hi for it in level]) - 1
+    if boxes.max() >= (1 << 31) - 1:
+        raise BadRequest(f"level {level[0].level} is too fine for VTK, which counts cells in 32 bits")
+    group["AMRBox"] = boxes.reshape(-1, 6).astype(np.int32)
+    arrays = group.create_group("CellData")
+    for field, label in array_labels(fields.values, [_GHOSTS]).items():
+        cells = np.concatenate([cells_of(fields, field, it).ravel() for it in level])
+        arrays[label] = cells.astype(common_dtype([cells.dtype]), copy=False)
+    group.create_group("PointData")
+    facts = group.create_group("FieldData")
+    facts["step"], facts["time"] = np.full(len(level), fields.step), np.full(len(level), fields.time)
+
+
+def _hidden(found: list[Block], scales: list[int]) -> list[np.ndarray]:
+    """VTK's flags for each block's cells, or nothing if no block covers another."""
+    children = [block for block in found if block.parent >= 0]
+    flags = [np.zeros(np.subtract(it.hi, it.lo)[::-1], np.uint8) for it in found] if children else []
+    for child in children:
+        parent = found[child.parent]
+        lo, hi = np.array([child.lo, child.hi]) // (scales[parent.level] // scales[child.level]) - parent.lo
+        flags[child.parent][tuple(map(slice, lo[::-1], hi[::-1]))] = _HIDDEN
+    return flags
