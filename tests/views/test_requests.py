@@ -13,7 +13,8 @@ from matplotlib.path import Path as Outline
 
 from livesteer.model import cover, params
 from livesteer.model.errors import BadRequest, UsageError
-from livesteer.model.region import VERTICES_MAX, Point, Region
+from livesteer.model.geojson import VERTICES_MAX
+from livesteer.model.region import Point, Region
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.view import load_view
 from livesteer.views import describe, stock_views

@@ -57,7 +57,7 @@ def region(value: Any) -> Any:
         return value.to_wire()
     if isinstance(value, np.ndarray):
         return value.tolist()
-    return getattr(value, "__geo_interface__", value)
+    return Region.parse(value).to_wire() if hasattr(value, "__geo_interface__") else value
 
 
 def encoded(args: dict[str, Any]) -> bytes:
@@ -75,6 +75,9 @@ def from_text(text: str, param: Param | None = None) -> Any:
     """A value from a command line or a URL: JSON, or numbers with commas between, or else the text itself."""
     if param is not None and param.type in ("str", "field"):
         return text
+    if param is not None and param.type == "region":
+        value = from_text(text)  # a name, such as 100 or 2.10, must stay as it was typed
+        return value if value is None or isinstance(value, list | dict) else text
     for candidate in (text, f"[{text}]"):
         try:
             return msgspec.json.decode(candidate) if text else text

@@ -24,6 +24,7 @@ from livesteer.front.http import Options, caller_of
 from livesteer.gateway import Gateway
 from livesteer.gateway.gathers import Gathers
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
+from livesteer.views.common import REGION
 from livesteer.wire import bulk
 
 # Unlike a native gather, this one passes through the gateway's memory.
@@ -76,7 +77,7 @@ class TarRoute:
             self._gathers -= 1
 
     async def _pin(self, request: web.Request, options: GatherOptions) -> Transfer:
-        gathers, region = self._gateway.gathers, options.region and from_text(options.region)
+        gathers, region = self._gateway.gathers, options.region and from_text(options.region, REGION)
         wanted = bulk.Pin(request.match_info["object"], list(options.field), region or None, timeout_s=options.timeout)
         wanted = msgspec.structs.replace(wanted, lease_s=lease_s(options.timeout), chunk_bytes=CHUNK_BYTES)
         manifest = await gathers.pin(caller_of(request), wanted)

@@ -10,6 +10,8 @@ from typing import Any
 
 from livesteer.model.errors import BadRequest
 
+DEGREES = "OGC:CRS84"  # longitude and latitude on WGS 84
+
 
 @lru_cache(32)
 def system(text: str) -> Any:

@@ -13,8 +13,9 @@ from typing import Annotated, Any, Literal, Union, get_args, get_origin, get_typ
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer.model.coordinates import NUMBERS, box, brief, coordinates
 from livesteer.model.errors import BadRequest, UsageError
-from livesteer.model.region import NUMBERS, Point, Region, box, brief, coordinates
+from livesteer.model.region import Point, Region
 from livesteer.model.spec import ObjectSpec, Param, ParamType
 
 TEXT_CHARS_MAX = 4096
@@ -209,14 +210,18 @@ def _field(spec: ObjectSpec, name: str, param: Param, value: Any) -> str:
 
 
 def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
-    if isinstance(value, str):
-        if value not in spec.regions:
+    if isinstance(value, str) or (type(value) is int and str(value) in spec.regions):
+        if (value := str(value)) not in spec.regions:
             raise BadRequest(f"{spec.name} has no region {brief(value)}; {offer('named regions', spec.regions)}")
         value = spec.regions[value]
-    wire = box(value) if isinstance(value, (list, tuple)) else Region.parse(value).to_wire()
+    wire = box(value) if isinstance(value, (list, tuple)) else _placed(Region.parse(value), spec).to_wire()
     if isinstance(wire, list) and len(wire) > len(spec.domain) > 0:
         raise BadRequest(f"{spec.name} is 2-D, so {name} must be [x0, y0, x1, y1], not 6 numbers")
     return wire
+
+
+def _placed(region: Region, spec: ObjectSpec) -> Region:
+    return region if spec is _NO_OBJECT else region.placed(spec)  # a default is placed each time that it is used
 
 
 def _point(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[float]:

@@ -6,9 +6,6 @@ that share an edge never share a cell. A flat region reaches through the whole h
 
 from __future__ import annotations
 
-import reprlib
-from collections.abc import Iterator
-from numbers import Real
 from pathlib import Path
 from typing import Any
 
@@ -16,37 +13,17 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
+from livesteer.model import crs, geojson
+from livesteer.model.coordinates import COORDINATE_MAX, box, brief
 from livesteer.model.errors import BadRequest
+from livesteer.model.spec import ObjectSpec
 
-VERTICES_MAX = 4096
 CROSSINGS_MAX = 512  # of one line of constant y; with VERTICES_MAX it bounds the work per cell
 FILE_BYTES_MAX = 16 << 20
-COORDINATE_MAX = 1e100  # far from overflow, whatever is multiplied
-NUMBERS: Any = (int, Real)  # int first, since it is the quicker test
-_NESTING_MAX = 8
 
 # Columns of `Region.edges`. Level edges are left out, and each of the others runs upwards.
 EDGE_Y0, EDGE_Y1, EDGE_X0, EDGE_SLOPE, EDGE_SIGN = range(5)
 _NO_EDGES = np.empty((0, 5))
-
-
-def brief(value: Any) -> str:
-    """A user's value, short enough for an error message."""
-    return reprlib.repr(value)
-
-
-def coordinates(value: Any, what: str, lengths: tuple[int, ...]) -> list[float]:
-    """A short list of finite numbers, as floats."""
-    if isinstance(value, np.ndarray) and value.size in lengths:
-        value = value.tolist()
-    if not isinstance(value, (list, tuple)) or len(value) not in lengths:
-        raise BadRequest(f"{what} must be a list of {' or '.join(map(str, lengths))} numbers, not {brief(value)}")
-    for number in value:
-        if type(number) is not float and (isinstance(number, bool) or not isinstance(number, NUMBERS)):
-            raise BadRequest(f"{what} must hold numbers, not {brief(number)}")
-        if not -COORDINATE_MAX <= number <= COORDINATE_MAX:
-            raise BadRequest(f"{what} must hold finite numbers within ±{COORDINATE_MAX:g}, not {brief(number)}")
-    return list(map(float, value))
 
 
 class Point(tuple[float, ...]):
@@ -70,44 +47,47 @@ class Point(tuple[float, ...]):
 class Region:
     """A box, or a union of polygons with holes. Make one with `parse` or `load`.
 
-    `bounds` is the low corner and then the high corner, x first. `edges` is empty for a box.
+    `bounds` is the low corner and then the high corner, x first. `edges` is empty for a box. `crs` is the coordinate
+    reference system that its GeoJSON named, if any; a gateway converts it to the object's.
     """
 
-    __slots__ = ("_polygons", "bounds", "edges")
+    __slots__ = ("_polygons", "bounds", "crs", "edges")
 
-    def __init__(self, bounds: tuple[float, ...], polygons: list[list[np.ndarray]] | None = None) -> None:
-        self.bounds = bounds
+    def __init__(
+        self, bounds: tuple[float, ...], polygons: list[list[np.ndarray]] | None = None, crs: str = ""
+    ) -> None:
+        self.bounds, self.crs = bounds, crs
         self._polygons = polygons
         self.edges = _edges(polygons) if polygons else _NO_EDGES
 
     @classmethod
-    def parse(cls, wire: Any) -> Region:
-        """From a box's 4 or 6 numbers, GeoJSON, or anything with a `__geo_interface__`. Raises BadRequest."""
+    def parse(cls, wire: Any, *, repair: bool = True) -> Region:
+        """From a box's 4 or 6 numbers, GeoJSON, or anything with a `__geo_interface__`. Raises BadRequest.
+
+        Without `repair`, the region is fit only for sending to a gateway, which will parse it again.
+        """
         if isinstance(wire, (list, tuple, np.ndarray)):
             return cls(tuple(box(wire)))
         if isinstance(wire, Region):
             return wire
-        wire = getattr(wire, "__geo_interface__", wire)
+        own, wire = getattr(wire, "crs", None), getattr(wire, "__geo_interface__", wire)  # GeoPandas keeps them apart
         if not isinstance(wire, dict):
             raise BadRequest(f"a region must be a box [x0, y0, x1, y1] or a GeoJSON polygon, not {brief(wire)}")
-        polygons = _polygons(wire)
-        corners = np.concatenate([ring for polygon in polygons for ring in polygon])
-        region = cls((*corners.min(0).tolist(), *corners.max(0).tolist()), polygons)
+        polygons, named = geojson.read(wire)
+        region = _of(polygons, named or str(own or ""))
         _check_outline(region.edges)
-        return region
+        return _of(geojson.repaired(polygons), region.crs) if repair else region
 
     @classmethod
     def from_wire(cls, wire: Any) -> Region:
         """From what `to_wire` gave, unchecked. This is all that agents and ranks need."""
         if not isinstance(wire, dict):
             return cls(tuple(wire))
-        polygons = [[np.array(ring[:-1], np.float64) for ring in polygon] for polygon in wire["coordinates"]]
-        corners = np.concatenate([ring for polygon in polygons for ring in polygon])
-        return cls((*corners.min(0).tolist(), *corners.max(0).tolist()), polygons)
+        return _of([[np.array(ring[:-1], np.float64) for ring in polygon] for polygon in wire["coordinates"]])
 
     @classmethod
     def load(cls, path: str | Path) -> Region:
-        """From a GeoJSON file in the simulation's coordinates. Raises BadRequest."""
+        """From a GeoJSON file. Raises BadRequest."""
         try:
             with open(path, encoding="utf-8-sig") as file:
                 text = file.read(FILE_BYTES_MAX + 1)
@@ -127,7 +107,53 @@ class Region:
         if self._polygons is None:
             return list(self.bounds)
         closed = [[[*ring.tolist(), ring[0].tolist()] for ring in polygon] for polygon in self._polygons]
-        return {"type": "MultiPolygon", "coordinates": closed}
+        return {"type": "MultiPolygon", "coordinates": closed} | geojson.naming(self.crs)
+
+    def placed(self, spec: ObjectSpec) -> Region:
+        """In an object's own coordinates. Raises BadRequest if it is in others, and can't be converted."""
+        if self._polygons is None:
+            return self
+        if not spec.crs:
+            if self.crs and spec.domain and (not self._meets(spec) or _mixes_degrees(self, spec)):
+                raise BadRequest(
+                    f"the region is in {self.crs[:100]}, and {spec.name} declares no crs to convert it to; "
+                    "export it in the model's coordinates"
+                )
+            return _of(self._polygons) if self.crs else self
+        if self.crs:
+            return _of(self._polygons) if crs.same(self.crs, spec.crs) else self._converted(self.crs, spec.crs)
+        if _may_be_degrees(self.bounds) and crs.system(spec.crs).is_projected:
+            return self._from_degrees(spec)
+        return self
+
+    def _from_degrees(self, spec: ObjectSpec) -> Region:
+        """By its standard, GeoJSON that names no system is in degrees. Yet it is often in a model's coordinates."""
+        try:
+            converted = self._converted(crs.DEGREES, spec.crs)
+        except BadRequest:
+            return self
+        if converted._meets(spec) and self._meets(spec):
+            raise BadRequest(
+                f"the region lies in {spec.name} both as longitudes and latitudes and in the model's coordinates; "
+                f"say which by adding {geojson.naming(crs.DEGREES)} or the model's system to its GeoJSON"
+            )
+        return converted if converted._meets(spec) else self
+
+    def _converted(self, source: str, target: str) -> Region:
+        transform = crs.transformer(source, target).transform
+        polygons = [[np.column_stack(transform(*ring.T)) for ring in rings] for rings in self._polygons or ()]
+        if not all(np.isfinite(ring).all() for rings in polygons for ring in rings):
+            raise BadRequest(
+                f"the region names the system {source[:100]}, but its coordinates {list(self.bounds)} can't be "
+                f"converted from that to {crs.system(target).name}; check its crs, and that x or longitude comes first"
+            )
+        region = _of(geojson.repaired(polygons))
+        _check_outline(region.edges)
+        return region
+
+    def _meets(self, spec: ObjectSpec) -> bool:
+        low, high = spec.domain[:2], spec.domain[spec.dim :]
+        return all(self.bounds[axis] <= high[axis] and self.bounds[axis + 2] >= low[axis] for axis in range(2))
 
     def contains(self, x: ArrayLike, y: ArrayLike, z: ArrayLike | None = None) -> np.ndarray:
         """Which positions are inside. The arguments broadcast, and a grid is quickest with x along the last axis."""
@@ -152,66 +178,19 @@ class Region:
         return f"Region({'box' if self.is_box else 'polygons within'} {self.bounds})"
 
 
-def box(wire: Any) -> list[float]:
-    """A box's checked corners."""
-    bounds = coordinates(wire, "a box", (4, 6))
-    dim = len(bounds) // 2
-    for axis in range(dim):
-        if bounds[axis] >= bounds[axis + dim]:
-            name = "xyz"[axis]
-            raise BadRequest(f"the box {bounds} is empty: {name}0 must be below {name}1; give the low corner first")
-    return bounds
+def _of(polygons: list[geojson.Polygon], system: str = "") -> Region:
+    corners = np.concatenate([ring for polygon in polygons for ring in polygon])
+    return Region((*corners.min(0).tolist(), *corners.max(0).tolist()), polygons, system)
 
 
-def _outlines(item: Any, depth: int = 0) -> Iterator[Any]:
-    """The coordinates of each polygon in a GeoJSON object."""
-    kind = item.get("type") if isinstance(item, dict) else None
-    if depth > _NESTING_MAX or not isinstance(kind, str):
-        raise BadRequest(f'GeoJSON must be an object with a "type", such as "Polygon", not {brief(item)}')
-    if kind == "Polygon":
-        yield item.get("coordinates")
-    elif kind == "MultiPolygon":
-        yield from _members(item.get("coordinates"), "a MultiPolygon's coordinates")
-    elif kind == "Feature":
-        if item.get("geometry") is not None:
-            yield from _outlines(item["geometry"], depth + 1)
-    elif kind in ("FeatureCollection", "GeometryCollection"):
-        key = "features" if kind == "FeatureCollection" else "geometries"
-        for member in _members(item.get(key), f"a {kind}'s {key}"):
-            yield from _outlines(member, depth + 1)
-    else:
-        raise BadRequest(f"a region must be made of polygons, and a GeoJSON {brief(kind)} is not one")
+def _may_be_degrees(bounds: tuple[float, ...]) -> bool:
+    return all(abs(at) <= most for at, most in zip(bounds, (360, 90, 360, 90), strict=True))
 
 
-def _members(value: Any, what: str) -> Any:
-    if not isinstance(value, (list, tuple)) and not (isinstance(value, np.ndarray) and value.ndim):
-        raise BadRequest(f"{what} must be a list, not {brief(value)}")
-    if len(value) > VERTICES_MAX + 1:
-        raise BadRequest(f"a region may have {VERTICES_MAX} vertices at most; simplify its outline")
-    return value
-
-
-def _polygons(geojson: dict[str, Any]) -> list[list[np.ndarray]]:
-    """Each polygon's rings, outer first, without their closing vertices."""
-    polygons, vertices = [], 0
-    for outline in _outlines(geojson):
-        rings = []
-        for positions in _members(outline, "a polygon's coordinates"):
-            ring = [coordinates(at, "a polygon's vertex", (2, 3, 4))[:2] for at in _members(positions, "a ring")]
-            if ring and ring[0] == ring[-1]:
-                ring.pop()
-            if len(ring) < 3:
-                raise BadRequest(f"a polygon's ring needs at least 3 vertices, not {len(ring)}")
-            vertices += len(ring)
-            if vertices > VERTICES_MAX:
-                raise BadRequest(f"a region may have {VERTICES_MAX} vertices at most; simplify its outline")
-            rings.append(np.array(ring))
-        if not rings:
-            raise BadRequest("a polygon has no rings")
-        polygons.append(rings)
-    if not polygons:
-        raise BadRequest("the GeoJSON holds no polygon")
-    return polygons
+def _mixes_degrees(region: Region, spec: ObjectSpec) -> bool:
+    """Whether a region is in degrees, and a domain can't be. A GIS also labels layers so when it knows no better."""
+    flat = (*spec.domain[:2], *spec.domain[spec.dim : spec.dim + 2])
+    return _may_be_degrees(region.bounds) and not _may_be_degrees(flat) and crs.system(region.crs).is_geographic
 
 
 @np.errstate(all="ignore")  # whatever the simulation has set
