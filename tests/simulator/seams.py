@@ -21,6 +21,7 @@ from typing import TYPE_CHECKING, Any
 from unittest.mock import patch
 
 from livesteer.agent.answers import Answerer
+from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
@@ -192,16 +193,16 @@ def _marks(world: World) -> list[Any]:
         known = draft.state.clients.get(submission.client)
         mark("resend of a logged command", known and submission.seq <= known.seq)
 
-    def answered(answerer: Answerer, parts: list[Any]) -> None:
-        mark("frame lost", any(part.lost for part in parts))
-        mark("frame overwritten", answerer.lost)
+    def answered(answerer: Answerer, messages: list[Any]) -> None:
+        mark("frame lost", any(it.answered != it.asked for it in messages))
 
     return [
         watch(Ballot, "relay", before=lambda ballot: mark("relay")),
         watch(Ballot, "count", after=lambda ballot, _: mark("fork", ballot.forked)),
         watch(Uplink, "_adopt", before=linked),
         watch(Draft, "submit", before=submitted),
-        watch(Answerer, "take_parts", after=answered),
+        watch(Answerer, "answer", after=answered),
+        watch(NodeFrames, "discard", before=lambda *_: mark("frame overwritten")),
         watch(Flights, "_retry", before=lambda *_: mark("query retried")),
         watch(Recorder, "distrust", before=lambda *_: mark("log distrusted")),
     ]

@@ -239,13 +239,16 @@ class Trial:
         stations = [role for name, role in roles if name.startswith("station")]
         at_gateways = any(
             it._flights.open
-            or it._flights.ready
-            or it._flights._stranded_bytes
+            or it._flights._leaders
+            or it._flights._tallies._open
+            or it._flights._tallies._at_boundary
             or it._parked
-            or it.pace.flying_s > 1e-9
+            or it._queue.size
+            or it._busy_s
+            or it._spending.in_flight_s
             for it in queries
         )
-        return at_gateways or any(it._fanout.open or it._relay._errands for it in stations)
+        return at_gateways or any(it._relay._open or it._relay._holding for it in stations)
 
     def _applied(self) -> int:
         return self.world.job.ranks[0].steering.index

@@ -4,52 +4,46 @@ from __future__ import annotations
 
 import asyncio
 import zlib
-from time import monotonic, perf_counter
+from collections import deque
 from typing import Any
-
-from msgspec import Raw
 
 from livesteer.agent.answers import Answerer
 from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
-from livesteer.agent.outcomes import ReceiptReader
-from livesteer.agent.processes import count_running, rank_state
+from livesteer.agent.processes import count_running
+from livesteer.agent.ranks import NodeRanks
+from livesteer.agent.reports import Reporter
 from livesteer.agent.staging import Stager
-from livesteer.frames import control, mailbox
-from livesteer.frames.fence import full_fence
+from livesteer.frames import board, control
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.tree import details
+from livesteer.tree.fanout import send_up
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
-from livesteer.wire.link import Link, set_apart
+from livesteer.wire.link import Link
 from livesteer.wire.receipts import Rewind
 
-_RATIONED_S = 1.0
-_SLICE_S = 0.01  # of answering, after which what is ready is sent and other messages are read
-_WAITING_MAX = 4096
-_MANY_ENTRIES = 16  # a wake for fewer is upkeep: a trickle's wakes would take all that commands earn
-_SCAN_S = 10.0  # new ranks ring, so the folder is listed only to tidy it
-_STALL_S, _STALL_STEPS = 1.0, 3
+_WAITING_MAX = 1024
+_SURVEY_S_MIN, _SURVEY_S_MAX = (
+    1.0,
+    16.0,
+)  # a solver starts its threads early, so the cores are surveyed ever more rarely
+_STALLED_TICK_S = 0.1  # ranks that go on again may have nothing to ring for
 
 
 class Agent:
     def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
         self.cluster, self.node, self.listen = cluster, node, listen
         self._home = cluster.home_station(node)
-        self._waiting: list[tree.Ask] = []
-        self._roster: tree.Roster | None = None
-        self._vitals: tree.Vitals | None = None
-        self._objects: list[bytes] = []
-        self._reported = self._armed = self._events = 0
-        self._scanned_at = self._tick_at = 0.0
+        self._waiting: deque[tree.Batch] = deque()  # of a simulation's own views, which may be slow
         self._wanted: int | None = None  # the station will send what follows this index
         self._asked = 0  # in the latest Want, whose answers start there or later
         self._placed: tuple[int, bytes] = (0, b"")
-        self._ballots, self._moved_at, self._stall = 0, 0.0, ""
-        self.bulk_address = ""
+        self._budget = 0.0
+        self._survey_at, self._survey_s = 0.0, _SURVEY_S_MIN
 
     async def start(self) -> None:
         cluster, self._loop = self.cluster, asyncio.get_running_loop()
@@ -57,13 +51,14 @@ class Agent:
         self.folder = NodeFolder(cluster.node_dir(self.node))
         self._box = Mailbox(self.folder.path)
         self.frames = NodeFrames(self.folder.path)
-        self.meter = Meter(self._box, cluster.shared_cores)
+        self._ranks = NodeRanks(self.folder.path, len(cluster.gateways))
+        self.meter = Meter(self._ranks, cluster.shared_cores)
         self._stager = Stager(self._box)
+        self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
         self.answerer = Answerer(self.node, self.frames)
-        self._receipts = ReceiptReader(self.frames)
         self.answerer.services[details.PATH] = self._details
         self._bulk = BulkPort(cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer)
-        self.bulk_address = await self._bulk.start(self.listen)
+        self._reporter.bulk_address = await self._bulk.start(self.listen)
         # A lost station's nodes spread over all the others, so that none of them gets twice its load.
         others = [address for number, address in enumerate(cluster.stations) if number != self._home]
         others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
@@ -77,110 +72,53 @@ class Agent:
         self._loop.remove_reader(self.folder.doorbell)
         self._bulk.close()
         self._box.close()
+        self._ranks.close()
         self.folder.leave()
 
     def _opened(self, link: Link) -> None:
-        self._roster = self._vitals = self._wanted = None
-        self._reported = 0
+        self._wanted = None
+        self._reporter.forget()
         self._waiting.clear()
         self._look()
 
     def _rung(self) -> None:
-        now = self._loop.time()
-        if self.folder.answer_doorbell() or now > self._scanned_at + _SCAN_S:
-            return self._tick()
-        if not self._stall and self.frames.readers and self._arm() == self._events:
-            self.meter.charge(mailbox.UPKEEP_S)  # the rank that rang was not the last
-            return
-        if self._tick_at - now < self.cluster.silence_s / 2:
-            self._put_tick_off()
-        self._watch_for_stall()
+        if self.folder.answer_doorbell():
+            self.frames.scan()
+        if self._reporter.stall:
+            self._reporter.watch(self._loop.time())
         self._look()
 
     def _tick(self) -> None:
-        """While ranks ring, the timer is put off before it fires."""
-        self._put_tick_off()
-        self._scanned_at = self._loop.time()
-        self.frames.scan()
-        self._watch_for_stall()
-        self._look()
+        now, frames = self._loop.time(), self.frames
+        if now >= self._survey_at or not frames.readers:
+            self._survey_at, self._survey_s = now + self._survey_s, min(2 * self._survey_s, _SURVEY_S_MAX)
+            frames.scan()
+            if frames.readers and not self.meter.free:
+                self.meter.place(frames.readers)
+        self._reporter.watch(now)
+        stalled = self._reporter.stall not in ("", "dead")
+        self._timer = self._loop.call_later(_STALLED_TICK_S if stalled else self.cluster.silence_s, self._tick)
+        self._look(in_full=True)
 
-    def _put_tick_off(self) -> None:
-        self._timer.cancel()
-        self._tick_at = self._loop.time() + self.cluster.silence_s
-        self._timer = self._loop.call_at(self._tick_at, self._tick)
-
-    def _look(self) -> None:
+    def _look(self, in_full: bool = False) -> None:
         """Catch up with the ranks."""
-        frames = self.frames
+        frames, ranks = self.frames, self._ranks
         if not frames.readers:
             return
-        if self._placed != (frames.attempt, frames.ranks):
-            if self._placed[0] != frames.attempt:
-                self._objects = []
-            self._placed, self._reported, self._vitals = (frames.attempt, frames.ranks), 0, None
+        if ranks.follow(frames.attempt, frames.readers) or self._placed != (frames.attempt, frames.ranks):
+            self._placed, self._survey_s = (frames.attempt, frames.ranks), _SURVEY_S_MIN
+            self._survey_at = self._loop.time() + _SURVEY_S_MIN
+            self._reporter.forget()
             self.meter.place(frames.readers)
-        self._events = self._arm()
-        reported = self._reported
-        if self._uplink.link:
-            self._report()
+            self._show_budget()
+        answers = ranks.take_answers()
+        if link := self._uplink.link:
+            for message in answers:
+                send_up(link, message)
+            if not self._reporter.report(self._uplink, in_full):
+                return self._look(in_full)
             self._want()
-        self.meter.charge(mailbox.UPKEEP_S if self._reported == reported else mailbox.REPORTS_S)
-
-    def _arm(self) -> int:
-        """Ask a rank that is furthest behind to ring. Look again afterwards, in case it has just moved on.
-
-        The one that was last before is likely to be last again, and then a frame costs only one wake.
-        Returns how many times it has announced news.
-        """
-        readers = self.frames.readers
-        while True:
-            events = [reader.ints[control.EVENTS] for reader in readers]
-            least = min(events)
-            if self._armed >= len(events) or events[self._armed] != least:
-                self._armed = events.index(least)
-            self._box.ints[mailbox.ARMED] = readers[self._armed].rank
-            full_fence()
-            if readers[self._armed].ints[control.EVENTS] == least:
-                return least
-
-    def _report(self, needs_proof: bool = False) -> None:
-        frames, summaries = self.frames, []
-        ended, applied = frames.least(control.ENDED), frames.least(control.APPLIED)
-        newest = frames.least(control.NEWEST)
-        for serial in range(max(self._reported + 1, newest - 1, 1), newest + 1):
-            if frame := frames.frame(frames.attempt, serial):
-                summaries.append(frames.summary(frame))
-                self._objects = frame.objects
-        if self._placed != (frames.attempt, frames.ranks):  # reading a frame found ranks that the figures leave out
-            return self._look()
-        self._reported = newest
-        member = tree.Member(self.node, frames.ranks, self.bulk_address, stall=self._stall)
-        first = frames.readers[0]
-        roster = tree.Roster(frames.attempt, first.ints[control.SIZE], [member], self._objects)
-        if roster != self._roster:
-            self._roster = roster
-            self._uplink.send_roster(roster)
-        vitals = tree.Vitals(
-            frames.most(control.PROVED),
-            applied,
-            max(frames.most(control.HELD_ANYWHERE), frames.most(control.HAVE), self._stager.last),
-            bool(ended),
-            bool(first.ints[control.FORKED]),
-            self.meter.shared,
-            first.floats[control.STEP_S],
-            first.floats[control.OVERHEAD],
-            max(first.floats[control.QUERIES_REST_UNTIL] - monotonic(), 0.0),
-            *self.meter.income(frames.readers),
-        )
-        before = self._vitals
-        # While steps finish, proofs and held entries can wait for the next frame.
-        proof = before and (needs_proof or self._stall) and (vitals.proved > before.proved or vitals.held > before.held)
-        receipts = self._receipts.take()
-        moved = not before or (before.applied, before.ended) != (vitals.applied, vitals.ended)
-        if summaries or proof or moved or receipts:
-            self._vitals = vitals
-            self._uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
+        self.meter.charge()
 
     def _want(self) -> None:
         stager = self._stager
@@ -192,88 +130,77 @@ class Agent:
             self._uplink.send(tree.Want(stager.last))
 
     def _receive(self, link: Link, message: Any) -> None:
-        if isinstance(message, tree.Asks):
-            self._take_asks(message.asks, link.bytes_behind > 0)
+        if type(message) is tree.Batch:
+            self._take_batch(link, message)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
+        elif isinstance(message, tree.Keep):
+            if self._ranks.board:
+                self._ranks.board.ints[board.WANTED] += 1
+                self._ranks.note_watched()
         elif isinstance(message, Rewind):
-            self._receipts.rewind(message)
+            self._reporter.receipts.rewind(message)
             self._look()
         elif isinstance(message, tree.Settings):
-            self._box.floats[mailbox.BUDGET] = message.budget or 0.0
+            self._budget = message.budget or 0.0
+            self._show_budget()
             self._box.serve(message.attempt)
             self.frames.outlive(message.attempt)
 
+    def _show_budget(self) -> None:
+        if self._ranks.board:
+            self._ranks.board.floats[board.BUDGET] = self._budget
+
     def _take_entries(self, message: tree.Entries) -> None:
-        self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S  # whoever steers will want to look
+        self._ranks.note_watched()  # whoever steers will want to look
         staged = self._stager.stage(message.entries)
         self._bulk.staged(message.entries)
-        if not staged:  # asking again before the next look would spin, and no command should pay for these tries
+        if not staged:  # asking again before the next look would spin
             self._wanted = None
-            self.meter.charge(mailbox.UPKEEP_S)
             return
         if message.more and message.after == self._wanted:
             self._wanted = message.entries[-1].index
         elif not message.more and message.after >= self._asked:
             self._wanted = None
         self._want()
-        self.meter.charge(mailbox.ENTRIES_S if len(message.entries) >= _MANY_ENTRIES else mailbox.UPKEEP_S)
+        self.meter.charge(board.AGENT_COMMANDS_S)
 
-    def _take_asks(self, asks: list[tree.Ask], more: bool) -> None:
-        """Batches that were read together are answered together, since each reply costs a send."""
-        self._box.floats[mailbox.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S
-        if any(ask.rationed for ask in asks):
-            self._box.floats[mailbox.RATIONED_UNTIL] = monotonic() + _RATIONED_S
-        room = _WAITING_MAX - len(self._waiting)
-        if asks[room:]:
-            self._uplink.send(tree.Parts([tree.Part(ask.id, b"", lost=True) for ask in asks[room:]]))
-        idle = not self._waiting
-        self.answerer.pin(asks[:room])
-        self._waiting += asks[:room]
-        if idle and more:
-            self._loop.call_soon(self._work)
-        elif idle:
-            self._work()
+    def _take_batch(self, link: Link, batch: tree.Batch) -> None:
+        ranks = self._ranks
+        if batch.serial == tree.BOUNDARY:
+            if ranks.board and batch.attempt == ranks.attempt:
+                ranks.board.stage(batch.gateway, batch.number, batch.questions)
+                ranks.note_watched()
+            return  # its cost is charged with the boundary's
+        if batch.serial != tree.NODE:
+            ranks.note_watched()
+        if batch.pin:
+            self.answerer.pin(batch)
+        if not batch.ask or batch.ask.view in self.answerer.services:
+            self._answer(link, batch)
+        elif len(self._waiting) >= _WAITING_MAX:
+            send_up(link, self.answerer.refuse(batch))
+        else:
+            self._waiting.append(batch)
+            if len(self._waiting) == 1:
+                self._loop.call_soon(self._work)
         # A gateway that can't hear every node knows of a frame only by its proof, and till then asks about an old one.
-        if 0 < asks[-1].serial < self._reported and asks[-1].serial < self.frames.most(control.PROVED):
-            self._report(needs_proof=True)
+        if 0 < batch.serial < self._reporter.reported and batch.serial < self.frames.most(control.PROVED):
+            self._look(in_full=True)
+
+    def _answer(self, link: Link, batch: tree.Batch) -> None:
+        for message in self.answerer.answer(batch):
+            send_up(link, message)
+        self.meter.charge()
 
     def _work(self) -> None:
-        """Answer the oldest frame's questions first, since it expires first, and the cheap ones before the dear."""
-        waiting, until = self._waiting, perf_counter() + _SLICE_S
-        waiting.sort(key=lambda ask: (ask.serial, ask.cost_s), reverse=True)
-        if not waiting:
-            return
-        meter, total = self.meter, _total(waiting[0])
-        meter.charge(total)  # the wake, which is no one answer's cost
-        while True:
-            ask = waiting.pop()
-            part = self.answerer.answer(ask)
-            part.cost_s = meter.charge(_total(ask))
-            if not waiting or perf_counter() + waiting[-1].cost_s > until:
-                break
-        self._send_parts(self.answerer.take_parts())
-        meter.charge(total)
-        if waiting:
-            self._loop.call_later(0, self._work)
-
-    def _send_parts(self, parts: list[tree.Part]) -> None:
-        apart: list[Raw] = []
-        for part in parts:
-            if part.partials:
-                part.partials[0] = set_apart(part.partials[0], apart)
-        if link := self._uplink.link:
-            link.send(tree.Parts(parts, *self.meter.terms(self.frames.readers)), apart)
-
-    def _watch_for_stall(self) -> None:
-        readers, now = self.frames.readers, self._loop.time()
-        ballots = self.frames.least(control.BALLOTS)
-        if not readers or ballots != self._ballots or self.frames.least(control.ENDED):
-            self._ballots, self._moved_at, self._stall = ballots, now, ""
-        elif now - self._moved_at > max(_STALL_S, _STALL_STEPS * readers[0].floats[control.STEP_S]):
-            states = {rank_state(reader) for reader in readers}
-            self._stall = next(state for state in ("dead", "stopped", "working", "waiting") if state in states)
-        self.meter.stalled = bool(self._stall)
+        """One at a time, cheapest first, so that stock views and other messages get in between."""
+        if self._waiting and (link := self._uplink.link):
+            batch = min(self._waiting, key=lambda it: (it.serial, it.cost_s))
+            self._waiting.remove(batch)
+            self._answer(link, batch)
+            if self._waiting:
+                self._loop.call_later(0, self._work)
 
     def _details(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
         link = self._uplink.link
@@ -282,7 +209,7 @@ class Agent:
             "ranks": len(self.frames.readers),
             "ranks_running": count_running(self.frames.readers),
             "shared_cores": self.meter.shared,
-            **self.meter.figures(self.frames.readers),
+            "price": self.meter.price,
             "answered": self.answerer.answered,
             "frames_lost": self.answerer.lost,
             "dials": self._uplink.dials,
@@ -292,7 +219,3 @@ class Agent:
             "bytes_out": link.sent_bytes,
         }
         return {self.node: figures}, self.frames.ranks
-
-
-def _total(ask: tree.Ask) -> int:
-    return mailbox.QUERIES_S if ask.serial else mailbox.UPKEEP_S

@@ -1,20 +1,22 @@
-"""Answers questions from a node's frames."""
+"""Answers batches of questions from a node's frames, and questions about the node itself."""
 
 from __future__ import annotations
 
 import logging
 from collections.abc import Callable
+from functools import lru_cache
+from time import perf_counter
 from typing import Any
 
-from msgspec import Raw
+from msgspec.structs import replace
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
-from livesteer.frames.reader import FrameLost
-from livesteer.model.view import VIEW_ERRORS, blame, load_view
+from livesteer.model import bits
+from livesteer.model.view import VIEW_ERRORS, Abort, blame
+from livesteer.views import batch as batches
 from livesteer.wire import codec, tree
 
-PARTIAL_BYTES_MAX = 24 << 20
-_PIN_S_MIN, _PIN_COSTS = 0.25, 4
+_PIN_S_MIN, _PIN_S_MAX, _PIN_COSTS = 0.25, 10.0, 4
 logger = logging.getLogger(__name__)
 
 # Answers a question about the node: (ask, arguments) -> (partial or None, the packed ranks that it speaks for).
@@ -26,57 +28,63 @@ class Answerer:
         self.services: dict[str, Service] = {}  # by view path
         self.answered = self.lost = 0
         self._node, self._frames = node, frames
-        self._unconfirmed: list[tuple[NodeFrame, tree.Part]] = []
-        self._parts: list[tree.Part] = []
 
-    def pin(self, asks: list[tree.Ask]) -> None:
-        """Keep the frames of questions that have been too slow for one before."""
-        lease_s = 0.0
-        for ask in asks:
-            if ask.pin and (frame := self._frames.frame(ask.attempt, ask.serial)):
-                lease_s = lease_s or max(_PIN_S_MIN, _PIN_COSTS * sum([it.cost_s for it in asks]))
-                frame.pin(ask.key, min(lease_s, ask.timeout_s))
+    def pin(self, batch: tree.Batch) -> None:
+        """Keep the frame of a batch that may be too slow for it."""
+        if frame := self._frames.frame(batch.attempt, batch.serial):
+            lease_s = min(max(_PIN_S_MIN, _PIN_COSTS * batch.cost_s), _PIN_S_MAX)
+            for key in filter(None, map(frame.keys.get, batch.covers)):
+                frame.pin(key, lease_s)
 
-    def answer(self, ask: tree.Ask) -> tree.Part:
-        """The part may be sent only once `take_parts` has confirmed it."""
-        part = tree.Part(ask.id, b"")
-        self._parts.append(part)
+    def answer(self, batch: tree.Batch) -> list[tree.Answers]:
+        """One message for the ranks that have answered, and one for any whose frames were gone."""
         self.answered += 1
         try:
-            if ask.attempt != self._frames.attempt:
-                raise FrameLost
-            if service := self.services.get(ask.view):
-                partial, part.ranks = service(ask, codec.decode(ask.args))
-                part.found = partial is not None
-            elif frame := self._frames.frame(ask.attempt, ask.serial):
-                self._unconfirmed.append((frame, part))
-                part.ranks, part.lost, partial = frame.ranks, frame.ranks != self._frames.ranks, None
-                if (pieces := frame.pieces(ask.key)) is not None:
-                    part.found = True
-                    partial, part.area = load_view(ask.view).answer(pieces, codec.decode(ask.args))
-            else:
-                raise FrameLost
-            if partial is not None:
-                data = partial if type(partial) is Raw else Raw(codec.encode(partial))
-                if len(data) > PARTIAL_BYTES_MAX:
-                    raise ValueError(f"its answer of {len(data)} bytes is over the limit of {PARTIAL_BYTES_MAX}")
-                part.partials = [data]
-        except FrameLost:
-            part.lost = True
-        except VIEW_ERRORS as error:
-            logger.debug("a view raised", exc_info=True)
-            part.error = blame(f"the view raised on {self._node}", error)
-        return part
+            records, ranks = self._read(batch)
+        except Abort:
+            self.lost += 1
+            return [self.refuse(batch)]
+        numbers, data = (batch.number, batch.number), [memoryview(records)]
+        messages = [tree.Answers(batch.gateway, batch.attempt, batch.serial, numbers, numbers, ranks, data)]
+        if ranks != self._frames.ranks:
+            messages.append(self.refuse(batch, ranks))
+        return messages
 
-    def take_parts(self) -> list[tree.Part]:
-        """The answers so far. Any that came from a frame which has since been overwritten is withdrawn."""
-        confirmed = None
-        for frame, part in self._unconfirmed:
-            if frame is confirmed or frame.reads.intact():
-                confirmed = frame
-            else:
-                self._frames.discard(frame)
-                self.lost += 1
-                part.ranks, part.partials, part.area, part.error, part.found, part.lost = b"", [], 0, "", False, True
-        parts, self._parts, self._unconfirmed = self._parts, [], []
-        return parts
+    def refuse(self, batch: tree.Batch, but: bytes = b"") -> tree.Answers:
+        ranks = _without(self._frames.ranks, but)
+        return tree.Answers(batch.gateway, batch.attempt, batch.serial, (batch.number, batch.number), (1, 0), ranks)
+
+    def _read(self, batch: tree.Batch) -> tuple[bytes, bytes]:
+        """Whatever has come from a frame counts only if that frame is still whole afterwards, errors included."""
+        frames, ask = self._frames, batch.ask
+        frame = frames.frame(batch.attempt, batch.serial) if batch.serial > 0 else None
+        if batch.attempt != frames.attempt or (batch.serial > 0 and not frame):
+            raise Abort
+        if ask and (service := self.services.get(ask.view)):
+            return self._serve(service, ask, frame)
+        if not frame:
+            raise Abort
+        records = batches.answer(batch.questions, frame.pieces_for)
+        if not frame.intact():
+            frames.discard(frame)
+            raise Abort
+        return records, frame.ranks
+
+    def _serve(self, service: Service, ask: tree.Ask, frame: NodeFrame | None) -> tuple[bytes, bytes]:
+        """A service checks the frames that it reads, since it may choose an older one."""
+        if frame and ask.key not in frame.keys:
+            return b"", frame.ranks
+        began = perf_counter()
+        try:
+            partial, ranks = service(replace(ask, key=frame.keys[ask.key]) if frame else ask, codec.decode(ask.args))
+        except Abort:
+            raise
+        except VIEW_ERRORS as error:
+            logger.debug("a service raised", exc_info=True)
+            return batches.record(ask.number, None, error=blame(f"on {self._node}", error)), self._frames.ranks
+        return batches.record(ask.number, partial, cost_s=perf_counter() - began), ranks
+
+
+@lru_cache(8)
+def _without(ranks: bytes, others: bytes) -> bytes:
+    return bits.pack(bits.unpack(ranks) & ~bits.unpack(others))

@@ -15,10 +15,10 @@ from livesteer.frames import control
 from livesteer.frames.control import Ref
 from livesteer.frames.reader import Contents, RankFrame, RankReader, Reads
 from livesteer.model import bits, cover
+from livesteer.model.catalogue import query_key
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import codec, tree
 
-decode_spec = lru_cache(256)(codec.decoder(ObjectSpec).decode)
 _REMOVED = (
     "%s has been removed, as systemd's RemoveIPC does at a logout. The present ranks can still be read, but not by "
     "a restarted agent; restart this agent before resuming the run"
@@ -26,17 +26,24 @@ _REMOVED = (
 logger = logging.getLogger(__name__)
 
 
+@lru_cache(256)
+def _decode_spec(data: bytes) -> tuple[ObjectSpec, str]:
+    spec = codec.decoder(ObjectSpec).decode(data)
+    return spec, query_key(spec)
+
+
 class Inventory:
     """What the frames of a node share, until some rank's declarations or tables change."""
 
-    __slots__ = ("contents", "counts", "covers", "objects", "ranks", "specs")
+    __slots__ = ("contents", "counts", "covers", "keys", "ranks", "specs")
 
     def __init__(self, contents: list[Contents]) -> None:
         self.contents = contents
         self.ranks = bits.pack(bits.of([it.rank for it in contents]))
         catalogues = dict.fromkeys([it.catalogue for it in contents])
-        self.objects = list(dict.fromkeys([spec for catalogue in catalogues for spec in catalogue]))
-        self.specs: dict[str, ObjectSpec] = {spec.key: spec for spec in map(decode_spec, self.objects)}
+        declared = [_decode_spec(data) for data in dict.fromkeys([it for catalogue in catalogues for it in catalogue])]
+        self.specs: dict[str, ObjectSpec] = {spec.key: spec for spec, _ in declared}
+        self.keys = {asked_as: spec.key for spec, asked_as in declared}  # by query key
         self.covers: dict[str, bytes] | None = None
         self.counts: dict[str, int] = {}
 
@@ -44,7 +51,7 @@ class Inventory:
 class NodeFrame:
     """It covers the ranks whose frames could be read, which need not be all of the node's."""
 
-    __slots__ = ("_latest", "_pieces", "frames", "inventory", "mark", "objects", "ranks", "reads", "specs")
+    __slots__ = ("_latest", "_pieces", "frames", "inventory", "keys", "mark", "ranks", "reads", "specs")
 
     def __init__(
         self, serial: int, frames: list[RankFrame], inventory: Inventory, latest: dict[str, Any], reads: Reads
@@ -52,7 +59,7 @@ class NodeFrame:
         head = frames[0].head
         self.mark = tree.Mark(serial, head.step, head.time, head.index)
         self.frames, self.inventory, self.reads = frames, inventory, reads
-        self.ranks, self.objects, self.specs = inventory.ranks, inventory.objects, inventory.specs
+        self.ranks, self.keys, self.specs = inventory.ranks, inventory.keys, inventory.specs
         self._pieces: dict[str, Any] = {}
         self._latest = latest
 
@@ -73,6 +80,9 @@ class NodeFrame:
             pieces = read_pieces(self.specs[key], self.frames, self.reads, self.mark, self._latest.get(key))
             self._pieces[key] = self._latest[key] = pieces
         return pieces
+
+    def pieces_for(self, query_key: str) -> Any:
+        return self.pieces(self.keys.get(query_key, ""))
 
     def intact(self) -> bool:
         """Whether all that has been read from this frame so far was unchanged when it was read."""
@@ -176,8 +186,8 @@ class NodeFrames:
         inventory = frame.inventory
         if inventory.covers is None:
             self._route(frame)
-            inventory.covers = {key: it[1] for key, it in self._routing.items()}
-            inventory.counts = {key: it[2] for key, it in self._routing.items()}
+            inventory.covers = {asked_as: self._routing[key][1] for asked_as, key in frame.keys.items()}
+            inventory.counts = {asked_as: self._routing[key][2] for asked_as, key in frame.keys.items()}
         return tree.Summary(frame.mark, frame.ranks, inventory.covers, inventory.counts)
 
     def _route(self, frame: NodeFrame) -> None:

@@ -25,15 +25,10 @@ FRAME_RING = 4
 PROBLEM_BYTES = 1024
 
 # Integer words.
-SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, EVENTS, BALLOTS, VOTING, ENDED, FORKED = range(12)
+SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, BALLOTS, VOTING, ENDED, FORKED = range(11)
 # Float words.
 LEAN_UNTIL = 14
-PERIOD_S, COUNTED_AT, STEP_S, OVERHEAD, QUERIES_REST_UNTIL, BULK_REST_UNTIL, RESERVED_UNTIL = range(15, 22)
-# An allowance is for one of the agent's running totals, and in its units: how high that may be at COUNTED_AT, how fast
-# this limit rises, the most credit that can be saved, and what a second of it is charged.
-QUERIES, BULK = ALLOWANCES = (22, 26)
-LIMIT_S, RATE, FULL_S, PRICE = range(4)
-SHARES = 30  # of step time, lately: one word for each of the budget's KINDS
+STEP_S, RESERVED_UNTIL = 15, 16
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum
 _SIZES = [512, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, receipts.BYTES]

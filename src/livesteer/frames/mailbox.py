@@ -27,14 +27,7 @@ _LIST_BYTES = ENTRY_BYTES_MAX // 4
 _RECORD = struct.Struct("<II")
 _decode_record = codec.decoder(list[Entry]).decode
 
-# Integer words.
-EPOCH, END, STAGED, ARMED, ATTEMPT = range(5)
-# Float words. CORES are the ranks', and CROWDING is the ranks to each if that is over 1. GUESS is at the agent's price.
-WATCHED_UNTIL, BUDGET, CORES, CROWDING, GUESS, RATIONED_UNTIL = range(8, 14)
-# Running totals. The agent's are its CPU time, weighted by the most of it that a step is expected to feel. Crowded
-# ranks' costs add up, so they sum them here; an addition lost in a race does no harm.
-QUERIES_S, BULK_S, REPORTS_S, UPKEEP_S, ENTRIES_S, RANKS_COMMANDS_S, RANKS_FRAMES_S = range(16, 23)
-TOTALS = slice(QUERIES_S, RANKS_FRAMES_S + 1)
+EPOCH, END, STAGED, ATTEMPT = range(4)
 
 
 class Mailbox:
@@ -49,7 +42,7 @@ class Mailbox:
         except OSError:
             os.close(self._fd)
             raise
-        self.ints, self.floats = words.cast("q"), words.cast("d")
+        self.ints = words.cast("q")
         self._epoch = self._cursor = 0
         self._attempt = attempt
         self.serve(attempt)

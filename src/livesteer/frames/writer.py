@@ -9,7 +9,7 @@ from pathlib import Path
 
 from livesteer.frames import control, mailbox
 from livesteer.frames.control import Control, Head
-from livesteer.frames.fence import fence, full_fence
+from livesteer.frames.fence import fence
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.pool import Buffer, Pool
@@ -82,18 +82,16 @@ class FrameWriter:
         self.pool.trim()
         return head is not None
 
-    def announce(self, applied: int) -> None:
-        """Say that there is news. Only the rank that the agent is waiting for wakes it."""
+    def announce(self, applied: int) -> bool:
+        """Show how far commands have applied. False if this job is superseded, and must leave the agent alone."""
         fence()
         self.ints[control.APPLIED] = applied
-        self.ints[control.EVENTS] += 1
-        full_fence()
-        if self.mailbox.superseded:
-            if not self._warned:
-                logger.warning(_SUPERSEDED, self._rank, self.mailbox.ints[mailbox.ATTEMPT])
-            self._warned = True
-        elif self.mailbox.ints[mailbox.ARMED] == self._rank:
-            self.folder.ring()
+        if not self.mailbox.superseded:
+            return True
+        if not self._warned:
+            logger.warning(_SUPERSEDED, self._rank, self.mailbox.ints[mailbox.ATTEMPT])
+        self._warned = True
+        return False
 
     def close(self) -> None:
         """An agent that has the file mapped goes on serving its last frames. Lent arrays stay valid."""

@@ -81,7 +81,7 @@ class Commands:
         log, picture = self._log, self._picture
         if self._recorder.broken:
             raise Unavailable(self._recorder.broken)
-        if not log.sealed and not (picture.heard and picture.mark):
+        if not log.sealed and not (picture.heard and picture.published):
             raise Unavailable("this gateway has not heard from the simulation, so it can't check the command")
         if max(request.acked, picture.vitals.held) > log.head or picture.attempt > log.attempt:
             if not self._refresh or self._refresh.done():

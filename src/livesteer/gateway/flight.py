@@ -1,77 +1,80 @@
-"""A query as the gateway holds it, and the ways in which it can end."""
+"""A query as the gateway holds it, from its arrival to its one response."""
 
 from __future__ import annotations
 
-import logging
-from collections import Counter
-from dataclasses import dataclass, field
+from msgspec import Struct
 
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.model.errors import BadRequest, SteeringError
+from livesteer.gateway.picture import Picture
+from livesteer.gateway.tallies import Tally
+from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import Plan, blame
-from livesteer.tree.tally import Tally
-from livesteer.wire import api, tree
-
-Key = tuple[str, str, bytes]  # object, view and encoded arguments
-CUT_OFF = "this gateway can reach none of the run's nodes"
-_NO_MARK = tree.Mark(0, -1, 0.0, 0)
-logger = logging.getLogger(__name__)
+from livesteer.model.view import Plan, load_view
+from livesteer.wire import api, codec, tree
 
 
-@dataclass(slots=True, eq=False)
-class Waiter:
+class Item(Struct, eq=False, gc=False):
+    """One view of one object. Items of one `kind` cost alike, for what their plans guess."""
+
+    spec: ObjectSpec
+    key: str
+    path: str
+    kind: object
+    first_plan: Plan
+    plan: Plan  # of this round
+    number: int = 0
+
+
+class Flight(Struct, eq=False):
+    """All of its items are asked in one batch, and so answered from one step."""
+
     caller: Caller
-    query: api.Query
+    request: api.Query | api.QueryAll
     respond: Respond
+    arrived_at: float
     deadline: float
     path: str | None  # of a view that isn't declared, for the gateway's own use
-
-
-@dataclass(slots=True, eq=False)
-class Flight:
-    """One question for the tree. Its first waiter pays, and others may join it."""
-
-    key: Key
-    spec: ObjectSpec
-    path: str
-    first_plan: Plan
-    waiters: list[Waiter]
-    kind: str = ""  # flights of one kind cost alike, for what their plans guess
-    plan: Plan = field(init=False)  # of this round
+    items: list[Item] = []
+    name: bytes = b""  # equal for equal queries
+    stock: bool = True  # its views can share a batch, and ranks can answer them
+    needs_frame: bool = False
+    followers: list[Flight] = []  # equal queries that will get the same answer
     tally: Tally | None = None
-    mark: tree.Mark = _NO_MARK
-    attempt: int = 0
-    epoch: int = 0
     tries: int = 0
-    frames: int = 0  # that it has tried
     rounds: int = 0
+    losses: int = 0  # of frames
+    lost_serial: int = 0  # the newest frame that won't do
     absent: int = 0  # the ranks that an earlier round went ahead without
-    pin: bool = False
-    held_up: bool = False  # it has waited for a quiet node since its launch
-    doubted: bool = False  # an answer has been held back for that, which happens once at most
-    launched_at: float = 0.0
-    cost_s: float = 0.0  # of this round
-    slot_s: float = 0.0  # the size of its place in the window, while it has one
-    slot_bytes: float = 0.0  # and the answer that is expected there
-    held_bytes: int = 0  # of the parts that it keeps while it is stranded
+    # What it holds, from when it leaves the queue: memory for its reply, the agents' time, and the ranks' credit.
+    reserved_bytes: int = 0
+    busy_s: float = 0.0
+    cost_s: float = 0.0
 
-    def is_pressed(self, now: float) -> bool:
-        """Whether any of its queries has used half of its timeout."""
-        return any(it.deadline - now <= it.query.timeout_s / 2 for it in self.waiters)
+    def plan(self, picture: Picture, nodes: int) -> None:
+        """Check it against the declarations as they are now. Raises BadRequest, or whatever a view's `plan` does."""
+        request, items, stock = self.request, [], True
+        questions = request.questions if isinstance(request, api.QueryAll) else (request,)
+        for question in questions:
+            spec = picture.spec(question.object)
+            if not self.path and question.view not in spec.views:
+                raise BadRequest(f"{spec.name} has no view {question.view[:100]!r}; it has {', '.join(spec.views)}")
+            path = self.path or spec.views[question.view].path
+            view = load_view(path)
+            plan = view.plan(spec, question.args, nodes)
+            # A derived field is the simulation's own code, and so is its own view: no plan knows what they cost.
+            field = plan.args.get("field")
+            kind = (path, field if isinstance(field, str) else None) if view.in_ranks else (path, self.caller.user)
+            items.append(Item(spec, picture.keys[spec.name], path, kind, plan, plan))
+            stock &= view.in_ranks
+        self.items, self.stock, self.rounds, self.absent = items, stock, 0, 0
+        self.needs_frame |= not stock
+        self.name = b"" if self.path else codec.encode([(it.object, it.view, it.args) for it in questions])
 
-
-def kind_of(spec: ObjectSpec, path: str, plan: Plan) -> str:
-    """A view of a derived field runs the simulation's own function too, at a cost that no plan knows."""
-    name = plan.args.get("field")
-    derive = spec.fields[name].derive if isinstance(name, str) and name in spec.fields else None
-    return f"{path} {derive}" if derive else path
-
-
-def fail(waiters: list[Waiter], error: BaseException, counters: Counter[str]) -> None:
-    if not isinstance(error, SteeringError):
-        logger.warning("a view raised in the gateway", exc_info=error)
-        error = BadRequest(blame("the view raised in the gateway", error))
-    counters[f"queries_{error.code}"] += len(waiters)
-    for waiter in waiters:
-        waiter.respond(api.Failure.of(waiter.query.id, error))
+    def accepts(self, attempt: int, mark: tree.Mark, is_last: bool) -> bool:
+        """Whether its client may be shown this step. `is_last` says that the run has ended there."""
+        seen = self.request.seen
+        if attempt < seen.attempt or mark.index < seen.index:
+            return False
+        return attempt > seen.attempt > 0 or (
+            mark.step >= seen.step and (mark.step >= self.request.step_min or is_last)
+        )

@@ -1,303 +1,305 @@
-"""Queries that have gone down the tree, from their launch to their one reply.
+"""Queries that have gone down the tree, and the one place where their fates are decided.
 
-A flight asks about one frame. It is whole when every rank has answered or been ruled out, or when the areas add
-up. If a frame was lost, or missing ranks have come back, it starts again at the newest step and drops all that it
-had, so pieces of two steps never meet. Otherwise it waits while a failover is likely, and then names the gaps.
-One that a quiet node has held up until its step is old also starts again, once.
+A query is whole when every rank has answered or been ruled out, or when the areas add up. If a rank that can be heard
+has missed it, the query starts again and drops all that it had, so pieces of two steps never meet. If only silent
+ranks are lacking, it waits while a failover is likely, and then names the gaps.
 """
 
 from __future__ import annotations
 
 import asyncio
-from collections import Counter, deque
-from collections.abc import Callable
-from functools import partial
-from typing import Any
+from collections import Counter
+from enum import Enum, auto
+from typing import Any, Protocol
 
 from msgspec import Raw
 
-from livesteer.gateway.backlog import Backlog
-from livesteer.gateway.flight import CUT_OFF, Flight, Key, Waiter, fail
-from livesteer.gateway.pace import WINDOW_S, Pace
+from livesteer.gateway.flight import Flight
+from livesteer.gateway.lanes import Lanes
 from livesteer.gateway.picture import Picture
-from livesteer.model import bits
-from livesteer.model.errors import BadRequest, Overloaded, Unavailable
-from livesteer.model.view import VIEW_ERRORS, Again, load_view
-from livesteer.tree.fanout import Fanout
-from livesteer.tree.tally import Tally
+from livesteer.gateway.tallies import Tallies, Tally
+from livesteer.grant.pacing import Spending
+from livesteer.model import bits, cover
+from livesteer.model.errors import BadRequest, Unavailable
+from livesteer.model.view import VIEW_ERRORS, Again
+from livesteer.views import batch as batches
 from livesteer.wire import api, codec, tree
-from livesteer.wire.tree import More
 
-FLIGHTS_MAX, WAITERS_MAX, STRANDED_BYTES_MAX = 8192, 1024, 48 << 20
-SWEEP_S = 0.02
-_TRIES_MAX, _ROUNDS_MAX = 6, 4
-_QUIET_S = 0.1
-_REMEMBERED_MAX, _REMEMBERED_BYTES_MAX = 32, 1 << 20
+CUT_OFF = "this gateway can reach none of the run's nodes"
+FOLLOWERS_MAX = 1024
+_TRIES_MAX, _SEARCHES_MAX, _ROUNDS_MAX, _BOUNDARY_ROUNDS_MAX = 8, 3, 4, 2
+_OVERTAKEN_S, _SLOW_S = 0.05, 0.5  # after which a query is taken to wait for a node, and not for its turn
+_UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is taken to have been dropped on its way
+_PIN_S = 0.02  # a query that takes longer keeps its frame from the start
+_QUESTIONS_BYTES_MAX = 64 << 10  # of one query for the ranks
+
+
+class Fate(Enum):
+    WAIT = auto()
+    WHOLE = auto()
+    AGAIN = auto()  # from the beginning
+    PART = auto()
+
+
+class Owner(Protocol):
+    def respond(self, flight: Flight, response: api.Response) -> None: ...
+
+    def fail(self, flight: Flight, error: BaseException) -> None: ...
+
+    def readmit(self, flight: Flight, next_round: bool = False) -> None: ...
+
+    def set_aside(self, flight: Flight, held_bytes: int) -> None: ...
+
+    def pump(self) -> None: ...
 
 
 class Flights:
-    """`on_room` is called when there may be room for another launch, or a flight is ready for one."""
-
     def __init__(
-        self,
-        picture: Picture,
-        fanout: Fanout,
-        pace: Pace,
-        counters: Counter[str],
-        on_room: Callable[[], None],
-        is_shedding: Callable[[], bool],
+        self, picture: Picture, tallies: Tallies, lanes: Lanes, spending: Spending, counters: Counter[str], owner: Owner
     ) -> None:
-        self.open: dict[Flight, None] = {}  # launched and not finished, oldest first
-        self.ready: deque[Flight] = deque()  # open ones that go before the queue
-        self.backlog = Backlog()  # and those that go after it
-        self._picture, self._fanout, self._pace, self._counters = picture, fanout, pace, counters
-        self._on_room, self._is_shedding = on_room, is_shedding
-        self._loop = asyncio.get_running_loop()
-        self._joinable: dict[Key, Flight] = {}  # at the newest step
-        self._remembered: dict[Key, tuple[Flight, dict[str, Any]]] = {}
-        self._stranded_bytes = 0
+        self.open: dict[Flight, None] = {}  # oldest first
+        self._picture, self._tallies, self._lanes, self._spending = picture, tallies, lanes, spending
+        self._counters, self._owner = counters, owner
+        self._clock = asyncio.get_running_loop().time
+        self._leaders: dict[bytes, Flight] = {}
+        self._finished_sent_at = 0.0  # of the latest batch that has given a whole answer
 
-    def forget_step(self) -> None:
-        self._joinable.clear()
-        self._remembered.clear()
+    def leader(self, flight: Flight, mark: tree.Mark) -> Flight | None:
+        """An equal query that is under way to the same frame or boundary."""
+        leader = self._leaders.get(flight.name)
+        if not leader or not leader.tally or len(leader.followers) >= FOLLOWERS_MAX or flight.losses:
+            return None
+        tally = leader.tally
+        return leader if tally.serial == mark.serial and (mark.serial > 0 or not tally.mark) else None
 
-    def share(self, key: Key, waiter: Waiter) -> bool:
-        """Equal queries about one step are answered once."""
-        if waiter.path:
-            return False
-        if key in self._remembered and self._picture.in_touch:
-            self._reply(*self._remembered[key], [], [waiter])
-        elif (flight := self._joinable.get(key)) and len(flight.waiters) < WAITERS_MAX:
-            flight.waiters.append(waiter)
-        else:
-            return False
+    def launch(self, flights: list[Flight], mark: tree.Mark) -> None:
+        """Send these in one batch. One that isn't `stock` must be alone, since it may be slow."""
+        questions, numbers, sent, leaders = [], [], [], self._leaders
+        covers: dict[str, int] = {}
+        for flight in flights:
+            leader = leaders.get(flight.name)
+            if leader and leader in sent and len(leader.followers) < FOLLOWERS_MAX:
+                self.follow(flight, leader)
+                continue
+            packed = []
+            for item in flight.items:
+                item.number = next(self._tallies.question_numbers)
+                packed.append(batches.pack(item.number, item.key, item.path, item.plan))
+                numbers.append(item.number)
+                covers[item.key] = covers.get(item.key, 0) | (item.plan.cover or cover.ALL)
+            if mark.serial < 0 and sum(map(len, packed)) > _QUESTIONS_BYTES_MAX:
+                flight.needs_frame = True
+                self._owner.readmit(flight)
+                continue
+            questions += packed
+            sent.append(flight)
+            if flight.name and not flight.rounds:
+                leaders[flight.name] = flight
+        if sent:
+            self._send(sent, mark, b"".join(questions), numbers, covers)
+
+    def follow(self, flight: Flight, leader: Flight) -> None:
+        self._owner.set_aside(flight, flight.reserved_bytes)
+        leader.followers.append(flight)
         self._counters["queries_shared"] += 1
-        return True
 
-    def launch(self, flight: Flight) -> None:
-        """At the newest step."""
-        picture = self._picture
-        assert picture.mark
-        flight.plan, flight.rounds, flight.absent, flight.tries = flight.first_plan, 0, 0, flight.tries + 1
-        flight.frames += flight.mark != picture.mark
-        flight.attempt, flight.mark, flight.epoch = picture.attempt, picture.mark, picture.epoch
-        flight.held_up = False
-        self.open[flight] = None
-        if not flight.waiters[0].path:
-            self._joinable[flight.key] = flight
-        self._ask(flight)
-
-    def land(self, flight: Flight) -> None:
-        self._drop_tally(flight)
-        self.open.pop(flight, None)
-        self._close_to_others(flight)
-
-    def rejoin(self, flight: Flight) -> bool:
-        """Whether all who wait for a second try can share the answer of an equal query instead.
-
-        Not if that one lacks the pin which this has been found to need: it would lose its frame too, and so on.
-        """
-        if flight.pin and not self._joinable.get(flight.key, flight).pin:
-            return False
-        flight.waiters = [waiter for waiter in flight.waiters if not self.share(flight.key, waiter)]
-        if not flight.waiters:
-            self.land(flight)
-        return not flight.waiters
+    def recall(self, attempts_only: bool) -> None:
+        """Start again those that were sent to an earlier attempt, and perhaps those for a boundary that won't come."""
+        for flight in list(self.open):
+            tally = flight.tally
+            if tally and (tally.attempt != self._picture.attempt or not (attempts_only or tally.mark)):
+                self._start_again(flight)
 
     def sweep(self, now: float) -> None:
         for flight in list(self.open):
-            self._attend(flight, now)
+            if not (tally := flight.tally):
+                continue
+            if flight.followers and min([it.deadline for it in flight.followers]) < now < flight.deadline:
+                self._reply_in_part(flight, tally, [it for it in flight.followers if it.deadline < now])
+            self._settle(flight, tally, now)
+            if flight.tally is tally and tally.mark and (flight.busy_s or flight.cost_s):
+                waited_s = now - (tally.sent_at if tally.serial > 0 else tally.heard_at) - 3 * flight.busy_s
+                if waited_s > (_OVERTAKEN_S if self._finished_sent_at >= tally.sent_at else _SLOW_S) and flight.stock:
+                    answers = filter(None, [tally.answers[item.number] for item in flight.items])
+                    self._owner.set_aside(flight, sum([answer.size for answer in answers]))
 
-    def _close_to_others(self, flight: Flight) -> None:
-        if self._joinable.get(flight.key) is flight:
-            del self._joinable[flight.key]
+    def _send(
+        self, flights: list[Flight], mark: tree.Mark, questions: bytes, numbers: list[int], covers: dict[str, int]
+    ) -> None:
+        batch, first = tree.Batch(self._picture.attempt, mark.serial, questions), flights[0]
+        if mark.serial > 0:
+            batch.covers = {key: b"" if it == cover.ALL else bits.pack(it) for key, it in covers.items()}
+            batch.cost_s = sum([flight.busy_s for flight in flights])
+            batch.pin = batch.cost_s > _PIN_S or any([flight.losses for flight in flights])
+        if not first.stock:
+            item, timeout_s = first.items[0], first.deadline - self._clock()
+            args = Raw(codec.encode(item.plan.args))
+            batch.ask = tree.Ask(batch.attempt, mark.serial, item.number, item.key, item.path, args, timeout_s)
+        tally = self._tallies.ask(batch, mark if mark.serial > 0 else None, numbers, self._news)
+        tally.flights = flights
+        for flight in flights:
+            flight.tally, self.open[flight] = tally, None
+        self._counters["batches_for_agents" if mark.serial > 0 else "batches_for_ranks"] += 1
+        if tally.skipped == self._picture.everyone:
+            self._news(tally)
 
-    def _ask(self, flight: Flight) -> None:
-        self._pace.occupy(flight)
-        plan, waiters = flight.plan, flight.waiters
-        deadline = waiters[0].deadline if len(waiters) == 1 else max(waiter.deadline for waiter in waiters)
-        ask = tree.Ask(
-            0,
-            flight.attempt,
-            flight.mark.serial,
-            flight.spec.key,
-            flight.path,
-            Raw(codec.encode(plan.args)),
-            None if plan.cover is None else bits.pack(plan.cover),
-            plan.needed,
-            deadline - flight.launched_at + SWEEP_S,
-            flight.cost_s,
-            flight.pin or flight.cost_s > WINDOW_S,
-            flight.rounds > 0,
-            self._is_shedding(),
-        )
-        tally = flight.tally = self._fanout.ask(ask, partial(self._news, flight))
-        if tally.more != More.EXPECTED:
-            self._loop.call_soon(self._news, flight, tally)
-        elif tally.stranded and self._is_quick(flight):
-            self._stand_aside(flight, tally)
+    def _news(self, tally: Tally) -> None:
+        for flight in list(tally.flights):
+            self._settle(flight, tally, tally.heard_at or tally.sent_at)
+        self._owner.pump()
 
-    def _news(self, flight: Flight, tally: Tally) -> None:
-        if flight.tally is not tally:
-            return
-        if tally.more == More.EXPECTED:
-            if tally.stranded and self._is_quick(flight):
-                self._stand_aside(flight, tally)
-                self._on_room()
-            return
-        if tally.cost_s and tally.more == More.NOTHING and not (flight.rounds or tally.lost):
-            self._pace.learn(flight, tally.cost_s, sum(map(len, tally.partials)))
-        if tally.error:
-            self._fail(flight, BadRequest(tally.error))
-        elif flight.absent & tally.ranks:  # they missed an earlier round, on which this one was built
-            self._retry(flight)
-        elif self._is_whole(flight, tally):
-            if self._may_be_old(flight):  # the next sweep decides, since reports of later steps were held up too
-                flight.doubted = True
-                self._fanout.close(tally)
-            else:
-                self._finish(flight, tally)
-        elif tally.lost and flight.mark != self._picture.mark and flight.tries < _TRIES_MAX:
-            self._retry(flight)
-        else:
-            self._stand_aside(flight, tally)
-        self._on_room()
-
-    def _is_quick(self, flight: Flight) -> bool:
-        """So it is not what keeps a quiet node busy."""
-        return flight.cost_s < WINDOW_S and self._pace.knows(flight.kind)
-
-    def _is_whole(self, flight: Flight, tally: Tally) -> bool:
+    def _fate(self, flight: Flight, tally: Tally, now: float) -> Fate:
         picture = self._picture
-        return (tally.proved and not flight.absent) or (
-            tally.ranks == picture.everyone and flight.attempt == picture.attempt
-        )
+        lacking = picture.everyone & ~(tally.answered | tally.skipped)
+        if flight.absent & tally.answered:  # they missed an earlier round, on which this one was built
+            return Fate.AGAIN
+        if not lacking or (not flight.absent and _is_proved(flight, tally)):
+            return Fate.WHOLE
+        if now > flight.deadline:
+            return Fate.PART
+        if lacking & picture.heard & ~tally.missed:
+            dropped = flight.stock and tally.mark and now > max(tally.sent_at, tally.heard_at) + _UNANSWERED_S
+            return Fate.AGAIN if dropped and self._finished_sent_at > tally.sent_at else Fate.WAIT
+        if lacking & picture.heard:
+            return Fate.AGAIN if flight.tries < _TRIES_MAX else Fate.PART
+        return Fate.PART if picture.given_up(now) and (tally.mark or not picture.heard) else Fate.WAIT
 
-    def _may_be_old(self, flight: Flight) -> bool:
-        """Whether a quiet node has held it up, and there is time for another trip that is just as slow."""
-        if not flight.held_up or flight.doubted or not self._is_quick(flight):
-            return False
-        now = self._loop.time()
-        return now - flight.launched_at < min(waiter.deadline for waiter in flight.waiters) - now
-
-    def _stand_aside(self, flight: Flight, tally: Tally) -> None:
-        """It waits for a node that is frozen or cut off, not for CPU, so while memory allows it holds nobody up."""
-        size = sum(map(len, tally.partials))
-        self._stranded_bytes += size - flight.held_bytes
-        flight.held_bytes, flight.held_up = size, True
-        if self._stranded_bytes < STRANDED_BYTES_MAX and not self._fanout.all_quiet:
-            self._pace.vacate(flight)
-
-    def _attend(self, flight: Flight, now: float) -> None:
-        picture, tally = self._picture, flight.tally
-        if overdue := [waiter for waiter in flight.waiters if waiter.deadline < now]:
-            self._finish_in_part(flight, overdue)
-        elif not tally:
-            return
-        elif tally.more == More.EXPECTED:
-            late = now > flight.launched_at + _QUIET_S + 3 * flight.cost_s
-            if late and flight.slot_s and self._pace.knows(flight.kind):
-                tally.suspect(now - _QUIET_S)
-                if tally.stranded:
-                    self._stand_aside(flight, tally)
-        elif flight.doubted and self._is_whole(flight, tally):
-            if flight.mark == picture.mark or self._pace.busy_s > _QUIET_S:  # a second trip could get others refused
+    def _settle(self, flight: Flight, tally: Tally, now: float) -> None:
+        try:
+            for item in flight.items:
+                if (answer := tally.answers[item.number]) and answer.error:
+                    raise BadRequest(answer.error)
+            fate = self._fate(flight, tally, now)
+            if fate is Fate.WHOLE:
                 self._finish(flight, tally)
-            else:
-                self._retry(flight)
-        elif flight.epoch != picture.epoch or (tally.lost and flight.tries < _TRIES_MAX) or tally.expires_at < now:
-            self._retry(flight)
-        elif picture.given_up(now) and not (tally.lost and self._persists(flight, now)):
-            self._finish_in_part(flight, flight.waiters)
-        elif tally.lost and flight.mark != picture.mark:  # a failover or a busy machine uses tries up
-            self._retry(flight)
-
-    def _persists(self, flight: Flight, now: float) -> bool:
-        """Whether it waits for a later frame, for up to half of its timeout, though its tries are used up.
-
-        One that is quick, or has lost only one frame, has been unlucky.
-        """
-        unlucky = self._is_quick(flight) or flight.frames == 1
-        return unlucky and not flight.is_pressed(now) and not self._picture.ends_with(flight.mark)
+            elif fate is Fate.AGAIN:
+                self._retry(flight, tally)
+            elif fate is Fate.PART:
+                self._finish_in_part(flight, tally, now)
+        except VIEW_ERRORS as error:
+            self._learn(flight, tally)
+            for it in (flight, *self._land(flight)):
+                self._owner.fail(it, error)
 
     def _finish(self, flight: Flight, tally: Tally) -> None:
-        try:
-            if not tally.found:
-                raise BadRequest(f"no rank has {flight.spec.name!r} at step {flight.mark.step}")
-            result = _result(flight, tally.partials, whole=True)
-            if isinstance(result, Again):
-                if flight.rounds == _ROUNDS_MAX:
-                    raise BadRequest(f"the view asked for more than {_ROUNDS_MAX} further rounds")
-                return self._ask_again(flight, result)
-        except VIEW_ERRORS as error:
-            return self._fail(flight, error)
-        size = sum(map(len, tally.partials)) + sum(getattr(value, "nbytes", 0) for value in result.values())
-        if self._joinable.get(flight.key) is flight and size <= _REMEMBERED_BYTES_MAX:
-            self._remembered[flight.key] = (flight, result)
-            if len(self._remembered) > _REMEMBERED_MAX:
-                del self._remembered[next(iter(self._remembered))]
-        self.land(flight)
-        self._reply(flight, result, [], flight.waiters)
+        assert tally.mark
+        for item in flight.items:
+            if not tally.answers[item.number] and item.key not in tally.found:
+                # The list of objects and the step that answered differ. Whichever is behind will catch up.
+                if flight.tries >= _SEARCHES_MAX or self._picture.vitals.ended or self._picture.stuck:
+                    raise BadRequest(f"no rank has {item.spec.name!r} at step {tally.mark.step}")
+                flight.lost_serial = tally.serial
+                return self._start_again(flight)
+        self._finished_sent_at = max(self._finished_sent_at, tally.sent_at)
+        self._learn(flight, tally)
+        results = _results(flight, tally, whole=True)
+        if Again in map(type, results):
+            return self._next_round(flight, tally, results)
+        self._reply(tally, [flight, *self._land(flight)], results, 0, flight)
 
-    def _finish_in_part(self, flight: Flight, waiters: list[Waiter]) -> None:
-        tally = flight.tally
+    def _finish_in_part(self, flight: Flight, tally: Tally, now: float) -> None:
+        if tally.mark and now < flight.deadline and flight.rounds < _ROUNDS_MAX and self._picture.heard:
+            results = _results(flight, tally, whole=False)
+            if Again in map(type, results):  # what has come is only a first round, and answers nothing yet
+                if not flight.stock:
+                    flight.absent |= self._picture.everyone & ~(tally.answered | tally.skipped)
+                return self._next_round(flight, tally, results)
+        followers = self._land(flight)
+        patient = [it for it in followers if now > flight.deadline and it.deadline > now]
+        self._reply_in_part(flight, tally, [flight, *(it for it in followers if it not in patient)])
+        for it in patient:
+            self._owner.readmit(it)
+
+    def _reply_in_part(self, flight: Flight, tally: Tally, to: list[Flight]) -> None:
+        picture = self._picture
+        flight.followers = [it for it in flight.followers if it not in to]
         try:
-            if not self._picture.heard or (flight.tries and flight.attempt != self._picture.attempt):
+            if not picture.heard:
                 raise Unavailable(CUT_OFF)
-            if not tally:
-                raise Overloaded("the query could not be sent to the nodes before its deadline", 1.0)
-            result, answered = _result(flight, tally.partials, whole=False), tally.ranks & ~flight.absent
-            if isinstance(result, Again):  # what has come is only a first round, and answers nothing yet
-                self._fanout.close(tally)
-                if flight.rounds < _ROUNDS_MAX and len(waiters) == len(flight.waiters) and self._has_time(waiters):
-                    flight.absent |= self._picture.everyone & ~answered
-                    return self._ask_again(flight, result)
-                result = {"value": None}
-            self._reply(flight, result, self._picture.gaps(answered, flight.spec, flight.mark.serial), waiters)
+            if not tally.mark:
+                raise Unavailable(picture.why_no_step())
+            results = [{"value": None} if type(it) is Again else it for it in _results(flight, tally, whole=False)]
         except VIEW_ERRORS as error:
-            fail(waiters, error, self._counters)
-        flight.waiters = [waiter for waiter in flight.waiters if waiter not in waiters]
-        if not flight.waiters:
-            self.land(flight)
+            for it in to:
+                self._owner.fail(it, error)
+            return
+        lacking = picture.everyone & ~(tally.answered | tally.skipped) | flight.absent
+        self._reply(tally, to, results, lacking, flight)
 
-    def _has_time(self, waiters: list[Waiter]) -> bool:
-        return all(waiter.deadline > self._loop.time() for waiter in waiters)
+    def _reply(self, tally: Tally, to: list[Flight], results: list[Any], lacking: int, asked: Flight) -> None:
+        picture, mark = self._picture, tally.mark
+        assert mark
+        ended = picture.ends_with(mark)
+        gaps = [picture.gaps(lacking, item.spec, mark.serial) if lacking else [] for item in asked.items]
+        for flight in to:
+            request = flight.request
+            if not (flight.accepts(tally.attempt, mark, ended) or (request.last_kept and picture.stuck)):
+                self._owner.readmit(flight)
+                continue
+            self._counters["queries_incomplete" if lacking else "queries_answered"] += 1
+            replies = [
+                api.Reply(request.id, tally.attempt, mark.step, mark.time, mark.index, result, missing, ended)
+                for result, missing in zip(results, gaps, strict=True)
+            ]
+            self._owner.respond(flight, replies[0] if type(request) is api.Query else api.Replies(request.id, replies))
 
-    def _ask_again(self, flight: Flight, again: Again) -> None:
-        self._drop_tally(flight)
-        flight.plan, flight.rounds = again.plan, flight.rounds + 1
-        self._ask(flight)
+    def _next_round(self, flight: Flight, tally: Tally, results: list[Any]) -> None:
+        if flight.rounds == _ROUNDS_MAX:
+            raise BadRequest(f"the view asked for more than {_ROUNDS_MAX} further rounds")
+        if tally.serial < 0 and flight.rounds == _BOUNDARY_ROUNDS_MAX:  # the mesh keeps changing between rounds
+            flight.needs_frame = True
+            return self._start_again(flight)
+        flight.followers = self._land(flight)
+        flight.rounds += 1
+        for item, result in zip(flight.items, results, strict=True):
+            if type(result) is Again:
+                item.plan = result.plan
+        if tally.serial > 0 and tally.mark:
+            self.launch([flight], tally.mark)
+        else:
+            self._owner.readmit(flight, next_round=True)
 
-    def _retry(self, flight: Flight) -> None:
+    def _retry(self, flight: Flight, tally: Tally) -> None:
+        if tally.lost and tally.serial > 0:
+            flight.lost_serial = tally.serial
+            lasting = self._picture.lasting
+            if not lasting or lasting.serial < tally.serial:
+                self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)
+            flight.losses += 1
+        self._start_again(flight)
+
+    def _start_again(self, flight: Flight) -> None:
         self._counters["queries_retried"] += 1
-        if flight.tally and flight.tally.lost:
-            flight.pin |= flight.tries > 1 or not flight.held_up  # no pin could have kept it through a failover
-        self._drop_tally(flight)
-        self._close_to_others(flight)
-        (self.backlog.put if flight.held_up else self.ready.append)(flight)
+        flight.tries += 1
+        for it in (flight, *self._land(flight)):
+            self._owner.readmit(it)
 
-    def _drop_tally(self, flight: Flight) -> None:
-        self._pace.vacate(flight)
-        self._stranded_bytes -= flight.held_bytes
-        if flight.tally:
-            self._fanout.close(flight.tally)
-        flight.tally, flight.held_bytes = None, 0
+    def _learn(self, flight: Flight, tally: Tally) -> None:
+        for item in flight.items:
+            if not flight.rounds and (answer := tally.answers[item.number]):
+                self._spending.learn(item.kind, item.plan.cost_s, answer.cost_s)
 
-    def _fail(self, flight: Flight, error: BaseException) -> None:
-        self.land(flight)
-        fail(flight.waiters, error, self._counters)
-
-    def _reply(self, flight: Flight, result: dict[str, Any], gaps: list[api.Gap], waiters: list[Waiter]) -> None:
-        mark, ended = flight.mark, self._picture.ends_with(flight.mark)
-        self._counters["queries_incomplete" if gaps else "queries_answered"] += len(waiters)
-        for waiter in waiters:
-            waiter.respond(
-                api.Reply(waiter.query.id, flight.attempt, mark.step, mark.time, mark.index, result, gaps, ended)
-            )
+    def _land(self, flight: Flight) -> list[Flight]:
+        """Take it out of its batch, and return its followers."""
+        if tally := flight.tally:
+            tally.flights.remove(flight)
+            if not tally.flights:
+                self._tallies.close(tally)
+            del self.open[flight]
+        if self._leaders.get(flight.name) is flight:
+            del self._leaders[flight.name]
+        followers, flight.followers, flight.tally = flight.followers, [], None
+        return followers
 
 
-def _result(flight: Flight, partials: list[Raw], whole: bool) -> dict[str, Any] | Again:
-    result = load_view(flight.path).finish(flight.spec, list(map(codec.decode, partials)), flight.plan.args, whole)
-    if not isinstance(result, dict | Again):
-        raise BadRequest(f"the view's finish must return a dict with 'value', not {type(result).__name__}")
-    return result
+def _is_proved(flight: Flight, tally: Tally) -> bool:
+    """Whether the areas show that nothing can be missing."""
+    for item in flight.items:
+        answer, needed = tally.answers[item.number], item.plan.needed
+        if not answer or needed is None or answer.area < needed:
+            return False
+    return True
+
+
+def _results(flight: Flight, tally: Tally, whole: bool) -> list[Any]:
+    return [batches.finish(it.spec, it.path, it.plan, tally.answers[it.number], whole) for it in flight.items]

@@ -21,13 +21,12 @@ from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.tree import details
-from livesteer.tree.ask_nodes import ask_nodes
 from livesteer.tree.children import Child, Children
-from livesteer.tree.fanout import Fanout
 from livesteer.wire import api, tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Receipts
@@ -45,20 +44,21 @@ class Gateway:
         self.counters: Counter[str] = Counter()
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
+        self._histories = asyncio.Semaphore(2)  # each loads megabytes before its front can count them
 
     async def start(self) -> None:
         cluster, log, self._loop = self.cluster, self.log, asyncio.get_running_loop()
         self.children = Children(cluster, self, self._called)
         self.picture = Picture(self.children, cluster)
-        self.fanout = Fanout(self.children)
-        self.queries = Queries(cluster, self.picture, self.fanout, self.counters)
+        self.tallies = Tallies(self.children, self.index)
+        self.queries = Queries(cluster, self.picture, self.tallies, self.counters)
         self.recorder = Recorder(log, self.picture, self.children, len(cluster.gateways) == 1)
-        self.gathers = Gathers(cluster, self.picture, self.queries, self.fanout, self.counters)
+        self.gathers = Gathers(cluster, self.picture, self.queries, self.tallies, self.counters)
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
         self._tickets = Tickets(cluster, log, self.recorder)
         self.commands = Commands(log, self.picture, self.recorder, self.counters, self.blobs, self._tickets)
-        self._log_server = LogServer(cluster, log, self.recorder, self.fanout)
+        self._log_server = LogServer(cluster, log, self.recorder, self.tallies)
         self._feed = LogFeed(log, self.recorder, self.spawn)
         log.on_change = self._log_changed
         self._log_changed()
@@ -79,7 +79,7 @@ class Gateway:
             timeout_s = getattr(request, "timeout_s", 10.0)
             if not 0 < timeout_s <= api.TIMEOUT_S_MAX:
                 raise BadRequest(f"the timeout must be above 0 and at most {api.TIMEOUT_S_MAX:g} seconds")
-            if type(request) is api.Query:
+            if type(request) is api.Query or type(request) is api.QueryAll:
                 self.queries.submit(caller, request, respond)
             elif type(request) is api.Submit:
                 self.commands.submit(caller, request, respond)
@@ -108,8 +108,8 @@ class Gateway:
         names = ("sent_messages", "sent_bytes", "received_messages", "received_bytes")
         return {f"tree_{name}": sum(getattr(link, name) for link in links) for name in names} | {
             "registry_bytes": self.children.registry_bytes,
-            "stations_asked": self.fanout.asked,
-            "stations_skipped": self.fanout.skipped,
+            "stations_asked": self.children.asked,
+            "stations_skipped": self.children.skipped,
         }
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None:
@@ -120,27 +120,28 @@ class Gateway:
     def roster_changed(self, child: Child) -> None:
         if not child.roster.attempt:
             child.link.send(self._settings)
-        self.picture.take_rosters()
-        self.fanout.child_changed(child)
+        if renewed := self.picture.take_rosters():
+            self.tallies.renew(renewed)
         self.queries.picture_changed()
         self.recorder.roster_changed()
 
     def reported(self, child: Child) -> None:
-        before, shown = self.picture.vitals, self.picture.mark
+        before, shown = self.picture.vitals, self.picture.published
         self.picture.take_reports()
         after = self.picture.vitals
-        if after.rest_s and self.picture.mark != shown:
-            self.queries.pace.pause(after.rest_s)
+        if after.staged:
+            self.tallies.follow(after.staged[self.index])
         self.queries.picture_changed()
         if after.progress != before.progress or not shown:
             self.recorder.poke()
 
     def received(self, child: Child, message: Any) -> None:
-        if isinstance(message, tree.Parts):
-            self.queries.pace.note_credit(message.saved_s)
-            if message.pause_s:
-                self.queries.pace.pause(message.pause_s)
-            self.fanout.take(child, message)
+        if type(message) is tree.Answers:
+            mark, funds, picture = message.mark, message.funds, self.picture
+            news = mark and funds and message.attempt == picture.attempt and picture.take_boundary(mark, funds)
+            self.tallies.take(message)
+            if news:
+                self.queries.picture_changed()
         elif isinstance(message, tree.Want):
             self._feed.want(child.link, message.after)
         elif isinstance(message, Receipts):
@@ -181,15 +182,16 @@ class Gateway:
                 outcome = await self.recorder.outcome(request.index)
                 return api.Done(request.id, self.log.attempt, outcome)
             case api.Describe():
-                await self.recorder.until(lambda: picture.mark)
+                await self.recorder.until(lambda: picture.published)
                 return api.Catalogue(request.id, list(picture.specs.values()))
             case api.History():
-                return await read_history(self.log, request)
+                async with self._histories:
+                    return await read_history(self.log, request)
             case api.Inspect():
                 found = None
                 if request.nodes:
-                    found, _ = await ask_nodes(
-                        self.fanout, picture.attempt, details.PATH, {}, 3 * self.cluster.silence_s
+                    found, _ = await self.tallies.ask_nodes(
+                        picture.attempt, details.PATH, {}, 3 * self.cluster.silence_s
                     )
                 return status.describe(self, request.id, found or {})
             case api.SetBudget():

@@ -24,11 +24,10 @@ import msgspec
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
+from livesteer.gateway.tallies import Tallies
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.params import check
-from livesteer.tree.ask_nodes import ask_nodes
-from livesteer.tree.fanout import Fanout
 from livesteer.views.gather import KEEP, LATE_STEPS, PIN, Offer, PinView
 from livesteer.wire import api, bulk, secure, tree
 
@@ -40,9 +39,9 @@ _STUCK_S_MIN = 3.0  # an agent that is short of budget still allocates something
 
 class Gathers:
     def __init__(
-        self, cluster: Cluster, picture: Picture, queries: Queries, fanout: Fanout, counters: Counter[str]
+        self, cluster: Cluster, picture: Picture, queries: Queries, tallies: Tallies, counters: Counter[str]
     ) -> None:
-        self._cluster, self._picture, self._queries, self._fanout = cluster, picture, queries, fanout
+        self._cluster, self._picture, self._queries, self._tallies = cluster, picture, queries, tallies
         self._counters = counters
         self._members: object = None
         self._addresses: dict[str, str] = {}
@@ -105,7 +104,7 @@ class Gathers:
         if not self._picture.heard:
             raise Unavailable("this gateway can reach none of the run's nodes")
         timeout_s = _KEEP_S + LATE_STEPS * self._picture.vitals.step_s
-        await ask_nodes(self._fanout, request.attempt, KEEP, msgspec.structs.asdict(request), timeout_s)
+        await self._tallies.ask_nodes(request.attempt, KEEP, msgspec.structs.asdict(request), timeout_s)
 
     async def _ask_until_ready(self, caller: Caller, request: bulk.Pin, gather: str) -> tuple[api.Reply, list[Offer]]:
         began = moved_at = monotonic()

@@ -7,12 +7,11 @@ import contextlib
 from typing import TYPE_CHECKING, Any
 
 from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.tallies import Tallies
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
-from livesteer.tree.ask_nodes import ask_nodes
-from livesteer.tree.fanout import Fanout
 from livesteer.wire import tree
 from livesteer.wire.link import Link
 
@@ -25,8 +24,8 @@ _WATCH_S, _WATCH_ROUNDS = 0.25, 5  # a job that has just started, or is just bei
 
 
 class LogServer:
-    def __init__(self, cluster: Cluster, log: CommandLog, recorder: Recorder, fanout: Fanout) -> None:
-        self._cluster, self._log, self._recorder, self._fanout = cluster, log, recorder, fanout
+    def __init__(self, cluster: Cluster, log: CommandLog, recorder: Recorder, tallies: Tallies) -> None:
+        self._cluster, self._log, self._recorder, self._tallies = cluster, log, recorder, tallies
 
     async def serve(self, link: Link, request: Any) -> None:
         try:
@@ -76,13 +75,13 @@ class LogServer:
             if self._log.sealed or self._log.attempt != attempt:
                 return
             if running := picture.attempt == attempt and picture.heard == picture.everyone:
-                found, answered = await ask_nodes(self._fanout, attempt, details.PATH, {}, self._cluster.silence_s)
+                found, answered = await self._tallies.ask_nodes(attempt, details.PATH, {}, self._cluster.silence_s)
                 if any(it["ranks_running"] < it["ranks"] for it in (found or {}).values()):
                     return
                 running = answered == picture.everyone
-            mark = picture.mark
+            step = picture.step
             await asyncio.sleep(_WATCH_S)
-            stepping &= picture.attempt == attempt and picture.mark != mark  # one report may merely have been late
+            stepping &= picture.attempt == attempt and picture.step != step  # one report may merely have been late
         if running or stepping:
             nodes = sorted(member.node for member in picture.members)
             raise BadRequest(

@@ -1,11 +1,13 @@
-"""What a gateway knows of the run: its objects, its nodes, and the newest step that all ranks have published."""
+"""What a gateway knows of the run: its objects, its nodes, its newest step, and the frames that all ranks have kept."""
 
 from __future__ import annotations
 
 import asyncio
 import math
 
+from livesteer.grant.grant import Funds
 from livesteer.model import bits, cover
+from livesteer.model.catalogue import query_key
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
@@ -14,7 +16,6 @@ from livesteer.wire import api, codec, tree
 
 _decode_spec = codec.decoder(ObjectSpec).decode
 _SETTLING_SILENCES, _GRACE_SILENCES = 30, 3
-_TOUCH_S = 0.05
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
     "silent": "it has fallen silent",
@@ -26,19 +27,27 @@ class Picture:
     def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt = 0
         self.everyone = self.heard = 0  # sets of ranks
-        self.mark: tree.Mark | None = None
-        self.newest = 0  # the serial of the newest frame on any node
         self.vitals = tree.Vitals()
         self.specs: dict[str, ObjectSpec] = {}  # by name
+        self.keys: dict[str, str] = {}  # their query keys
         self.disputed: set[str] = set()
-        self.epoch = 0  # grows when ranks come within reach by a new way
         self._children, self._cluster = children, cluster
         self._clock = asyncio.get_running_loop().time
-        self.shrunk_at = self.advanced_at = self._started_at = self._clock()
+        self.shrunk_at = self._started_at = self._clock()
         self._linked_at = math.inf  # when every station had been heard
         self._objects: dict[bytes, ObjectSpec] = {}
         self._ways: dict[object, int] = {}
         self._members: list[tree.Member] | None = None
+        self._forget_steps()
+
+    def _forget_steps(self) -> None:
+        self.mark: tree.Mark | None = None  # the newest frame
+        self.lasting: tree.Mark | None = None  # the newest that the solver's writes don't spoil
+        self.step, self.time, self.applied, self.funds = -1, 0.0, 0, Funds()
+        self.published = False
+        self.regular = False  # frames are fresh, so the agents answer
+        self.stuck = self.dead = self._stalled = False  # no step finishes; and a rank has died, so none will
+        self.stepped_at = self.lasting_at = self.answered_at = self._clock()
 
     @property
     def members(self) -> list[tree.Member]:
@@ -48,17 +57,7 @@ class Picture:
 
     @property
     def is_whole(self) -> bool:
-        return self.mark is not None and self.heard == self.everyone
-
-    @property
-    def stalled(self) -> bool:
-        """Whether a node says that the step is stuck. What a lost one last said may be long out of date."""
-        return any(member.stall for member in self.members if member.state == "ok")
-
-    @property
-    def dead(self) -> bool:
-        """Whether a rank is known to have died, so that this attempt will apply nothing more."""
-        return any(member.stall == "dead" for member in self.members if member.state == "ok")
+        return self.published and self.heard == self.everyone
 
     @property
     def settled(self) -> bool:
@@ -70,14 +69,7 @@ class Picture:
     @property
     def cut_off(self) -> bool:
         """Another gateway may do better, so clients should hear at once."""
-        return not self.heard and self.mark is not None and len(self._cluster.gateways) > 1
-
-    @property
-    def in_touch(self) -> bool:
-        """False once a later step is due and no station has just been heard, for the mark may then be an old one."""
-        since = self._clock() - _TOUCH_S
-        due = self.advanced_at + self.vitals.step_s < since
-        return not due or any(child.link.heard_at > since for child in self._children.current)
+        return not self.heard and self.published and len(self._cluster.gateways) > 1
 
     def given_up(self, now: float) -> bool:
         """Whether ranks that are out of reach have had the time to come back by another way."""
@@ -94,83 +86,150 @@ class Picture:
         return self.specs[name]
 
     def counts(self) -> dict[str, int]:
+        """As of the newest frame."""
         serial = self.mark.serial if self.mark else 0
         holdings = [child.holdings[serial] for child in self._children.current if serial in child.holdings]
         return {
-            name: sum(it.counts.get(spec.key, 0) for it in holdings) if spec.domain else 1
+            name: sum(it.counts.get(self.keys[name], 0) for it in holdings) if spec.domain else 1
             for name, spec in self.specs.items()
         }
 
-    def take_rosters(self) -> None:
+    def want_frame(self) -> None:
+        for child in self._children.current:
+            child.link.send(tree.Keep())
+
+    def take_rosters(self) -> int:
+        """Returns the ranks that have come within reach by a new way."""
         children = self._children
         if len(children.by_name) == len(self._cluster.stations):
             self._linked_at = min(self._linked_at, self._clock())
         if children.attempt != self.attempt:
-            self.attempt, self.mark, self.everyone = children.attempt, None, (1 << children.size) - 1
-            self.shrunk_at = self._clock()
+            self.attempt, self.everyone, self.shrunk_at = children.attempt, (1 << children.size) - 1, self._clock()
+            self._forget_steps()
         ways: dict[object, int] = {child: child.heard for child in children.current}
-        heard = 0
+        heard = renewed = 0
         for child, ranks in ways.items():
             heard |= ranks
-            self.epoch += bool(ranks & ~self._ways.get(child, 0))
+            renewed |= ranks & ~self._ways.get(child, 0)
         if self.heard & ~heard:
             self.shrunk_at = self._clock()
         self.heard, self._ways, self._members = heard, ways, None
-        if objects := children.objects():
-            self._take_objects(objects)
+        stalls = {
+            it.stall
+            for child in children.current
+            if not child.silent
+            for it in child.roster.members
+            if it.state == "ok"
+        }
+        self._stalled, self.dead = any(stalls), "dead" in stalls
+        self._take_objects(children.catalogue.objects)
         self.take_reports()
+        return renewed
 
     def take_reports(self) -> None:
-        """A step is safe once the summaries account for every rank, or once any ballot has proved it."""
-        children = self._children.current
-        self.vitals = self._children.vitals()
-        newest = self.newest = max([child.newest for child in children], default=0)
+        """A frame is safe once the summaries account for every rank, or once any ballot has proved it."""
+        children, now = self._children.current, self._clock()
+        vitals = self.vitals = self._children.vitals()
+        newest = max([child.newest for child in children], default=0)
         for serial in range(newest, max(self.mark.serial if self.mark else 0, newest - 4), -1):
             ranks, mark = 0, None
             for child in children:
                 if holding := child.holdings.get(serial):
                     ranks, mark = ranks | holding.ranks, holding.mark
-            if mark and (ranks == self.everyone or serial <= self.vitals.proved):
-                self.mark, self.advanced_at = mark, self._clock()
-                return
+            if mark and (ranks == self.everyone or serial <= vitals.proved):
+                self.mark = mark
+                break
+        mark, lasting = self.mark, vitals.lasting
+        if mark and lasting:
+            lasting = mark if lasting.serial >= mark.serial else lasting
+            if not self.lasting or lasting.serial > self.lasting.serial:
+                self.lasting, self.lasting_at = (
+                    lasting,
+                    now if self.lasting or lasting.step >= vitals.step else -math.inf,
+                )
+        if self.heard:
+            self.regular = mark is not None and 0 < vitals.regular_from <= mark.serial
+        self.applied = max(self.applied, vitals.applied, mark.index if mark else 0)
+        self.published = bool(self.published or mark or (vitals.funds.ballot > 1 and self._children.catalogue.revision))
+        self._take_step(vitals.step, vitals.time, vitals.funds, now)
 
-    def gaps(self, answered: int, spec: ObjectSpec, serial: int) -> list[api.Gap]:
-        missing, gaps = self.everyone & ~answered, []
+    def take_boundary(self, mark: tree.Mark, funds: Funds) -> bool:
+        """Answers from the ranks show how the run stands too. True if they are of a step that is news."""
+        now, news = self._clock(), mark.step > self.step or funds.ballot > self.funds.ballot
+        if mark.step >= self.step and now > self.answered_at + self.vitals.step_s / 2:
+            self.answered_at = now
+        self._take_step(mark.step, mark.time, funds, now)
+        return news
+
+    def watch(self, now: float) -> None:
+        self.stuck = self.dead or (self._stalled and now - self.stepped_at > tree.stall_s(self.vitals.step_s))
+
+    def holding_up(self) -> list[str]:
+        """The likeliest culprits: ranks known to be stopped, then nodes out of touch, then ranks not yet at the ballot.
+
+        A node whose station is out of touch may be perfectly well.
+        """
+        listed = [it for child in self._children.current if not child.silent for it in child.roster.members]
+        well = {it.node for it in listed if it.state == "ok"}
+        suspects = (
+            {it.node for it in listed if it.state == "ok" and it.stall in ("stopped", "dead")},
+            {it.node for it in listed} - well,
+            {it.node for it in listed if it.state == "ok" and it.stall == "working"},
+        )
+        return sorted(next(filter(None, suspects), ()))
+
+    def problems(self) -> list[str]:
+        return list(dict.fromkeys(f"{it.node}: {it.problem}" for it in self.members if it.problem))[:8]
+
+    def why_no_step(self) -> str:
+        """For a query that has waited in vain."""
+        if not self.published:
+            text = "the simulation has not published a step yet, or this gateway can't reach it"
+        elif self.stuck:
+            nodes = ", ".join(self.holding_up()[:8]) or "an unknown node"
+            text = f"a rank on {nodes} has died" if self.dead else f"the run is held up by {nodes}"
+            text += f" after step {self.step}"
+            if self.lasting:
+                text += f"; ask with last_kept to see step {self.lasting.step}, the last that was kept"
+        else:
+            text = (
+                f"the newest step here is {self.step}, with {self.applied} commands; a later one did not come in time"
+            )
+        return "; ".join([text, *self.problems()[:1]])
+
+    def gaps(self, missing: int, spec: ObjectSpec, serial: int) -> list[api.Gap]:
+        gaps, key = [], query_key(spec)
         for member in self.members:
             if ranks := bits.unpack(member.ranks) & missing:
                 missing &= ~ranks
                 # With no proof of a node's last frame, replies come from the one before.
                 covers = member.covers.get(serial) or member.covers.get(member.serial, {})
-                region = cover.bounds(spec, bits.unpack(covers.get(spec.key, b""))) if spec.domain else None
-                gaps.append(api.Gap(member.node, bits.members(ranks), _REASONS[member.state], region))
+                region = cover.bounds(spec, bits.unpack(covers.get(key, b""))) if spec.domain else None
+                reason = member.problem if member.state == "ok" else ""
+                gaps.append(api.Gap(member.node, bits.members(ranks), reason or _REASONS[member.state], region))
         if missing:
             gaps.append(api.Gap(None, bits.members(missing), "no agent has reported these ranks"))
         return gaps
 
-    def _take_objects(self, objects: list[bytes]) -> None:
-        if objects == list(self._objects):
+    def _take_step(self, step: int, time: float, funds: Funds, now: float) -> None:
+        if funds.ballot > self.funds.ballot:
+            self.funds = funds
+        if self.mark and self.mark.step > step:
+            step, time = self.mark.step, self.mark.time
+        if step > self.step:
+            self.step, self.time, self.stepped_at = step, time, now
+        self.watch(now)
+
+    def _take_objects(self, objects: tuple[bytes, ...]) -> None:
+        if objects == tuple(self._objects):
             return
         self._objects = {data: self._objects.get(data) or _decode_spec(data) for data in objects}
-        self.specs, self.disputed = {}, set()
+        self.specs, self.keys, self.disputed = {}, {}, set()
         for spec in sorted(self._objects.values(), key=lambda spec: spec.incarnation):
-            before = self.specs.get(spec.name)
-            if before and before.incarnation == spec.incarnation and _shape(before) != _shape(spec):
-                self.disputed.add(spec.name)
-            elif before and before.incarnation == spec.incarnation:
+            before, key = self.specs.get(spec.name), query_key(spec)
+            if before and before.incarnation == spec.incarnation:
+                if key != self.keys[spec.name]:
+                    self.disputed.add(spec.name)
+                # Views and commands can be added during a run, and nodes report that at different moments.
                 spec = max(before, spec, key=lambda it: len(it.views) + len(it.commands))
-            self.specs[spec.name] = spec
-
-
-def _shape(spec: ObjectSpec) -> tuple[object, ...]:
-    """Views and commands can be added during a run, and nodes report that at different moments."""
-    return (
-        spec.kind,
-        spec.domain,
-        spec.cells,
-        spec.levels,
-        spec.ratio,
-        spec.ghosts,
-        spec.nested,
-        spec.fields,
-        spec.params,
-    )
+            self.specs[spec.name], self.keys[spec.name] = spec, key

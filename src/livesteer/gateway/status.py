@@ -5,18 +5,35 @@ from __future__ import annotations
 import asyncio
 from typing import TYPE_CHECKING, Any
 
+from livesteer.gateway.picture import Picture
+from livesteer.grant.grant import KINDS
 from livesteer.model import bits
 from livesteer.wire import api, tree
 
 if TYPE_CHECKING:
     from livesteer.gateway.gateway import Gateway
 
-_STALL_S, _STALL_STEPS = 1.0, 3
+_WORK = {
+    "upkeep": "ballots",
+    "commands": "commands",
+    "frames": "keeping frames",
+    "answers": "answers in the ranks",
+    "agents": "the agents' work",
+}
+_ADVICE = {
+    "upkeep": "call the library at fewer steps",
+    "commands": "send fewer or smaller commands",
+    "frames": "use stock views in place of gathers and the simulation's own, or compute in steering.empty arrays",
+    "answers": "ask less often or about smaller regions, give the mesh set_bounds, or compute in steering.empty arrays",
+    "agents": "ask less often or about smaller regions, or leave each node a core for its agent",
+    "spare": "ask less often or about smaller regions",
+}
 
 
 def describe(gateway: Gateway, id: int, details: dict[str, Any]) -> api.Status:
     picture, log, cluster = gateway.picture, gateway.log, gateway.cluster
-    mark, vitals = picture.mark, picture.vitals
+    picture.watch(asyncio.get_running_loop().time())
+    vitals = picture.vitals
     members = {member.node: member for member in picture.members}
     children = gateway.children.by_name
     homes = {it.node: name for name, child in children.items() for it in child.roster.members if it.state == "ok"}
@@ -28,48 +45,56 @@ def describe(gateway: Gateway, id: int, details: dict[str, Any]) -> api.Status:
     ]
     stations = {f"station{number}": "lost" for number in range(len(cluster.stations))}
     stations.update({name: "silent" if child.silent else "ok" for name, child in children.items()})
-    state = _state(gateway)
+    state = _state(picture)
     problems = [gateway.recorder.broken, log.problem, *(f"ranks declare {it!r} differently" for it in picture.disputed)]
+    applied = min(log.saved, picture.applied) if picture.published else log.saved
+    if picture.attempt > 1 and applied < log.saved and not vitals.ended:
+        problems.append(
+            f"catching up: {log.saved - applied} logged commands wait for their steps; new ones apply after them"
+        )
     return api.Status(
         id,
         cluster.run_id,
         f"gateway{gateway.index}",
         state,
         picture.attempt,
-        mark.step if mark else None,
-        mark.time if mark else None,
+        picture.step if picture.published else None,
+        picture.time if picture.published else None,
         vitals.step_s,
-        vitals.overhead,
+        sum(vitals.shares),
         gateway.budget(),
         picture.everyone.bit_count(),
         picture.heard.bit_count(),
-        _holding_up(picture.members) if state == "stalled" else [],
+        picture.holding_up() if picture.stuck else [],
         stations,
         nodes,
         picture.counts(),
         log.head,
-        log.saved,
-        [problem for problem in problems if problem],
+        applied,
+        [*filter(None, problems), *picture.problems()],
         dict(gateway.counters) | gateway.traffic(),
+        "frames" if picture.regular or vitals.ended else "boundary",
+        dict(zip(KINDS, vitals.shares, strict=False)),
+        explain_budget(vitals) if 2 * picture.funds.queries_s < picture.funds.full_s and not vitals.ended else "",
     )
 
 
-def _state(gateway: Gateway) -> str:
-    picture = gateway.picture
-    if not picture.mark:
+def explain_budget(vitals: tree.Vitals) -> str:
+    """Where steering's time is going, and what a user can change about the largest part."""
+    shares = sorted(zip(vitals.shares, KINDS, strict=False), reverse=True)
+    if not shares:
+        return "the run's budget is spent"
+    parts = ", ".join(f"{share:.1%} on {_WORK[kind]}" for share, kind in shares if share >= 0.001)
+    advice = _ADVICE["spare" if shares[0][1] == "agents" and not vitals.shared else shares[0][1]]
+    return f"steering is spending {parts or 'under 0.1%'} of step time; {advice}, or raise the budget"
+
+
+def _state(picture: Picture) -> str:
+    """A run that can't be heard may be going on or not, so it is never called stalled."""
+    if not picture.published:
         return "waiting"
     if picture.vitals.ended:
         return "ended"
-    quiet_s = asyncio.get_running_loop().time() - picture.advanced_at
-    stuck = picture.stalled or not picture.heard
-    return "stalled" if stuck and quiet_s > max(_STALL_S, _STALL_STEPS * picture.vitals.step_s) else "running"
-
-
-def _holding_up(members: list[tree.Member]) -> list[str]:
-    """The likeliest culprits: ranks known to be stopped, then nodes out of touch, then ranks not yet at the ballot."""
-    suspects = (
-        [it.node for it in members if it.state == "ok" and it.stall in ("stopped", "dead")],
-        [it.node for it in members if it.state != "ok"],
-        [it.node for it in members if it.stall == "working"],
-    )
-    return sorted(next((nodes for nodes in suspects if nodes), []))
+    if not picture.heard:
+        return "unreachable"
+    return "dead" if picture.dead else "stalled" if picture.stuck else "running"

@@ -148,31 +148,30 @@ def check_layout(spec: ObjectSpec, layout: Layout, corners: Sequence[Any]) -> No
             raise UsageError(f"the patch of {spec.name} {box} {problem}")
 
 
-def compare(comm: Communicator, objects: Iterable[Declared]) -> set[str]:
+def compare(comm: Communicator, objects: Iterable[Declared]) -> list[dict[str, Any]]:
     """Raise UsageError on all ranks if two declare an object differently. Collective.
 
-    Returns the names of the parameters objects that were shown and that this rank lacks.
+    Returns the declarations that were shown, as plain data.
 
     An object may be on some ranks only. Each round, the first rank with declarations that are not yet compared shows
     them to the others, so it takes one round unless ranks hold different objects.
     """
-    own, problem, lacking = {it.spec.name: it for it in objects}, None, set()
+    own, problem, declared = {it.spec.name: it for it in objects}, None, []
     while True:
         news = [it.spec for it in own.values() if not it.compared]
         shown = from_first(comm, msgspec.msgpack.encode(news) if news else None)
         if shown is None:
             break
         for theirs in msgspec.msgpack.decode(shown[1]):
+            declared.append(theirs)
             if it := own.get(theirs["name"]):
                 it.compared = True
                 ours = msgspec.msgpack.decode(msgspec.msgpack.encode(it.spec))
                 if not problem and (found := _difference(theirs, ours, shown[0], comm.rank)):
                     problem = f"ranks declare {it.spec.name!r} differently: {found}".encode()
-            elif theirs["kind"] == "parameters":
-                lacking.add(theirs["name"])
     if told := from_first(comm, problem):
         raise UsageError(f"{told[1].decode()}. Declare it alike, between the same two boundaries, wherever it exists")
-    return lacking
+    return declared
 
 
 def _difference(theirs: Any, ours: Any, their_rank: int, our_rank: int, path: str = "") -> str | None:

@@ -3,34 +3,29 @@
 from __future__ import annotations
 
 import logging
-import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from time import perf_counter, thread_time
 from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.frames import control
 from livesteer.frames.folder import sweep
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, Param, name_in
+from livesteer.rank.boundary import Boundary
+from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator, adapt
 from livesteer.rank.commands import Commands
-from livesteer.rank.costs import Costs
-from livesteer.rank.declare import compare, declaring, model_time, spatial_spec
+from livesteer.rank.declare import declaring, model_time, spatial_spec
 from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
 from livesteer.rank.opening import Opening, Source, open_run
 from livesteer.rank.publisher import Publisher
-from livesteer.rank.voter import Voter
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
-# On most steps `apply`, `publish` and the solver's own binding have little to do. They are not timed, but reckoned.
-_BOUNDARY_CASTS = 3
 
 
 def attach(
@@ -59,24 +54,17 @@ class Steering:
     """`step` is the last boundary, and `index` the last command applied, or the one being applied."""
 
     def __init__(self, comm: Communicator, opening: Opening, source: Source, node: str) -> None:
-        run_id = opening.script.run_id
-        self._comm, self._source, self._run_id = comm, source, run_id
+        self._comm, self._source, self._run_id = comm, source, opening.script.run_id
         self._writer = self._open_writer(opening, node)
-        self._publisher, self._pool = Publisher(self._writer), self._writer.pool if self._writer else None
+        self._publisher, self._objects = Publisher(self._writer), Objects()
         self._commands = Commands(comm, opening, source, self._writer)
         self._ledger, progress = self._commands.ledger, self._commands.resumed
+        self._boundary = Boundary(comm, opening, self._writer, self._publisher, self._commands, self._objects)
         self.step, self.attempt = progress.step, opening.attempt
-        self._costs = Costs(self._writer, opening.budget, first=comm.rank == 0)
-        self._voter = Voter(self._ledger, comm, self._writer, self._costs)
-        self._objects: dict[str, Steerable] = {}
         self._incarnations = dict(progress.incarnations)
         self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
-        self._parameters_elsewhere: set[str] = set()
         self._time = 0.0
-        self._last, self._has_work = self._ledger.applied, False  # as `_weigh_ballot` found
-        self._layouts: dict[str, Any] = {}  # as they were at the last boundary
-        self._shown = 0  # the commands' changes, as the last frame had them
-        self._begun = self._agreed = self._may_keep = self._quiet = self._closed = False
+        self._begun = self._closed = False
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
 
@@ -99,7 +87,7 @@ class Steering:
 
         It is the same on all ranks.
         """
-        return not self._agreed or self._commands.expecting or (not self._quiet and self._has_work)
+        return self._boundary.looking
 
     def mesh(
         self,
@@ -158,13 +146,11 @@ class Steering:
         """Delete an object. Call it on every rank, even those that never had the object."""
         if not isinstance(name, str):
             raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
-        self._parameters_elsewhere.discard(name)
         self._saved_values = {key: it for key, it in self._saved_values.items() if name_in(key) != name}
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
-        if gone := self._objects.pop(name, None):
+        if gone := self._objects.remove(name):
             del self._commands.targets[gone.key]
             self._publisher.forget(gone.key)
-            self._layouts.pop(gone.key, None)
 
     def react(self, effect: str, reaction: Callable[[], Any], per_step: int = 1) -> None:
         """Run `reaction` on all ranks straight after a command with this effect.
@@ -172,7 +158,6 @@ class Steering:
         Once it has run `per_step` times at a step, that step's commands end.
         """
         self._commands.react(effect, reaction, per_step)
-        self._voter.habits = self._commands.habits
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
         """Borrow an array that can be published with no copy.
@@ -195,20 +180,7 @@ class Steering:
 
     def agree(self, value: float) -> float:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
-        voter = self._voter
-        if not self._quiet:
-            voter.finish()
-        started = perf_counter()
-        votes = voter.cast(value, self.step)
-        self._costs.time_call(_BOUNDARY_CASTS * (perf_counter() - started))
-        self._comm.minimum(votes)
-        started, self._agreed = perf_counter(), True
-        value = voter.count()
-        self._quiet = voter.quiet and not self._costs.budget.begun
-        if not self._quiet:
-            self._weigh_ballot()
-        self._costs.time_call(perf_counter() - started)
-        return value
+        return self._boundary.agree(value, self.step)
 
     def apply(self, step: int, time: float | None = None) -> frozenset[str]:
         """Apply the commands that all ranks hold, and return their effects. Collective.
@@ -222,48 +194,25 @@ class Steering:
                 if self._closed
                 else f"apply({step}) follows step {self.step}; call it once a step, outside any rollback"
             )
-        self._costs.steps += 1
-        self.step, self._begun, agreed, self._agreed = step, True, self._agreed, False
-        self._may_keep, self._costs.aftermath.started_at = False, None
-        time = time if time is None or type(time) is float else model_time(time)
-        if agreed and self._quiet:
-            return self._apply_commands(time, 0)
-        voter, self._quiet = self._voter, False
-        # Settled here, since an `agree` before `publish` may end a period when the solver has bound nothing.
-        self._may_keep = self._has_work if agreed else voter.vote_alone(step)
-        if not agreed:
-            self._weigh_ballot()
-        if voter.any_declared:
-            voter.declared = voter.any_declared = False
-            self._parameters_elsewhere |= compare(self._comm, self._objects.values())
-        voter.rationed = self._last < voter.ballot.frontier and not self._commands.replaying
-        return self._apply_commands(time, self._last)
+        self.step, self._begun = step, True
+        return self._boundary.apply(step, time if time is None or type(time) is float else model_time(time))
 
     def publish(self, step: int, time: float) -> None:
-        """Show the objects as they are now, if the ballot chose to keep this step. Call it after `apply`."""
+        """Show the objects as they are now: keep a frame or answer queries, if either is due. Call it after `apply`."""
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
         self._time = time if type(time) is float else model_time(time)
-        regridded, ended = False, self._costs.budget.begun
-        news = self._commands.publish(self._time)
-        if news or not self._quiet:
-            self._show(news)
-        for it in self._objects.values():
-            it.touched()
-            if not it.compared:
-                self._voter.declared = True
-            if type(it) is Mesh and self._layouts.get(it.key) is not it.layout:
-                self._layouts[it.key], regridded = it.layout, True
-        if regridded:
-            self._costs.count_regrid(ended)
+        self._boundary.publish(step, self._time)
 
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
-        if self._comm.rank == 0 and (lacking := sorted(self._parameters_elsewhere - self._objects.keys())):
+        if self._comm.rank == 0 and (lacking := self._objects.parameters_elsewhere()):
             raise UsageError(
                 f"rank 0 lacks the parameters {lacking[0]!r}, so it can't save them; declare them there too"
             )
-        values = self._saved_values | {it.key: it.values for it in self._objects.values() if isinstance(it, Parameters)}
+        values = self._saved_values | {
+            it.key: it.values for it in self._objects.own.values() if isinstance(it, Parameters)
+        }
         return self._commands.checkpoint(self._incarnations, values)
 
     def close(self) -> None:
@@ -274,78 +223,18 @@ class Steering:
         if self._closed:
             return
         self._closed = True
-        self._voter.finish()
-        self._commands.close()
-        if self._begun and self.attempt:
-            self._keep_frame()
-            self._comm.minimum(np.zeros(1))
-        if writer := self._writer:
-            writer.ints[control.PROVED], writer.ints[control.ENDED] = self._voter.published, 1
-            writer.announce(self._ledger.applied)
+        self._boundary.close(self.step, self._time, self._begun)
         self._commands.finish()
         self._publisher.close()
-        self._pool = None
-        if writer:
-            writer.close()
-
-    def _weigh_ballot(self) -> None:
-        """Find the index at which the next batch would end, and whether there is that to apply or a step to keep."""
-        budget, last, applied = self._costs.budget, self._voter.ballot.frontier, self._ledger.applied
-        if last > applied:
-            last = min(last, applied + budget.commands_affordable(self._costs.batch_s))
-        self._last, self._has_work = last, budget.begun or self._commands.replaying or last > applied
-        if not self._has_work and self._commands.changes != self._shown:
-            self._has_work = budget.frame_possible(news=True)
-
-    def _apply_commands(self, time: float | None, last: int) -> frozenset[str]:
-        costs, commands, changes = self._costs, self._commands, self._commands.changes
-        costs.frames_s += self._publisher.take_editing_s()
-        affordable = costs.budget.commands.credit_s / costs.collective_s if costs.collective_s else math.inf
-        effects = commands.apply(self.step, time, last, max(affordable, 0.0))
-        if commands.changes != changes:
-            self._publisher.take_editing_s()  # what commands copied is in their own time
-            spent = commands.take_spent()
-            costs.budget.count_commands(spent.commands)
-            costs.commands_s += spent.cpu_s
-            costs.collectives += spent.reductions
-            self._voter.blocked_s += spent.blocked_s
-            costs.aftermath.expected = bool(effects - {"applied"})
-            costs.aftermath.start(costs.aftermath.expected)
-        elif costs.budget.begun:
-            costs.aftermath.start(effects=False)
-        return effects
-
-    def _show(self, news: bool) -> None:
-        costs = self._costs
-        costs.aftermath.stop(costs.budget.commands.full_s)
-        costs.frames_s += self._publisher.take_editing_s()  # kept frames cause it, so fewer frames are the cure
-        if self._may_keep and not self._quiet and costs.budget.frame_due(self._commands.changes != self._shown):
-            self._keep_frame()
-        elif self._writer and news:
-            self._writer.announce(self._ledger.applied)
-        self._may_keep = False
-
-    def _keep_frame(self) -> None:
-        voter, started = self._voter, self._frame_clock_s()
-        voter.published += 1
-        self._shown, applied = self._commands.changes, self._ledger.applied
-        self._publisher.publish(voter.published, int(self.step), self._time, applied, self._objects.values(), False)
         if self._writer:
-            self._writer.announce(applied)
-        if voter.published > 3:  # the first frames fault their pages in
-            self._costs.frames_s += self._frame_clock_s() - started
-
-    def _frame_clock_s(self) -> float:
-        """CPU time, less allocation: that happens once, and would be taken for the cost of the frames to come."""
-        return thread_time() - (self._pool.allocating_s if self._pool else 0.0)
+            self._writer.close()
 
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
-        if spec.name in self._objects:
+        if spec.name in self._objects.own:
             raise UsageError(f"an object named {spec.name!r} exists already; delete it first")
         spec = replace(spec, incarnation=self._incarnations.get(spec.name, 0))
-        made = self._objects[spec.name] = self._commands.targets[spec.key] = kind(
-            spec, self._comm.rank, self._publisher
-        )
+        made = self._commands.targets[spec.key] = kind(spec, self._comm.rank, self._publisher)
+        self._objects.add(made)
         self._publisher.redeclare()
         return made
 

@@ -1,8 +1,7 @@
 """One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
 
-Most of a short step's reductions have nothing to decide, and carry only the solver's value and a few words. In one of
-those any rank may call for a ballot, which the next reduction then carries. So a command may take two reductions,
-as one that reaches some ranks just after they have voted does anyway.
+A reduction carries a ballot, unless steps are too short to pay for one each. Then it carries only the solver's value
+and a few words, in one of which any rank can call for a ballot at the next.
 """
 
 from __future__ import annotations
@@ -17,126 +16,114 @@ import numpy as np
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
-from livesteer.model.budget import PERIOD_S
+from livesteer.grant import constants
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
 from livesteer.rank.ballot import Ballot
+from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
+from livesteer.rank.commands import Commands
 from livesteer.rank.costs import Costs
-from livesteer.rank.ledger import Ledger
+from livesteer.rank.lane import Lane
+from livesteer.rank.node import Node
 
-# Every reduction carries five words: the value, the least and greatest step, the call, and the queries' time.
-_DECLARED, _BLOCKED, _COSTS = range(5, 8)
-_OWN = _COSTS + Costs.WIDTH
-_ALWAYS, _REST = struct.Struct(f"{_DECLARED}d"), struct.Struct(f"{_OWN + Ballot.WIDTH - _DECLARED}d")
-_FOR_NEWS, _FOR_ACCOUNTS = -2, -1  # why a rank calls for a ballot
+# Every reduction carries four words: the value, the least and the greatest step, and the call.
+_DECLARED, _BLOCKED, _WAIT, _KEPT, _COSTS = range(4, 9)
+_LANE = _COSTS + Costs.WIDTH
+_ALWAYS = struct.Struct(f"{_DECLARED}d")
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
-_RELAY_SHARE, _RELAY_SHORT_SHARE = 0.4, 0.25  # of the budget, and of the commands' income while their credit is low
-# A ballot of the library's own is given more steps while any rank is blocked for over this share of the budget.
-_BLOCKED_SHARE, _DRIFT_STEPS_MAX = 0.5, 64.0
+_TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
+_DRIFT_STEPS_MAX = 64.0
 
 
 class Voter:
-    def __init__(self, ledger: Ledger, comm: Communicator, writer: FrameWriter | None, costs: Costs) -> None:
-        self.ballot = Ballot(ledger, comm)
-        self.published = 0
-        self.applied_by_all = self._cast_applied = ledger.applied  # as the last counted ballot shows
-        self.quiet = False  # the last reduction carried no ballot, so no entry applies at this step
-        self.rationed = False  # entries wait for credit, which comes only with the ballots that the accounts call
-        self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
-        self.declared = self.any_declared = False  # something that the ranks have not compared yet
-        self._ledger, self._comm, self._writer, self._costs = ledger, comm, writer, costs
-        self._votes = np.zeros(_OWN + Ballot.WIDTH)
+    def __init__(
+        self,
+        commands: Commands,
+        comm: Communicator,
+        writer: FrameWriter | None,
+        costs: Costs,
+        lane: Lane,
+        objects: Objects,
+    ) -> None:
+        self.ballot = Ballot(commands.ledger, comm)
+        self.node: Node | None = None
+        self.published = 0  # the serial of the newest frame
+        self.called = True  # the next reduction carries a ballot
+        self.under_way = False  # one that `vote_alone` has begun
+        self.compare_due = False  # some rank has declarations that the ranks have not compared
+        self.collective_s = 0.0  # the least wait of any rank in a ballot, which is what a reduction takes
+        self.blocked_s = 0.0  # waits for other ranks since the last ballot was cast
+        self._commands, self._ledger, self._comm, self._writer = commands, commands.ledger, comm, writer
+        self._costs, self._lane, self._objects = costs, lane, objects
+        self._ballot_at = _LANE + lane.width
+        self._votes = np.zeros(self._ballot_at + Ballot.WIDTH)
+        self._all = struct.Struct(f"{len(self._votes)}d")
         self._words: Any = self._votes.data
-        self._short_votes, self._called = self._votes[:_DECLARED], True
-        self._cast_at = monotonic()
-        self._cast_published = 0
-        self._relayed_s = self._take_at = -math.inf
+        self._short_votes = self._votes[:_DECLARED]
+        self._cast_at = self._call_at = monotonic()
+        self._wait_s = self._drift_steps = self._take_at = 0.0
+        self._relayed = self._calls = self._calls_left = 0
         self._request: Any = None
-        self._calls = self._calls_left = 0
-        self._drift_steps = self.blocked_s = 0.0  # the second: waits for other ranks since the last ballot was cast
+
+    def skip(self, value: float, step: int) -> float:
+        """A whole reduction with no ballot. Collective."""
+        place, ints = step * _HABITS + self._commands.habits, self._writer.ints if self._writer else None
+        value = value if value == value else -math.inf
+        _ALWAYS.pack_into(self._words, 0, value, place, -place, -(monotonic() >= self._call_at))
+        if ints:
+            ints[control.VOTING] = 1
+        self._comm.minimum(self._short_votes)
+        if ints:
+            ints[control.VOTING] = 0
+            ints[control.BALLOTS] += 1  # the agent's sign of life
+        return self._take(*_ALWAYS.unpack_from(self._words))
 
     def cast(self, value: float, step: int) -> np.ndarray:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
-        ledger, costs, staged = self._ledger, self._costs, False
+        ledger, costs, grant, node = self._ledger, self._costs, self._costs.grant, self.node
         if writer := self._writer:
-            staged = writer.mailbox.ints[mailbox.STAGED] > ledger.have
-            if staged and (self._called or not self.rationed):
-                self._take_staged(writer.mailbox)
+            if (box := writer.mailbox) and box.ints[mailbox.STAGED] > ledger.have:
+                self._take_staged(box)
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
-        news = self.declared or (not self.rationed and (staged or ledger.have > self.applied_by_all))
-        place, now = step * _HABITS + self.habits, monotonic()
-        _ALWAYS.pack_into(
+        place, now = step * _HABITS + self._commands.habits, monotonic()
+        # The call is for the boundary after this one, which is about a step away.
+        self._cast_at, self._call_at = now, now + grant.ballot_gap_s - 1.5e-6 * grant.step_us
+        self._all.pack_into(
             self._words,
             0,
             value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
             place,
             -place,
-            _FOR_NEWS if news else _FOR_ACCOUNTS * (now >= costs.ending_at),
-            -costs.queries_s,
+            -(now >= self._call_at or self._objects.changed),
+            -self._objects.changed,
+            -self.blocked_s,
+            self._wait_s,
+            0 if costs.cramped else self.published,
+            *costs.cast(node, now, self.collective_s),
+            *self._lane.cast(node, grant.ballots + 1, now, not grant.regular),
+            *self.ballot.cast(),
         )
-        self._cast_at, self._cast_published = now, self.published
-        if not self._called:
-            return self._short_votes
-        _REST.pack_into(
-            self._words, _ALWAYS.size, -self.declared, -self.blocked_s, *costs.cast(now), *self.ballot.cast()
-        )
-        self._cast_applied, self.blocked_s = ledger.applied, 0.0
+        self.blocked_s = 0.0
         return self._votes
 
-    def count(self, late: int | None = None) -> float:
-        """Act on the reduced votes, and return the minimum of the ranks' values. Collective.
-
-        `late` is the steps that a reduction has been left to run for, if it didn't block.
-        """
-        value, first, last, call, queries_s = _ALWAYS.unpack_from(self._words)
-        if first != -last:
-            first, last = int(first // _HABITS), int(-last // _HABITS)
-            raise UsageError(
-                "ranks have called react for different effects; call it alike on all of them"
-                if first == last
-                else f"ranks gave apply steps from {first} to {last} at one boundary"
-            )
-        self._costs.count_queries(-queries_s)
-        self.quiet, self._called = not self._called, call < 0
-        if not self.quiet:
-            self._count_ballot(late, call)
-        if writer := self._writer:
-            ints = writer.ints
-            ints[control.PROVED], ints[control.VOTING] = self._cast_published, 0
-            ints[control.BALLOTS] += 1  # the agent's sign of life
-        return value if value > -math.inf else math.nan
-
-    def _count_ballot(self, late: int | None, call: float) -> None:
+    def count(self, blocking: bool = True) -> float:
+        """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
         votes, now = self._words.tolist(), monotonic()
-        self.any_declared, self.applied_by_all = votes[_DECLARED] < 0, self._cast_applied
-        wait_s, spans_s = (now - self._cast_at, 0.0) if late is None else (0.0, late * self._costs.budget.step_s)
-        if self._costs.count(votes[_COSTS:_OWN], now, wait_s, spans_s):
-            self._called = call == _FOR_NEWS or self._costs.short_period
-        if self.ballot.count(votes[_OWN:]):
+        value = self._take(*votes[:_DECLARED])
+        self.compare_due |= votes[_DECLARED] < 0
+        self.collective_s, self._wait_s = votes[_WAIT], now - self._cast_at if blocking else 0.0
+        self._costs.count(votes[_COSTS:_LANE])
+        self._lane.count(votes[_LANE : self._ballot_at], now)
+        if self.ballot.count(votes[self._ballot_at :]):
             self._relay()
         if writer := self._writer:
-            writer.ints[control.HELD_ANYWHERE], writer.ints[control.FORKED] = self.ballot.highest, self.ballot.forked
-
-    def _take_staged(self, box: Mailbox) -> None:
-        if self._ledger.full or (now := monotonic()) < self._take_at:
-            return
-        started = thread_time()
-        if self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
-            self._costs.commands_s += thread_time() - started
-        else:  # as while a large array is on its way, which can take many steps
-            box.rewind()
-            self._take_at = now + PERIOD_S
-
-    def _relay(self) -> None:
-        costs, budget = self._costs, self._costs.budget
-        share = _RELAY_SHORT_SHARE * budget.commands.income if budget.commands.lack else _RELAY_SHARE * budget.budget
-        if (budget.now_s - self._relayed_s) * share >= costs.collective_s:
-            started, self._relayed_s = thread_time(), budget.now_s
-            self.ballot.relay()
-            # A rank's time in it may be mostly a wait for others, which under MPI is CPU time too.
-            costs.commands_s += min(thread_time() - started, budget.budget * budget.step_s)
-            costs.collectives += 1
+            ints = writer.ints
+            ints[control.HELD_ANYWHERE], ints[control.FORKED] = self.ballot.highest, self.ballot.forked
+            ints[control.PROVED], ints[control.VOTING] = max(ints[control.PROVED], int(votes[_KEPT])), 0
+            ints[control.BALLOTS] += 1
+            writer.floats[control.STEP_S] = self._costs.grant.step_us / 1e6
+        return value
 
     def vote_alone(self, step: int) -> bool:
         """For a solver with no reduction of its own: run a ballot over a few steps. True when one is counted.
@@ -144,14 +131,13 @@ class Voter:
         Where the communicator can, the reduction starts at one boundary and is finished some steps later, so it
         makes a rank wait only if another is further behind than that. Ballots lengthen until such waits are small.
         """
-        start = getattr(self._comm, "start_minimum", None)
+        start, costs = getattr(self._comm, "start_minimum", None), self._costs
         if not self._calls_left:
-            self._called = True
-            step_s = self._costs.budget.step_s
-            steps = max(int(self._drift_steps), int(self._costs.budget.length_s / step_s)) if step_s else 0
+            grant = costs.grant
+            steps = max(round(self._drift_steps), int(1e6 * grant.ballot_gap_s / grant.step_us)) if grant.step_us else 0
             self._calls = self._calls_left = 1 + min(steps, 2 * self._calls, 10_000)  # early steps may mislead
             if start:
-                self._request = start(self.cast(0.0, step))
+                self._request, self.under_way = start(self._timed_cast(step)), True
         self._calls_left -= 1
         if self._calls_left:
             if self._request:
@@ -160,27 +146,65 @@ class Voter:
                 self._writer.ints[control.BALLOTS] += 1  # so that a long ballot doesn't look like a stall
             return False
         if not start:
-            self._comm.minimum(self.cast(0.0, step))
-            self._fit_drift(self._cast_at)
-            self.count()
+            self._comm.minimum(self._timed_cast(step))
+            self._timed_count(self._cast_at, blocking=True)
         self.finish()
         return True
 
     def finish(self) -> None:
         """Complete a ballot that `vote_alone` has started."""
         self._calls_left = 0
-        if self._request is not None:
+        if self.under_way:
             started = monotonic()
             self._request.Wait()
-            self._request = None
-            self._fit_drift(started)
-            self.count(self._calls - 1)
+            self._request, self.under_way = None, False
+            self._timed_count(started, blocking=False)
 
-    def _fit_drift(self, blocked_at: float) -> None:
+    def _take(self, value: float, first: float, last: float, call: float) -> float:
+        if first != -last:
+            first, last = int(first // _HABITS), int(-last // _HABITS)
+            raise UsageError(
+                "ranks have called react for different effects; call it alike on all of them"
+                if first == last
+                else f"ranks gave apply steps from {first} to {last} at one boundary"
+            )
+        self.called = call < 0
+        return value if value > -math.inf else math.nan
+
+    def _timed_cast(self, step: int) -> np.ndarray:
+        started = thread_time()
+        votes = self.cast(0.0, step)
+        self._costs.upkeep_s += thread_time() - started
+        return votes
+
+    def _timed_count(self, blocked_at: float, blocking: bool) -> None:
         """Lengthen the next ballot quickly if the one before made ranks wait, and otherwise shorten it slowly."""
-        budget = self._costs.budget
+        started, grant = thread_time(), self._costs.grant
         self.blocked_s += monotonic() - blocked_at
-        if -self._votes[_BLOCKED] > _BLOCKED_SHARE * budget.budget * budget.period_s:
+        if -1e6 * self._votes[_BLOCKED] > 2 * constants.BALLOTS_SHARE * grant.budget * grant.step_us * self._calls:
             self._drift_steps = min(1.25 * self._drift_steps + 1, _DRIFT_STEPS_MAX)
         else:
             self._drift_steps *= 0.95
+        self.count(blocking)
+        self._costs.upkeep_s += thread_time() - started
+
+    def _take_staged(self, box: Mailbox) -> None:
+        if self._ledger.full or (now := monotonic()) < self._take_at:
+            return
+        started = thread_time()
+        if self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
+            spent_s = thread_time() - started
+            self._costs.commands_s += spent_s
+            self._costs.upkeep_s -= spent_s
+        else:  # as while a large array is on its way, which can take many steps
+            box.rewind()
+            self._take_at = now + _TAKE_AGAIN_S
+
+    def _relay(self) -> None:
+        """It is charged as two collectives. A rank's own time in it is mostly a wait, which under MPI is CPU time."""
+        costs, grant = self._costs, self._costs.grant
+        if grant.commands_us > 0 or (grant.ballots - self._relayed) * grant.step_us >= 1e6 * _RELAY_IN_DEBT_S:
+            started, self._relayed = thread_time(), grant.ballots
+            self.ballot.relay()
+            costs.upkeep_s -= thread_time() - started
+            costs.collectives += 2

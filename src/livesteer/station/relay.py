@@ -1,130 +1,137 @@
-"""Carries gateways' questions to a cell's agents, and their merged answers back.
+"""Carries gateways' batches to a cell's agents, and their answers back.
 
-A question's parts go up together when the last is in. If that takes long, what has come goes ahead, since it may
-prove the answer whole without the node that is slow; the rest follows as it comes. Once a node is known to be quiet,
-later questions don't wait for it at all.
+A station decides nothing about a query. It only saves the gateway messages: answers to one batch, or from one boundary,
+go up together once all have come. If that takes more than a moment, or they are large, what has come goes ahead.
+Answers are put together only if they are from the same step and from different ranks.
 """
 
 from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
-
-from msgspec import Raw
 
 from livesteer.model import bits
-from livesteer.model.view import VIEW_ERRORS, blame, load_view
-from livesteer.tree.children import Child
-from livesteer.tree.credit import Credit
-from livesteer.tree.fanout import Fanout
-from livesteer.tree.tally import Tally
-from livesteer.wire import codec, tree
+from livesteer.tree import fanout
+from livesteer.tree.children import Child, Children
+from livesteer.views import batch as batches
+from livesteer.wire import tree
 from livesteer.wire.link import Link
-from livesteer.wire.tree import More
 
-UNMERGED_MAX = 4  # so few partials cost the gateway less to merge than they would cost here to decode and encode
-_LINGER_S = 0.08
+UNMERGED_MAX = 4  # so few buffers cost the gateway less to take apart than they would cost here to merge
+_OPEN_MAX = 4096
+_HOLD_S, _HOLD_BYTES = 0.004, 256 << 10
+_Key = tuple[int, int, int]  # gateway, serial and last batch
 
 
-class Errand:
-    __slots__ = ("area_sent", "asked_at", "gateway", "id", "ranks_sent", "stranded")
+class Collection:
+    """The answers that are on their way to one gateway. `questions` are kept if the answers need their views' merge."""
 
-    def __init__(self, gateway: Link, id: int, asked_at: float) -> None:
-        self.gateway, self.id, self.asked_at = gateway, id, asked_at
-        self.ranks_sent = self.area_sent = 0
-        self.stranded = False  # the gateway has been told so
+    __slots__ = ("held", "questions", "size", "waiting")
+
+    def __init__(self, waiting: set[Child], questions: bytes = b"") -> None:
+        self.waiting, self.questions = waiting, questions
+        self.held: list[tree.Answers] = []
+        self.size = 0
 
 
 class Relay:
-    """`before_parts` is called before any go up."""
+    """`before_answers` is called before any go up."""
 
-    def __init__(self, fanout: Fanout, before_parts: Callable[[], None]) -> None:
-        self._fanout, self._before_parts = fanout, before_parts
+    def __init__(self, children: Children, before_answers: Callable[[], None]) -> None:
+        self._children, self._before_answers = children, before_answers
         self._loop = asyncio.get_running_loop()
-        self._errands: dict[Tally, Errand] = {}
-        self._outbox: dict[Link, list[tree.Part]] = {}
-        self._resume_at = 0.0
-        self._credit = Credit(self._loop.time)
-        self._lingering = False
+        self._gateways: dict[int, Link] = {}
+        self._newest: dict[int, int] = {}  # each gateway's last batch that a boundary has answered
+        self._open: dict[_Key, Collection] = {}
+        self._holding: dict[_Key, Collection] = {}
+        self._timer: asyncio.TimerHandle | None = None
 
-    def ask(self, gateway: Link, asks: list[tree.Ask]) -> None:
-        now = self._loop.time()
-        for ask in asks:
-            errand = Errand(gateway, ask.id, now)
-            tally = self._fanout.ask(ask, partial(self._news, errand))
-            self._errands[tally] = errand
-            self._news(errand, tally)
-        self._keep_lingering()
+    def ask(self, gateway: Link, batch: tree.Batch) -> None:
+        self._gateways[batch.gateway] = gateway
+        asked, skipped, found = fanout.send(self._children, batch)
+        if batch.serial == tree.BOUNDARY:
+            return
+        key, numbers = (batch.gateway, batch.serial, batch.number), (batch.number, batch.number)
+        collection = Collection({it for it in asked if it.heard}, batch.questions if batch.ask else b"")
+        if skipped:
+            ruled_out = tree.Answers(batch.gateway, batch.attempt, batch.serial, numbers, numbers, b"")
+            ruled_out.skipped, ruled_out.found = bits.pack(skipped), found
+            collection.held.append(ruled_out)
+        if collection.waiting:
+            self._begin(key, collection)
+        else:
+            self._send(collection)
 
-    def take(self, child: Child, message: tree.Parts) -> None:
-        if message.pause_s:
-            self._resume_at = max(self._resume_at, self._loop.time() + message.pause_s)
-        self._credit.note(message.saved_s)
-        self._fanout.take(child, message)
+    def take(self, child: Child, answers: tree.Answers) -> None:
+        key = (answers.gateway, answers.serial, answers.asked[1])
+        collection = self._open.get(key)
+        if collection is None:
+            collection = Collection(set())
+            if answers.serial == tree.BOUNDARY and answers.asked[1] > self._newest.get(answers.gateway, 0):
+                self._newest[answers.gateway] = answers.asked[1]
+                collection.waiting = {it for it in self._children.current if it.heard}
+            self._begin(key, collection)
+        collection.waiting.discard(child)
+        collection.held.append(answers)
+        collection.size += sum(map(len, answers.records))
+        if not collection.waiting:
+            del self._open[key]
+        elif collection.size < _HOLD_BYTES:
+            self._holding[key] = collection
+            self._timer = self._timer or self._loop.call_later(_HOLD_S, self._send_held)
+            return
+        self._send(collection)
+        if self._holding.pop(key, None) and not self._holding and self._timer:
+            self._timer.cancel()
+            self._timer = None
 
-    def _news(self, errand: Errand, tally: Tally) -> None:
-        if tally.more != More.EXPECTED or (tally.stranded and not errand.stranded):
-            self._send(errand, tally)
+    def child_changed(self, child: Child) -> None:
+        """Stop waiting for one that has gone or fallen silent. What it may still send goes up by itself."""
+        if child.link.closed or not child.heard:
+            for key, collection in list(self._open.items()):
+                collection.waiting.discard(child)
+                if not collection.waiting:
+                    del self._open[key]
+                    self._send(collection)
 
-    def _send(self, errand: Errand, tally: Tally) -> None:
-        partials, tally.partials = tally.partials, []
-        if len(partials) > UNMERGED_MAX and not tally.error:
-            try:
-                merged = load_view(tally.ask.view).merge(
-                    list(map(codec.decode, partials)), codec.decode(tally.ask.args)
-                )
-                partials = [Raw(codec.encode(merged))]
-            except VIEW_ERRORS as error:
-                tally.error = blame("the view's merge raised", error)
-        more = tally.more
-        errand.stranded = more == More.EXPECTED and tally.stranded
-        part = tree.Part(
-            errand.id,
-            bits.pack(tally.ranks & ~errand.ranks_sent),
-            [] if tally.error else partials,
-            tally.area - errand.area_sent,
-            tally.found,
-            more,
-            tally.lost,
-            tally.error,
-            tally.cost_s,
-            errand.stranded,
-        )
-        errand.ranks_sent, errand.area_sent = tally.ranks, tally.area
-        if more == More.NOTHING:
-            self._fanout.close(tally)
-            self._errands.pop(tally, None)
-        if not self._outbox:
-            self._loop.call_soon(self._flush)
-        self._outbox.setdefault(errand.gateway, []).append(part)
+    def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
 
-    def _flush(self) -> None:
-        self._before_parts()
-        outbox, self._outbox = self._outbox, {}
-        pause_s = max(self._resume_at - self._loop.time(), 0.0)
-        for gateway, parts in outbox.items():
-            first = size = 0
-            for end, part in enumerate(parts, 1):
-                size += sum(map(len, part.partials))
-                if size > 1 << 20 or end == len(parts):
-                    gateway.send(tree.Parts(parts[first:end], pause_s, saved_s=self._credit.saved_s))
-                    first, size = end, 0
+    def _begin(self, key: _Key, collection: Collection) -> None:
+        if len(self._open) >= _OPEN_MAX:  # the oldest has long been waiting for an answer that was dropped
+            del self._open[next(iter(self._open))]
+        self._open[key] = collection
 
-    def _keep_lingering(self) -> None:
-        if self._errands and not self._lingering:
-            self._lingering = True
-            self._loop.call_later(_LINGER_S / 2, self._linger)
+    def _send_held(self) -> None:
+        holding, self._holding, self._timer = self._holding, {}, None
+        for collection in holding.values():
+            self._send(collection)
 
-    def _linger(self) -> None:
-        self._lingering = False
-        self._fanout.expire()
-        overdue = self._loop.time() - _LINGER_S
-        for tally, errand in list(self._errands.items()):
-            if errand.asked_at > overdue:
+    def _send(self, collection: Collection) -> None:
+        held, collection.held, collection.size = collection.held, [], 0
+        if not held or not (gateway := self._gateways.get(held[0].gateway)):
+            return
+        self._before_answers()
+        for answers in _combine(held) if len(held) > 1 else held:
+            if len(answers.records) > UNMERGED_MAX:
+                answers.records = [memoryview(batches.merge(answers.records, collection.questions))]
+            fanout.send_up(gateway, answers)
+
+
+def _combine(held: list[tree.Answers]) -> list[tree.Answers]:
+    combined: list[tree.Answers] = []
+    ranks: list[int] = []
+    for answers in held:
+        theirs = bits.unpack(answers.ranks)
+        for at, into in enumerate(combined):
+            if into.is_like(answers) and not theirs & ranks[at]:
+                ranks[at] |= theirs
+                into.records += answers.records
                 break
-            if errand.asked_at < overdue - 3 * tally.ask.cost_s:
-                tally.suspect(overdue)
-            if tally.ranks != errand.ranks_sent or (tally.expected and tally.stranded and not errand.stranded):
-                self._send(errand, tally)
-        self._keep_lingering()
+        else:
+            combined.append(answers)
+            ranks.append(theirs)
+    for into, members in zip(combined, ranks, strict=True):
+        into.ranks = bits.pack(members)
+    return combined

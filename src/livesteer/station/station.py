@@ -9,11 +9,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from livesteer.model import bits
+from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
 from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
 from livesteer.tree.children import Child, Children
-from livesteer.tree.fanout import Fanout
 from livesteer.tree.outcomes import ReceiptRelay
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
@@ -28,18 +28,17 @@ class Station:
         self._feed = Feed()
         self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
-        self._roster = tree.Roster(0, 0, [], [])
+        self._roster = tree.Roster(0, 0, [], Catalogue())
         self._vitals = tree.Vitals()
         self._reported = 0
-        self._roster_due_at = 0.0
+        self._roster_due_at = self._report_due_at = 0.0
         self._roster_stale = self._scheduled = False
         self._uplinks: list[Uplink] = []
 
     async def start(self) -> None:
         cluster, self._loop = self._cluster, asyncio.get_running_loop()
         self._linked_at = self._loop.time() + cluster.silence_s
-        self._fanout = Fanout(self._children)
-        self._relay = Relay(self._fanout, self._speak_first)
+        self._relay = Relay(self._children, self._speak_first)
         await self._children.listen(cluster.stations[self._index], self._listen)
         self._uplinks = [
             Uplink(cluster, f"station{self._index}", [place.tree], self._opened, self._from_gateway, self._feed.forget)
@@ -50,14 +49,15 @@ class Station:
         for uplink in self._uplinks:
             uplink.close()
         self._children.close()
+        self._relay.close()
 
     def roster_changed(self, child: Child) -> None:
-        self._fanout.child_changed(child)
         if child.link.closed:
             self._feed.forget(child.link)
         elif self._settings and not child.roster.attempt:
             child.link.send(self._settings)
         self._roster_stale = True
+        self._relay.child_changed(child)
         self._receipts.roster_changed()
         self.reported(child)
 
@@ -67,7 +67,7 @@ class Station:
             self._loop.call_soon(self._speak)
 
     def received(self, child: Child, message: Any) -> None:
-        if isinstance(message, tree.Parts):
+        if type(message) is tree.Answers:
             self._relay.take(child, message)
         elif isinstance(message, tree.Want):
             self._feed.want(child.link, message.after)
@@ -86,8 +86,11 @@ class Station:
         link.send(tree.Report(self._roster.attempt, self._summaries(0, self._reported), self._children.vitals()))
 
     def _from_gateway(self, link: Link, message: Any) -> None:
-        if isinstance(message, tree.Asks):
-            self._relay.ask(link, message.asks)
+        if type(message) is tree.Batch:
+            self._relay.ask(link, message)
+        elif isinstance(message, tree.Keep):
+            for child in [it for it in self._children.current if it.heard][:2]:
+                child.link.send(message)
         elif isinstance(message, tree.Entries):
             self._feed.take(link, message)
         elif isinstance(message, Rewind):
@@ -100,7 +103,7 @@ class Station:
                 child.link.send(message)
 
     def _speak_first(self) -> None:
-        """A gateway that got parts without a node, before it heard of the loss, would give the node up at once."""
+        """A gateway that got answers without a node, before it heard of the loss, would give the node up at once."""
         if self._roster_stale:
             self._speak()
 
@@ -116,14 +119,15 @@ class Station:
         summaries = self._summaries(self._reported, newest) if newest > self._reported else []
         self._reported = max(self._reported, newest)
         proof = vitals.proved > before.proved and vitals.proved >= max(heard, default=0)
-        if summaries or proof or (before.applied, before.ended) != (vitals.applied, vitals.ended):
-            self._vitals = vitals
+        now = self._loop.time()
+        if summaries or proof or vitals.news != before.news or (now > self._report_due_at and vitals != before):
+            self._vitals, self._report_due_at = vitals, now + self._cluster.heartbeat_s
             self._tell(tree.Report(children.attempt, summaries, vitals))
 
     def _send_roster(self) -> None:
         """In a long step every agent reports a stall. That is only for status, so such changes go up together."""
         children, before, now = self._children, self._roster, self._loop.time()
-        roster = tree.Roster(children.attempt, children.size, children.members(), children.objects())
+        roster = tree.Roster(children.attempt, children.size, children.members(), children.catalogue)
         urgent = _without_stalls(roster) != _without_stalls(before)
         self._roster_stale = False
         if not urgent and now < self._roster_due_at - 0.002:

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, Protocol
 from msgspec.structs import replace
 
 from livesteer.model import bits
+from livesteer.model.catalogue import Catalogue, newest
 from livesteer.model.cluster import Cluster
 from livesteer.tree.pulse import Pulse
 from livesteer.wire import codec, secure, tree
@@ -34,16 +35,12 @@ class Holding(NamedTuple):
 class Child:
     def __init__(self, link: Link, name: str, number: int) -> None:
         self.link, self.name, self._number = link, name, number
-        self.roster = tree.Roster(0, 0, [], [])
+        self.roster = tree.Roster(0, 0, [], Catalogue())
         self.ranks = self.ranks_ok = 0
         self.vitals = tree.Vitals()
         self.holdings: dict[int, Holding] = {}  # by serial, oldest first
         self.newest = 0
         self.silent = False
-        self.quiet = False  # it has left a question unanswered, and sent no parts since; sooner known than silence
-        self.answered_at = 0.0
-        self.rested_at = 0.0  # a child that is short of budget is sent nothing to do until then
-        self.rest_owed_s = 0.0  # cut from its rests by urgent questions
 
     @property
     def heard(self) -> int:
@@ -89,7 +86,8 @@ class Children:
     ) -> None:
         self.by_name: dict[str, Child] = {}
         self.current: list[Child] = []  # those with ranks of the newest attempt
-        self.attempt = self.size = self.registry_bytes = 0
+        self.catalogue = Catalogue()  # the newest that any child has given, whether it can still be heard or not
+        self.attempt = self.size = self.registry_bytes = self.asked = self.skipped = 0
         self.lost: dict[str, tree.Member] = {}  # by node
         self._cluster, self._owner, self._on_caller = cluster, owner, on_caller
         self._strangers: dict[Link, float] = {}
@@ -114,29 +112,22 @@ class Children:
             _keep_latest(found, child.members("silent" if child.silent else "ok"))
         return list(found.values())
 
-    def objects(self) -> list[bytes]:
-        """The declarations of the children that can be heard; a silent one's may be out of date."""
-        heard = [child for child in self.current if child.heard] or self.current
-        return list(dict.fromkeys(spec for child in heard for spec in child.roster.objects or ()))
-
     def vitals(self) -> tree.Vitals:
         all_ = [child.vitals for child in self.current]
         heard = [child.vitals for child in self.current if child.heard]
-        if not heard:
-            return tree.Vitals()
-        newest = max(heard, key=lambda it: it.proved)
-        return tree.Vitals(
-            max(it.proved for it in all_),
-            min(it.applied for it in heard),
-            max(it.held for it in all_),
-            all(it.ended for it in heard),
-            any(it.forked for it in all_),
-            any(it.shared for it in heard),
-            newest.step_s,
-            newest.overhead,
-            newest.rest_s,
-            min(it.income for it in heard),
-            newest.saves_s,
+        if len(all_) == 1 or not heard:
+            return heard[0] if heard else tree.Vitals()
+        lastings = [it.lasting for it in heard if it.lasting]
+        return replace(
+            max(heard, key=lambda it: it.funds.ballot),
+            proved=max([it.proved for it in all_]),
+            applied=min([it.applied for it in heard]),
+            held=max([it.held for it in all_]),
+            ended=all([it.ended for it in heard]),
+            forked=any([it.forked for it in all_]),
+            shared=any([it.shared for it in heard]),
+            price=max([it.price for it in heard]),
+            lasting=min(lastings, key=lambda it: it.serial, default=None),
         )
 
     def _accept(self) -> Link:
@@ -181,8 +172,8 @@ class Children:
     def _take_roster(self, child: Child, roster: tree.Roster) -> None:
         if roster.attempt != child.roster.attempt:
             child.holdings, child.newest, child.vitals = {}, 0, tree.Vitals()
-        if roster.objects is None:
-            roster.objects = child.roster.objects
+        listed = roster.catalogue is not None or roster.attempt != child.roster.attempt
+        roster.catalogue = roster.catalogue or child.roster.catalogue
         child.roster, child.ranks, child.ranks_ok = roster, 0, 0
         for member in roster.members:
             if member.state != "lost":
@@ -190,7 +181,11 @@ class Children:
             if member.state == "ok":
                 child.ranks_ok |= bits.unpack(member.ranks)
         if roster.attempt > self.attempt:
-            self.attempt, self.size, self.lost = roster.attempt, roster.size, {}
+            self.attempt, self.size, self.lost, self.catalogue = roster.attempt, roster.size, {}, Catalogue()
+        if listed:
+            rosters = [it.roster for it in self.by_name.values() if it.roster.attempt == self.attempt]
+            catalogue = newest([it.catalogue for it in rosters if it.catalogue])
+            self.catalogue = catalogue if catalogue.revision >= self.catalogue.revision else self.catalogue
         self._sort(child)
 
     def _take_report(self, child: Child, report: tree.Report) -> None:

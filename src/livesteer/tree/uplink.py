@@ -9,6 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
 from livesteer.wire import codec, secure, tree
 from livesteer.wire.link import Link, dial
@@ -44,7 +45,7 @@ class Uplink:
         self._loop = asyncio.get_running_loop()
         self._changed = asyncio.Event()
         self._at = 0
-        self._objects: list[bytes] | None = None
+        self._catalogue: Catalogue | None = None
         self._troubled = self._orphaned = False
         self._unheard_at: float | None = None
         self._patience = 1
@@ -59,8 +60,8 @@ class Uplink:
 
     def send_roster(self, roster: tree.Roster) -> None:
         """Declarations are most of a roster's size, and rarely change."""
-        self.send(replace(roster, objects=None) if roster.objects == self._objects else roster)
-        self._objects = roster.objects
+        self.send(replace(roster, catalogue=None) if roster.catalogue == self._catalogue else roster)
+        self._catalogue = roster.catalogue
 
     def close(self) -> None:
         self._task.cancel()
@@ -122,7 +123,7 @@ class Uplink:
         logger.info("%s is linked to %s", self._name, self._addresses[at])
         link.on_message, link.on_close = self._receive, self._closed
         self.link, self._at, self._troubled, self._unheard_at = link, at, False, None
-        self._objects = None
+        self._catalogue = None
         self._check(link, self._loop.time())
         self._on_open(link)
 
@@ -141,7 +142,7 @@ class Uplink:
         if self._watch and not link.closed and self._due_at - link.heard_at < self._cluster.heartbeat_s * 1.5:
             self._watch.cancel()
             self._check(link, link.heard_at)
-        if link.heard_at - link.sent_at > self._cluster.heartbeat_s / 2 and type(message) is not tree.Asks:
+        if link.heard_at - link.sent_at > self._cluster.heartbeat_s / 2 and type(message) is not tree.Batch:
             link.send(tree.Beat())
 
     def _take_beat(self, beat: tree.Beat, now: float) -> None:

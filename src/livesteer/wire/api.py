@@ -227,7 +227,7 @@ class NodeStatus(Struct):
 class Status(Message):
     run_id: str
     gateway: str
-    state: str  # waiting, running, stalled or ended
+    state: str  # waiting, running, stalled, dead, unreachable or ended
     attempt: int
     step: int | None
     time: float | None
@@ -244,6 +244,9 @@ class Status(Message):
     applied: int
     problems: list[str]
     counters: dict[str, float]
+    lane: str = ""  # frames, if agents answer from kept frames; boundary, if the ranks answer between steps
+    shares: dict[str, float] = {}  # what `overhead` is made of
+    advice: str = ""  # while the budget is short
 
 
 class SetBudget(Message):

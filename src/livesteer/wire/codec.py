@@ -11,7 +11,7 @@ import numpy as np
 from livesteer.model.region import Region
 
 _ARRAY, _VIEW = 1, 2
-_BINARY, _EXTENSION = struct.Struct(">BI"), struct.Struct(">BIb")
+BINARY, _EXTENSION = struct.Struct(">BI"), struct.Struct(">BIb")
 _DTYPES = [np.dtype(code) for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")]
 _CODES = {dtype: code for code, dtype in enumerate(_DTYPES)}
 FLOAT64 = _CODES[np.dtype("f8")]
@@ -55,7 +55,7 @@ def split(value: np.ndarray | memoryview | bytes) -> tuple[bytes, memoryview]:
         data = np.ascontiguousarray(value, dtype).reshape(-1).view(np.uint8).data
         return _EXTENSION.pack(0xC9, len(head) + len(data), _ARRAY) + head, data
     data = memoryview(value).cast("B")
-    return _BINARY.pack(0xC6, len(data)) if isinstance(value, bytes) else _EXTENSION.pack(0xC9, len(data), _VIEW), data
+    return BINARY.pack(0xC6, len(data)) if isinstance(value, bytes) else _EXTENSION.pack(0xC9, len(data), _VIEW), data
 
 
 def _decode_array(code: int, data: memoryview) -> np.ndarray | memoryview:

@@ -40,15 +40,15 @@ def frame(message: Any) -> bytearray:
     return data
 
 
-def set_apart(encoded: msgspec.Raw, apart: list[msgspec.Raw]) -> msgspec.Raw:
-    """What to put in a message for `encoded`. If that is large it joins `apart`, which `Link.send` doesn't copy.
+def set_apart(data: bytes | memoryview, apart: list[Any]) -> Any:
+    """What to put in a message for these bytes. If they are many they join `apart`, which `Link.send` doesn't copy.
 
     Call this in the order in which they come in the message.
     """
-    if len(encoded) < _APART_BYTES_MIN:
-        return encoded
-    apart.append(encoded)
-    return _GAP
+    if len(data) < _APART_BYTES_MIN:
+        return data
+    apart.append(data)
+    return msgspec.Raw(codec.BINARY.pack(0xC6, len(data)) + _GAP_BYTES)
 
 
 def _fill_gaps(data: bytearray, apart: Sequence[msgspec.Raw]) -> tuple[tuple[Any, ...], int]:

@@ -6,15 +6,20 @@ attempt and alike on all ranks.
 
 from __future__ import annotations
 
-import math
-from enum import IntEnum
-
 from msgspec import Raw, Struct
 
+from livesteer.grant.grant import Funds
+from livesteer.model.catalogue import Catalogue
 from livesteer.model.entries import Entry, Outcome, Progress, Script
 from livesteer.wire.receipts import Receipts, Rewind
 
-WATCHED_S = 60.0  # after an Ask or Entries, in which the ranks keep as many steps as they can afford
+WATCHED_S = 60.0  # after a query or a command, in which the ranks keep fresh frames if they can afford them
+NODE, BOUNDARY = 0, -1  # in place of a frame's serial: a question for the agent itself, or for the ranks
+
+
+def stall_s(step_s: float) -> float:
+    """How long a run may go without finishing a step before it is called stalled."""
+    return max(1.0, 3 * step_s)
 
 
 class Message(Struct, tag=True, array_like=True):
@@ -42,6 +47,7 @@ class Member(Struct, frozen=True, array_like=True):
     stall: str = ""  # its ranks', while no step finishes: stopped, dead, working or waiting
     covers: dict[int, dict[str, bytes]] = {}  # of its last two frames, by serial, unless it is ok
     serial: int = 0  # of the last frame that was heard from it, unless it is ok
+    problem: str = ""  # what its ranks want clients to be told
 
 
 class Roster(Message):
@@ -50,7 +56,7 @@ class Roster(Message):
     attempt: int
     size: int
     members: list[Member]
-    objects: list[bytes] | None  # encoded ObjectSpecs; None on the wire if they are as before
+    catalogue: Catalogue | None  # None on the wire if it is as before
 
 
 class Mark(Struct, frozen=True, array_like=True):
@@ -65,7 +71,7 @@ class Summary(Struct, frozen=True, array_like=True):
 
     mark: Mark
     ranks: bytes
-    covers: dict[str, bytes]
+    covers: dict[str, bytes]  # by query key
     counts: dict[str, int]
 
 
@@ -76,16 +82,26 @@ class Vitals(Struct, frozen=True, array_like=True):
     ended: bool = False
     forked: bool = False  # ranks were staged different entries for one index
     shared: bool = False  # some agent takes CPU from ranks
+    price: float = 1.0  # the most that the step pays for a second of an agent's CPU time
+    # The rest is as of the newest ballot.
+    step: int = -1
+    time: float = 0.0
     step_s: float = 0.0
-    overhead: float = 0.0
-    rest_s: float = 0.0  # the ranks are timing the step after this frame with no queries, so send none for this long
-    income: float = math.inf  # the share of a core that the budget gives each agent for queries
-    saves_s: float = 0.0  # how many seconds of that income can be saved
+    regular_from: int = 0  # frames are fresh from this serial on; 0 while the ranks answer queries themselves
+    lasting: Mark | None = None  # the newest frame that the solver's writes don't spoil
+    funds: Funds = Funds()
+    shares: tuple[float, ...] = ()  # of step time, for each of the grant's KINDS
+    staged: list[int] = []  # each gateway's newest batch for the ranks
 
     @property
     def progress(self) -> tuple[int, int, bool, bool]:
         """The part that concerns the log."""
         return self.applied, self.held, self.ended, self.forked
+
+    @property
+    def news(self) -> tuple[int, bool, int, int]:
+        """The part that a gateway must hear of at once."""
+        return self.applied, self.ended, self.regular_from, self.lasting.serial if self.lasting else 0
 
 
 class Report(Message):
@@ -96,51 +112,56 @@ class Report(Message):
 
 
 class Ask(Struct, array_like=True):
-    id: int
+    """A question that travels alone, as the agent's services see it."""
+
     attempt: int
-    serial: int  # 0 for a question about the node, not a frame
+    serial: int
+    number: int
     key: str
     view: str
     args: Raw
-    cover: bytes | None
-    needed: int | None
     timeout_s: float
+
+
+class Batch(Message, gc=False):
+    """Questions about one frame, the next BOUNDARY or the NODE, packed by `views.batch`."""
+
+    attempt: int
+    serial: int
+    questions: bytes
+    gateway: int = 0
+    number: int = 0  # a gateway's batches for boundaries are numbered without gaps
+    covers: dict[str, bytes] = {}  # by query key, for a frame; an empty one is the whole domain
     cost_s: float = 0.0
-    pin: bool = False  # keep the frame while answering: it was lost the last time
-    urgent: bool = False  # a later round of a query, which has already waited for one batch
-    rationed: bool = False  # its gateway is refusing others
+    pin: bool = False  # keep the frame while answering
+    ask: Ask | None = None  # unless all of the views are stock ones
 
 
-class Asks(Message):
-    asks: list[Ask]
+class Answers(Message, gc=False):
+    """What some ranks have to say to a range of batches. They have missed any that they have not `answered`."""
+
+    gateway: int
+    attempt: int
+    serial: int
+    asked: tuple[int, int]  # the first and the last
+    answered: tuple[int, int]
+    ranks: bytes
+    records: list[memoryview] = []
+    mark: Mark | None = None  # of a boundary
+    funds: Funds | None = None
+    skipped: bytes = b""  # other ranks, which their summaries of the frame rule out
+    found: list[str] = []  # the batch's objects that those hold
+
+    def is_like(self, other: Answers) -> bool:
+        """Whether the two can go up as one, if their ranks differ."""
+        if (self.attempt, self.asked, self.answered) != (other.attempt, other.asked, other.answered):
+            return False
+        mark, theirs = self.mark, other.mark
+        return (mark and (mark.step, mark.index)) == (theirs and (theirs.step, theirs.index))
 
 
-class More(IntEnum):
-    """What may still follow a part."""
-
-    NOTHING = 0
-    FROM_SILENT = 1
-    EXPECTED = 2
-
-
-class Part(Struct, array_like=True):
-    id: int
-    ranks: bytes  # that have answered, or were ruled out for this frame
-    partials: list[Raw] = []
-    area: int = 0
-    found: bool = False  # one of them has the object
-    more: More = More.NOTHING
-    lost: bool = False  # a frame was gone before it could be read
-    error: str = ""
-    cost_s: float = 0.0
-    stranded: bool = False  # the rest is expected only from nodes that have gone quiet
-
-
-class Parts(Message):
-    parts: list[Part]
-    pause_s: float = 0.0  # how long the budget needs before more work is sent
-    rest_s: float = 0.0  # how long this child would like to be left, so that its next batch is larger
-    saved_s: float = math.inf  # the queries' credit, in seconds of their income; below 0 in debt
+class Keep(Message):
+    """Asks the ranks for a lasting frame. It is enough that one node hears of it."""
 
 
 class Want(Message):
@@ -218,6 +239,6 @@ class Denied(Message):
     final: bool
 
 
-Upward = Hello | Beat | Roster | Report | Receipts | Parts | Want | Begin | Seal | Fetch | Finish | Bulk
-Downward = Beat | Asks | Entries | Rewind | Settings
+Upward = Hello | Beat | Roster | Report | Receipts | Answers | Want | Begin | Seal | Fetch | Finish | Bulk
+Downward = Beat | Batch | Keep | Entries | Rewind | Settings
 Verdict = Granted | Page | Denied

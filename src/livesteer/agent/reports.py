@@ -1,0 +1,89 @@
+"""What an agent tells its station: who its ranks are, their frames, and how the run stands."""
+
+from __future__ import annotations
+
+from livesteer.agent.frames import NodeFrames
+from livesteer.agent.meter import Meter
+from livesteer.agent.outcomes import ReceiptReader
+from livesteer.agent.processes import rank_state
+from livesteer.agent.ranks import NodeRanks
+from livesteer.agent.staging import Stager
+from livesteer.frames import control
+from livesteer.tree.uplink import Uplink
+from livesteer.wire import tree
+
+
+class Reporter:
+    """`stall` says why no step finishes, and is empty while they do."""
+
+    def __init__(self, node: str, frames: NodeFrames, ranks: NodeRanks, meter: Meter, stager: Stager) -> None:
+        self.receipts = ReceiptReader(frames)
+        self.bulk_address = self.stall = ""
+        self.reported = 0  # the serial of the newest frame
+        self._node, self._frames, self._ranks, self._meter, self._stager = node, frames, ranks, meter, stager
+        self._roster: tuple[object, ...] = ()
+        self._vitals: tree.Vitals | None = None
+        self._lasting: tuple[int, tree.Mark | None] = (0, None)
+        self._problem = ""
+        self._ballots, self._moved_at = 0, 0.0
+
+    def forget(self) -> None:
+        """The station knows nothing yet of these ranks."""
+        self._roster, self._vitals, self.reported = (), None, 0
+
+    def watch(self, now: float) -> None:
+        """Look for a stall, and for anything that the ranks want clients to be told."""
+        frames = self._frames
+        ballots, ended, self._problem = frames.least(control.BALLOTS), frames.least(control.ENDED), frames.problem()
+        if not frames.readers or ballots != self._ballots or ended:
+            self._ballots, self._moved_at, self.stall = ballots, now, ""
+        elif now - self._moved_at > tree.stall_s(self._ranks.state().step_s):
+            states = {rank_state(reader) for reader in frames.readers}
+            self.stall = next(state for state in ("dead", "stopped", "working", "waiting") if state in states)
+        self._meter.free = bool(self.stall or ended)
+
+    def report(self, uplink: Uplink, in_full: bool = False) -> bool:
+        """Send what the station must know at once, or `in_full` all that has changed. False if it needs another look."""
+        frames, summaries = self._frames, []
+        placed = frames.attempt, frames.ranks
+        # In this order: a step that is reported as applied, or as fresh, has its frame and its objects before it.
+        ended, applied, state = frames.least(control.ENDED), frames.least(control.APPLIED), self._ranks.state()
+        newest = frames.least(control.NEWEST)
+        for serial in range(max(self.reported + 1, newest - 1, 1), newest + 1):
+            if frame := frames.frame(frames.attempt, serial):
+                summaries.append(frames.summary(frame))
+                if not frame.fleeting:
+                    self._lasting = frames.attempt, frame.mark
+        if placed != (frames.attempt, frames.ranks):  # reading a frame found ranks that the figures leave out
+            return False
+        self.reported, first, before = newest, frames.readers[0], self._vitals
+        catalogue = self._ranks.catalogue()
+        if (roster := (placed, self.stall, self._problem, catalogue)) != self._roster:
+            self._roster = roster
+            member = tree.Member(self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem)
+            uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
+        receipts, news = self.receipts.take(), (applied, bool(ended), state.regular_from)
+        urgent = summaries or receipts or not before or news != (before.applied, before.ended, before.regular_from)
+        if not (urgent or in_full):
+            return True
+        vitals = tree.Vitals(
+            frames.most(control.PROVED),
+            applied,
+            max(frames.most(control.HELD_ANYWHERE), frames.most(control.HAVE), self._stager.last),
+            bool(ended),
+            bool(first.ints[control.FORKED]),
+            self._meter.shared,
+            self._meter.price,
+            state.step,
+            state.time,
+            state.step_s,
+            state.regular_from,
+            self._lasting[1] if self._lasting[0] == frames.attempt else None,
+            state.funds,
+            state.shares,
+            self._ranks.board.staged() if self._ranks.board else [],
+        )
+        if urgent or vitals != before:
+            self._vitals = vitals
+            uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
+        return True

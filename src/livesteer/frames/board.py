@@ -1,0 +1,109 @@
+"""The board: what a node's ranks and its agent tell each other at every boundary, for one attempt.
+
+It holds a few words, a mark for each rank that shows how far it has come, and a ring of staged questions for each
+gateway. Batches of questions are numbered, and a ring holds an unbroken run of them end to end, so a rank takes all
+that a boundary answers in one slice. It checks afterwards that the agent has not written over that slice meanwhile.
+"""
+
+from __future__ import annotations
+
+import mmap
+import os
+import struct
+from pathlib import Path
+from typing import Any
+
+from livesteer.frames.fence import fence, full_fence
+
+RANKS_MAX = 1024  # on one node; any further ranks ring for themselves
+QUESTIONS_BYTES = 512 << 10  # for each gateway
+_BATCHES = 1024
+
+# Integer words. The agent says how many ranks have a place, and counts requests for a frame. A rank whose list of
+# objects has changed writes a number that has never been there before.
+PLACES, WANTED, CATALOGUE = range(3)
+# Float words, all the agent's. Its CPU times are running totals, at the price that the step pays for them.
+WATCHED_UNTIL, BUDGET, AGENT_S, AGENT_COMMANDS_S = range(4, 8)
+# The ranks' state at their last ballot: the step, the time, the step's length, when the ballot was counted, and the
+# serial from which all frames are fresh (or 0). Then come the fields of Funds, and the shares of the grant's KINDS.
+STATE, _STATE_AT = struct.Struct("qdddqq6d5d"), 64
+COSTS = 4  # running totals for each group of ranks that share cores
+
+_WORDS = 64
+_FIRST, _LAST, _RESERVED, _ENDS = range(4)
+_RING_WORDS = _ENDS + _BATCHES
+
+
+class Board:
+    """Either side may come first, and creates it. Raises OSError if shared memory is full."""
+
+    def __init__(self, folder: Path, attempt: int, gateways: int) -> None:
+        sizes = [8 * _WORDS, 8 * RANKS_MAX, 8 * RANKS_MAX, 8 * COSTS * RANKS_MAX]
+        sizes += [8 * _RING_WORDS, QUESTIONS_BYTES] * gateways
+        fd = os.open(folder / f"board-{attempt}", os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            os.posix_fallocate(fd, 0, sum(sizes))
+            memory = memoryview(mmap.mmap(fd, sum(sizes)))
+        finally:
+            os.close(fd)
+        parts = [memory[sum(sizes[:at]) :][:size] for at, size in enumerate(sizes)]
+        self._words = parts[0]
+        self.ints, self.floats = parts[0].cast("q"), parts[0].cast("d")
+        self.voted, self.finished = parts[1].cast("q"), parts[2].cast("q")  # by place
+        self.costs = parts[3].cast("d")
+        self._rings, self._questions = [it.cast("q") for it in parts[4::2]], parts[5::2]
+
+    def is_last(self, marks: memoryview, place: int, count: int) -> bool:
+        """For a rank: mark that it has come this far, and say whether all the others have. Two may both think so."""
+        marks[place] = count
+        full_fence()
+        return min(marks[: self.ints[PLACES] or 1]) >= count
+
+    def write_state(self, *state: float) -> None:
+        STATE.pack_into(self._words, _STATE_AT, *state)
+
+    def read_state(self) -> tuple[Any, ...]:
+        return STATE.unpack_from(self._words, _STATE_AT)
+
+    def staged(self) -> list[int]:
+        """The number of each gateway's newest batch."""
+        return [ring[_LAST] for ring in self._rings]
+
+    def stage(self, gateway: int, number: int, questions: bytes | memoryview) -> None:
+        """For the agent. A batch that is out of date or too large is left out, and the ranks will say that it is."""
+        ring, data, size = self._rings[gateway], self._questions[gateway], len(questions)
+        if number <= ring[_LAST] or size > QUESTIONS_BYTES:
+            return
+        start = ring[_RESERVED]
+        if number != ring[_LAST] + 1 or start != ring[_ENDS + (number - 1) % _BATCHES]:
+            ring[_LAST] = 0
+            fence()
+            ring[_FIRST] = number
+            fence()
+            ring[_ENDS + (number - 1) % _BATCHES] = start
+        ring[_RESERVED] = start + size
+        fence()
+        at = start % QUESTIONS_BYTES
+        fits = min(size, QUESTIONS_BYTES - at)
+        data[at : at + fits], data[: size - fits] = questions[:fits], questions[fits:]
+        ring[_ENDS + number % _BATCHES] = start + size
+        fence()
+        ring[_LAST] = number
+
+    def questions(self, gateway: int, first: int, last: int) -> tuple[int, int, bytes]:
+        """For a rank: the first and last of these batches that are here, and their questions. (1, 0) if none is."""
+        ring, data = self._rings[gateway], self._questions[gateway]
+        run = ring[_FIRST]
+        fence()
+        first, last = max(first, run), min(last, ring[_LAST])
+        fence()
+        start, end = ring[_ENDS + (first - 1) % _BATCHES], ring[_ENDS + last % _BATCHES]
+        if first > last or not 0 <= end - start <= QUESTIONS_BYTES:
+            return 1, 0, b""
+        at, size = start % QUESTIONS_BYTES, end - start
+        questions = data[at : at + size].tobytes()
+        if len(questions) < size:
+            questions += data[: size - len(questions)]
+        fence()
+        overwritten = ring[_RESERVED] - start > QUESTIONS_BYTES or ring[_LAST] - first >= _BATCHES - 2
+        return (1, 0, b"") if overwritten or ring[_FIRST] != run else (first, last, questions)

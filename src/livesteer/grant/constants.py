@@ -1,0 +1,24 @@
+"""Every number of the budget. Shares are of the budget, which is itself a share of step time."""
+
+# What the ranks earn.
+EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
+COMMANDS_SHARE = 1 / 3  # of what is left after upkeep and the loan; queries get the remainder
+LOAN_SHARE = 1 / 4  # of what is left after upkeep, while there is a loan to repay
+SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of whichever is longer
+
+# What the ranks spend unasked.
+BALLOTS_SHARE = 0.2  # if steps are too short for this, some boundaries are skipped
+FRAMES_SHARE = 0.4  # fresh frames are kept if they cost less, and otherwise the ranks answer queries themselves
+WANTED_FRAMES_SHARE = 0.2  # for gathers and a simulation's own views, even while queries leave nothing over
+SPARE_FRAMES_SHARE = 0.04  # for a frame now and then, so that a hung or dead run can be inspected
+FRESH_S = 0.05  # frames this far apart are fresh, however short the steps
+
+# What a second of an agent's CPU time costs the step.
+SPARE_PRICE = 0.1  # on a core of its own, it still shares caches and memory with the ranks
+SPARE_BULK_PRICE = 0.02  # the same for a gather, which mostly copies
+SHARED_PRICE = 0.5  # spread over several of the ranks' cores; on a single core it costs the whole second
+
+# How a gateway spends.
+HEAVY_SHARE = 0.25  # a caller with more of the recent work must leave half of the savings to the others
+RECENT_S = 5.0
+QUEUED_S = 2.0  # a caller's further queries are refused once they have queued for this long

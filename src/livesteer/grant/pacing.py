@@ -1,0 +1,86 @@
+"""What a gateway may spend of the ranks' grant, and when it sends its batches.
+
+Each batch wakes nodes, and a wake costs more than most answers. So batches are spaced out where agents share the
+ranks' cores, and further as the savings run down: an overload first makes replies slower, and only then fewer.
+"""
+
+from __future__ import annotations
+
+import math
+
+from livesteer.grant.grant import Funds
+
+_KINDS_MAX = 1024
+_GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.05
+_FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 6  # in a step, where cores are shared
+_EARLY = 0.6  # of a step: no boundary is expected so soon after the last, so nothing is sent to the ranks
+
+
+class Spending:
+    """Amounts are seconds of step time. Between reports the savings are taken to grow with the income."""
+
+    def __init__(self, gateways: int) -> None:
+        self.in_flight_s = 0.0
+        self._gateways = gateways
+        self._funds, self._heard_at = Funds(), 0.0
+        self._ratios: dict[object, float] = {}  # of measured costs to their plans' guesses
+
+    def hear(self, funds: Funds, now: float) -> None:
+        if funds.ballot != self._funds.ballot:
+            self._funds, self._heard_at = funds, now
+
+    def saved_s(self, now: float, step_s: float) -> float:
+        funds = self._funds
+        if not funds.ballot:
+            return math.inf
+        # A step that is under way has earned, though no ballot has said so yet.
+        return min(funds.queries_s + funds.income * min(now - self._heard_at, 1.0 + step_s) / 2, funds.full_s)
+
+    def shortage(self, saved_s: float) -> float:
+        """From 0, while over half of the savings are left, to 1 when none are."""
+        return 0.0 if saved_s == math.inf else min(max(1 - 2 * saved_s / self._funds.full_s, 0.0), 1.0)
+
+    def affords(self, cost_s: float, saved_s: float, heavy: bool) -> bool:
+        """A query that costs more than can ever be saved goes alone, when the savings are high."""
+        if saved_s == math.inf:
+            return True
+        funds = self._funds
+        costly = cost_s > funds.full_s / 4
+        if costly and funds.loan_s:
+            return False
+        left_s = saved_s - (funds.full_s / 2 if heavy or costly else 0.0)
+        return left_s > 0 and (not self.in_flight_s or self.in_flight_s + cost_s <= left_s / self._gateways)
+
+    def retry_s(self, saved_s: float) -> float:
+        funds = self._funds
+        owed_s = max(funds.full_s / 2 - saved_s, 0.0) + funds.loan_s
+        return min(max(owed_s / funds.income if funds.ballot else 0.0, 0.1), 30.0)
+
+    def knows(self, kind: object) -> bool:
+        return kind in self._ratios
+
+    def estimate_s(self, kind: object, guess_s: float) -> float:
+        """The CPU time on the busiest node."""
+        return guess_s * self._ratios.get(kind, 1.0)
+
+    def learn(self, kind: object, guess_s: float, cost_s: float) -> None:
+        if len(self._ratios) >= _KINDS_MAX:
+            self._ratios.clear()
+        ratio = cost_s / max(guess_s, 1e-9)
+        usual = self._ratios.get(kind, ratio)
+        self._ratios[kind] = usual + (ratio - usual) / 4
+
+
+def frame_gap_s(step_s: float, shared: bool, nodes: int, shortage: float) -> float:
+    """The least time between two batches for the agents."""
+    gap_s = min(nodes * _GAP_S_PER_NODE, _GAP_S_LARGE)
+    if shared:
+        gap_s = max(gap_s, min(step_s / _FRAME_BATCHES, _GAP_S_MAX / 2))
+    gap_s += shortage * min(step_s / 2, _GAP_S_MAX)
+    return gap_s if gap_s >= _GAP_S_MIN else 0.0
+
+
+def boundary_due_at(sent_at: float, answered_at: float, step_s: float, shortage: float) -> float:
+    """When the next batch for the ranks may go. Any time before the boundary is as good, so it waits for company."""
+    gap_s = max(step_s / _BOUNDARY_BATCHES * (1 + 2 * shortage), _GAP_S_MIN)
+    return max(sent_at + gap_s, answered_at + _EARLY * step_s)

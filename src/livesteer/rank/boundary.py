@@ -1,0 +1,218 @@
+"""What a rank does between two steps: the ballot, a batch of commands, and then a frame or answers.
+
+A ballot settles the next boundary's work, alike on all ranks: the last command to apply, the frame to keep and the
+questions to answer. `apply` takes that over, since a solver may call `agree` again before `publish`. Work that a
+boundary has not done, because the solver didn't publish there, stays due.
+"""
+
+from __future__ import annotations
+
+import math
+from time import monotonic, thread_time
+
+import numpy as np
+
+from livesteer.frames import control
+from livesteer.frames.writer import FrameWriter
+from livesteer.grant.grant import Frame
+from livesteer.rank.catalogue import Objects
+from livesteer.rank.comm import Communicator
+from livesteer.rank.commands import Commands
+from livesteer.rank.costs import Costs
+from livesteer.rank.lane import Lane
+from livesteer.rank.node import Node
+from livesteer.rank.opening import Opening
+from livesteer.rank.publisher import Publisher
+from livesteer.rank.voter import Voter
+
+_SKIPPED_S = 5e-6  # what a boundary with no ballot is charged; timing it would cost as much again
+_FIRST_FRAMES = 3  # they fault their pages in, so their times say nothing of those to come
+
+
+class Boundary:
+    def __init__(
+        self,
+        comm: Communicator,
+        opening: Opening,
+        writer: FrameWriter | None,
+        publisher: Publisher,
+        commands: Commands,
+        objects: Objects,
+    ) -> None:
+        self._comm, self._writer, self._publisher, self._commands = comm, writer, publisher, commands
+        self._objects, self._ledger, self._attempt = objects, commands.ledger, opening.attempt
+        self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
+        self._costs, self._lane = Costs(opening.budget, first=comm.rank == 0), Lane(self._gateways)
+        self._grant = self._costs.grant
+        self._voter = Voter(commands, comm, writer, self._costs, self._lane, objects)
+        self._node: Node | None = None
+        self._agreed = False  # since the last `apply`
+        self._counted = False  # a ballot has been, since the last `publish`
+        self._last, self._frame = self._ledger.applied, Frame.NONE  # as the last ballot settled
+        self._keeping, self._answering = Frame.NONE, False  # from `apply` to `publish`
+        self._applied_at: tuple[float, bool] | None = None  # and whether commands had effects
+        self._shown = 0  # the commands' changes, as the last frame had them
+        self._regular_from = self._announced = 0
+        self._join_node()
+
+    @property
+    def looking(self) -> bool:
+        return (
+            not self._agreed
+            or self._frame is not Frame.NONE
+            or self._lane.due
+            or self._last > self._ledger.applied
+            or self._commands.expecting
+        )
+
+    def agree(self, value: float, step: int) -> float:
+        voter, costs, self._agreed = self._voter, self._costs, True
+        if voter.under_way:
+            voter.finish()
+            self._settle()
+        if not voter.called:
+            costs.upkeep_s += _SKIPPED_S
+            return voter.skip(value, step)
+        started = thread_time()
+        votes = voter.cast(value, step)
+        costs.upkeep_s += thread_time() - started
+        self._comm.minimum(votes)
+        started = thread_time()
+        value = voter.count()
+        self._settle()
+        costs.upkeep_s += thread_time() - started
+        return value
+
+    def apply(self, step: int, time: float | None) -> frozenset[str]:
+        costs, commands, voter = self._costs, self._commands, self._voter
+        costs.steps += 1
+        if not self._agreed and voter.vote_alone(step):
+            self._settle()
+        self._agreed, self._keeping, self._answering = False, self._frame, self._lane.begin()
+        if voter.compare_due:
+            voter.compare_due = False
+            self._objects.compare(self._comm)
+        changes, reductions_max = commands.changes, math.inf
+        if self._last > self._ledger.applied:
+            costs.frames_s += self._publisher.take_editing_s()
+            reductions_max = max(self._grant.commands_us, 0) / (1e6 * voter.collective_s + 1)
+        effects = commands.apply(step, time, self._last, reductions_max)
+        if commands.changes != changes:
+            self._publisher.take_editing_s()  # what commands copied is in their own time
+            self._charge_commands()
+        if self._counted:
+            self._applied_at = monotonic(), len(effects) > 1
+        return effects
+
+    def publish(self, step: int, time: float) -> None:
+        costs, objects = self._costs, self._objects
+        if self._applied_at:
+            costs.note_aftermath(monotonic() - self._applied_at[0], self._applied_at[1])
+            self._applied_at = None
+        news = self._commands.publish(time)
+        objects.check()
+        if self._counted or news or self._keeping or self._answering or objects.unshown:
+            self._show(step, time, news)
+        for it in objects.own.values():
+            it.touched()
+
+    def close(self, step: int, time: float, begun: bool) -> None:
+        voter, writer = self._voter, self._writer
+        voter.finish()
+        self._commands.close()
+        self._objects.check()
+        if begun and self._attempt:
+            self._keep_frame(Frame.LASTING, step, time)
+            self._comm.minimum(np.zeros(1))
+        if writer:
+            self._show_state(step, time)
+            writer.ints[control.PROVED], writer.ints[control.ENDED] = voter.published, 1
+            if writer.announce(self._ledger.applied):
+                writer.folder.ring()
+        if self._node:
+            self._node.close()
+
+    def _settle(self) -> None:
+        """After a ballot."""
+        grant, applied, self._counted = self._grant, self._ledger.applied, True
+        self._last = min(self._voter.ballot.frontier, applied + grant.commands_affordable)
+        if self._gateways:
+            self._frame = grant.frame_due(self._last > applied or self._commands.changes != self._shown)
+
+    def _charge_commands(self) -> None:
+        costs, spent = self._costs, self._commands.take_spent()
+        costs.commands += spent.commands
+        costs.commands_s += spent.cpu_s
+        costs.collectives += spent.reductions
+        self._voter.blocked_s += spent.blocked_s
+
+    def _show(self, step: int, time: float, news: bool) -> None:
+        """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
+        costs, writer, node, started = self._costs, self._writer, self._node, thread_time()
+        if news:
+            self._charge_commands()
+        if self._answering:
+            self._lane.answer(node, self._objects.by_query_key, int(step), time, self._ledger.applied)
+            answered = thread_time()
+            costs.answers_s += answered - started
+            started, news = answered, True
+        if self._keeping:
+            self._keep_frame(self._keeping, step, time)
+            started, news, node = thread_time(), True, self._node
+        regular_from = (self._regular_from or self._voter.published * bool(self._keeping)) * self._grant.regular
+        news |= regular_from != self._regular_from
+        self._regular_from, self._announced = regular_from, self._announced + news
+        self._counted, self._keeping, self._answering = False, Frame.NONE, False
+        if writer:
+            listed = self._show_state(step, time)
+            if (news or listed) and writer.announce(self._ledger.applied):
+                if node and news:
+                    node.finish(self._announced)
+                if listed or not node:
+                    writer.folder.ring()
+        if news:  # waking the agent is part of the work that it is woken for
+            costs.frames_s += self._publisher.take_editing_s()
+            costs.answers_s += thread_time() - started
+        else:
+            costs.upkeep_s += thread_time() - started
+        costs.end_boundary(node)
+
+    def _show_state(self, step: int, time: float) -> bool:
+        """True if the list of objects has changed."""
+        node, grant = self._node, self._grant
+        if node and node.speaks:
+            now, step_s = monotonic(), grant.step_us / 1e6
+            node.board.write_state(int(step), time, step_s, now, self._regular_from, *grant.funds(), *grant.shares)
+        if not self._objects.unshown:
+            return False
+        self._objects.show(node)
+        return node is not None
+
+    def _keep_frame(self, kind: Frame, step: int, time: float) -> None:
+        costs, voter, publisher, objects = self._costs, self._voter, self._publisher, self._objects.own.values()
+        pool = self._writer.pool if self._writer else None
+        started, allocating_s, lasting = thread_time(), pool.allocating_s if pool else 0.0, kind is Frame.LASTING
+        voter.published += 1
+        kept = publisher.publish(voter.published, int(step), time, self._ledger.applied, objects, True, lasting)
+        self._shown, self._frame = self._commands.changes, Frame.NONE
+        self._grant.note_frame(kind)
+        if not self._node:
+            self._join_node()
+        costs.cramped = not kept
+        spent_s = thread_time() - started + publisher.take_editing_s()
+        frame_s, lasting_s = spent_s - (pool.allocating_s - allocating_s if pool else 0.0), 0.0
+        if lasting or voter.published <= _FIRST_FRAMES:
+            fresh_s, copied_s = publisher.estimate_s(objects), publisher.estimate_s(objects, regular=False)
+            early = voter.published <= _FIRST_FRAMES
+            frame_s, lasting_s = (fresh_s, copied_s) if early else (frame_s * fresh_s / (copied_s or 1.0), spent_s)
+        costs.note_frame(self._node, frame_s, lasting_s * lasting)
+        costs.frames_s += spent_s * (voter.published > 1)  # the first is part of starting up
+
+    def _join_node(self) -> None:
+        writer, comm = self._writer, self._comm
+        if writer and getattr(writer, "shared", True):
+            try:
+                self._node = self._voter.node = Node(writer, self._attempt, comm.rank, comm.size, self._gateways)
+            except OSError:
+                return
+            self._objects.unshown = bool(self._objects.own)

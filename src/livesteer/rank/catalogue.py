@@ -1,0 +1,55 @@
+"""The list of objects, as a rank keeps it: what the ranks have compared, and what it has declared itself since."""
+
+from __future__ import annotations
+
+from livesteer.model.catalogue import Catalogue, query_key
+from livesteer.model.spec import ObjectSpec
+from livesteer.rank.comm import Communicator
+from livesteer.rank.declare import compare
+from livesteer.rank.node import Node
+from livesteer.rank.objects import Steerable
+from livesteer.wire import codec
+
+
+class Objects:
+    """`own` is by name. `changed` calls for a comparison, which the ranks make after their next ballot."""
+
+    def __init__(self) -> None:
+        self.own: dict[str, Steerable] = {}
+        self.by_query_key: dict[str, Steerable] = {}
+        self.changed = self.unshown = False
+        self._revision = 0
+        self._compared: dict[str, tuple[str, bytes]] = {}  # each one's kind and declaration, by name
+        self._shown: dict[str, ObjectSpec] = {}  # declarations that were listed before they had been compared
+
+    def add(self, made: Steerable) -> None:
+        self.own[made.spec.name] = self.by_query_key[query_key(made.spec)] = made
+        self.changed = True
+
+    def remove(self, name: str) -> Steerable | None:
+        """Every rank deletes an object, whether it has it or not."""
+        self._compared.pop(name, None)
+        self.by_query_key = {key: it for key, it in self.by_query_key.items() if it.spec.name != name}
+        self.changed = self.unshown = True
+        return self.own.pop(name, None)
+
+    def check(self) -> None:
+        """Notice new declarations. An object can be given views and commands at any time."""
+        for name, it in self.own.items():
+            if not it.compared and self._shown.get(name) is not it.spec:
+                self.changed = self.unshown = True
+
+    def compare(self, comm: Communicator) -> None:
+        """Collective. Raises UsageError on all ranks if two declare an object differently."""
+        self.changed, self.unshown, self._revision = False, True, self._revision + 1
+        self._compared |= {it["name"]: (it["kind"], codec.encode(it)) for it in compare(comm, self.own.values())}
+
+    def parameters_elsewhere(self) -> list[str]:
+        kinds = {name: kind for name, (kind, _) in self._compared.items() if name not in self.own}
+        return sorted(name for name, kind in kinds.items() if kind == "parameters")
+
+    def show(self, node: Node | None) -> None:
+        self._shown = {name: it.spec for name, it in self.own.items() if not it.compared}
+        listed = {name: spec for name, (_, spec) in self._compared.items()}
+        listed |= {name: codec.encode(spec) for name, spec in self._shown.items()}
+        self.unshown = node is not None and not node.show(Catalogue(self._revision, tuple(listed.values())))

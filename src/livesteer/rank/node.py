@@ -1,0 +1,57 @@
+"""A rank's side of its node's board and of its own outbox. Until shared memory has room for them, it has neither."""
+
+from __future__ import annotations
+
+import contextlib
+
+from livesteer.frames import board, outbox
+from livesteer.frames.board import Board
+from livesteer.frames.outbox import Outbox
+from livesteer.frames.writer import FrameWriter
+from livesteer.model.catalogue import Catalogue
+from livesteer.wire import codec
+
+
+class Node:
+    def __init__(self, writer: FrameWriter, attempt: int, rank: int, size: int, gateways: int) -> None:
+        """Raises OSError if shared memory is full."""
+        self._folder, self._attempt, self._rank, self._size = writer.folder, attempt, rank, size
+        self.board = Board(self._folder.path, attempt, gateways)
+        self.outbox = Outbox(self._folder.path, attempt, rank, create=True)
+        self._words = self.outbox.ints
+        self._catalogues = 0
+        self._folder.ring(newcomer=True)
+
+    @property
+    def speaks(self) -> bool:
+        """Whether it is for this rank to write the ranks' state on the board."""
+        return self._words[outbox.PLACE] <= 1
+
+    def votes_last(self, ballot: int) -> bool:
+        """Whether every other rank of the node has reached this ballot. With no agent to list them, none has."""
+        place = self._words[outbox.PLACE]
+        return place > 0 and self.board.is_last(self.board.voted, place - 1, ballot)
+
+    def finish(self, boundary: int) -> None:
+        """Say that this rank has left its news of a boundary. The last to do so wakes the agent."""
+        place = self._words[outbox.PLACE]
+        if not place or self.board.is_last(self.board.finished, place - 1, boundary):
+            self._folder.ring()
+
+    def show(self, catalogue: Catalogue) -> bool:
+        """False if there is no room for it."""
+        path = self._folder.path / f"objects-{self._attempt}-{self._rank}"
+        draft = path.with_name(f"draft-{path.name}")
+        try:
+            draft.write_bytes(codec.encode(catalogue))
+            draft.replace(path)
+        except OSError:
+            with contextlib.suppress(OSError):
+                draft.unlink()
+            return False
+        self._catalogues += 1
+        self.board.ints[board.CATALOGUE] = self._catalogues * self._size + self._rank
+        return True
+
+    def close(self) -> None:
+        self.outbox.close()
