@@ -43,7 +43,7 @@ class Reporter:
         self._meter.free = bool(self.stall or ended)
 
     def report(self, uplink: Uplink, in_full: bool = False) -> bool:
-        """Send what the station must know at once, or `in_full` all that has changed. False if it needs another look."""
+        """Send what the station must know at once, or `in_full` any change. False if it needs another look."""
         frames, summaries = self._frames, []
         placed = frames.attempt, frames.ranks
         # In this order: a step that is reported as applied, or as fresh, has its frame and its objects before it.
