@@ -58,7 +58,7 @@ def declared(spec):
 def apply(spec, parts, name, upload=None, **args):
     """Returns each rank's target, and the pieces that it touched."""
     blob = None if upload is None else Blob("values", "", upload.dtype.str, upload.shape)
-    wire, _ = commands.prepare(declared(spec), name, carried(args), blob)
+    wire, _ = commands.prepare(declared(spec), name, carried(args), [blob] if blob else [])
     command, handler = commands.stock_commands(spec)[name]
     bound = params.bind(spec, command.params, carried(wire)) | ({} if upload is None else {"values": upload})
     targets = [Target(spec, part) for part in parts]
@@ -149,12 +149,12 @@ def test_an_upload_is_checked_and_can_do_no_harm_unchecked():
 )
 def test_a_command_that_could_fail_is_refused(name, args, cause):
     with pytest.raises(BadRequest, match=cause):
-        commands.prepare(declared(Mesh(0).spec), name, args, None)
+        commands.prepare(declared(Mesh(0).spec), name, args)
 
 
 def test_a_command_has_its_fields_effects():
     spec = declared(Mesh(0).spec)
-    assert [commands.prepare(spec, "set", {"field": f, "value": 1}, None)[1] for f in ("level", "u")] == [("dt",), ()]
+    assert [commands.prepare(spec, "set", {"field": f, "value": 1})[1] for f in ("level", "u")] == [("dt",), ()]
 
 
 def test_commands_on_points():
@@ -178,7 +178,7 @@ def test_commands_on_points():
 
 def test_an_upload_may_be_the_only_parameter_that_is_set():
     spec = declared(ObjectSpec("rain", "parameters", params={"rates": Param(type="array")}))
-    assert commands.prepare(spec, "set", {}, Blob(param="rates", digest="0" * 64, dtype="float64", shape=(1,)))[0] == {}
+    assert commands.prepare(spec, "set", {}, [Blob("rates", "0" * 64, "float64", (1,))])[0] == {}
 
 
 def test_setting_one_parameter_keeps_the_others():

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from livesteer.commands import handlers
 from livesteer.commands.values import limits
 from livesteer.model import params
+from livesteer.model.coordinates import brief
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
-from livesteer.model.region import Region, brief
+from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 
 Handler = Callable[..., int]
@@ -56,18 +57,19 @@ def stock_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
 
 
 def prepare(
-    spec: ObjectSpec, name: str, args: dict[str, Any], blob: Blob | None = None
+    spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Sequence[Blob] = ()
 ) -> tuple[dict[str, Any], tuple[str, ...]]:
     """A command's arguments in wire form, and its effects. Raises BadRequest, so that handlers need not."""
     command = spec.commands.get(name)
     if command is None:
         raise BadRequest(f"{spec.name} has no command {brief(name)}; {params.offer('commands', spec.commands)}")
     declared = command.params
-    if blob is not None:
+    shapes = {blob.param: blob.shape for blob in uploads}
+    for blob in uploads:
         _check_blob_header(name, declared, args, blob)
         declared = {key: param for key, param in declared.items() if key != blob.param}
     if command.stock and spec.kind == "parameters":
-        return {} if blob is not None and not args else _new_values(spec, declared, args), command.effects
+        return {} if uploads and not args else _new_values(spec, declared, args), command.effects
     checked = params.check(spec, declared, args)
     for key, param in declared.items():
         if param.type == "region" and checked[key] is not None and spec.domain:
@@ -80,20 +82,29 @@ def prepare(
         raise BadRequest(f"{checked['field']} cannot be written; {params.offer('writable fields', writable)}")
     if checked.get("ids") is not None:
         checked["ids"] = params.check_ids(checked["ids"])
+    for blob in uploads:
+        if blob.param == "ids":
+            params.check(spec, {"ids": _IDS}, {"ids": [0]})  # raises if these points have none
+            if blob.dtype != "<i8" or len(blob.shape) != 1:
+                raise BadRequest("ids must be a list of whole numbers that fit in 64 bits")
     if name == "scatter":
-        _check_scatter(spec, checked, checked["values"].shape if blob is None else blob.shape)
+        _check_scatter(spec, checked, shapes)
     elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
         raise BadRequest(f"value would be rounded, since it is beyond 2^53; scatter writes {field.dtype} exactly")
-    if blob is None:
+    if "values" not in shapes:
         _check_values(name, checked["field"], field, np.asarray(checked["values" if name == "scatter" else "value"]))
     return checked, tuple(dict.fromkeys((*command.effects, *field.effects)))
 
 
-def check_blob(spec: ObjectSpec, name: str, args: dict[str, Any], param: str, array: np.ndarray) -> None:
-    """Check the array that `prepare` knew only as a blob, given the arguments that it returned."""
+def check_blob(
+    spec: ObjectSpec, name: str, args: dict[str, Any], param: str, array: np.ndarray, rising: bool = False
+) -> None:
+    """Check an array that `prepare` knew only as a blob, by its extreme values, given the arguments that it returned."""
     command = spec.commands[name]
     params.check_array(spec, param, command.params[param], array)
-    if command.stock and name == "scatter":
+    if command.stock and name == "scatter" and param == "ids" and not rising:
+        raise BadRequest("ids must not repeat, and so many must be in rising order")
+    if command.stock and name == "scatter" and param == "values":
         _check_values(name, args["field"], spec.fields[args["field"]], array)
 
 
@@ -135,13 +146,12 @@ def _new_values(spec: ObjectSpec, declared: dict[str, Param], args: dict[str, An
     return params.check(spec, {name: replace(declared[name], required=True) for name in args}, args)
 
 
-def _check_scatter(spec: ObjectSpec, args: dict[str, Any], shape: tuple[int, ...]) -> None:
+def _check_scatter(spec: ObjectSpec, args: dict[str, Any], uploaded: dict[str, tuple[int, ...]]) -> None:
+    shape = uploaded.get("values") or args["values"].shape
     if spec.kind == "points":
-        if "ids" not in args:
-            raise BadRequest("only values can be an upload; scatter to fewer ids at a time")
-        if shape != args["ids"].shape:
-            raise BadRequest(f"values must have one number for each of the {len(args['ids'])} ids, not shape {shape}")
-        if len(np.unique(args["ids"])) < shape[0]:
+        if shape != (ids := uploaded.get("ids") or args["ids"].shape):
+            raise BadRequest(f"values must have one number for each of the {ids[0]} ids, not shape {shape}")
+        if "ids" in args and len(np.unique(args["ids"])) < shape[0]:
             raise BadRequest("ids must not repeat")
     elif len(shape) != spec.dim or min(shape) < 1:
         raise BadRequest(f"values must be a {spec.dim}-D array with x last and no empty axis, not shape {shape}")

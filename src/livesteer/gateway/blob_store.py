@@ -20,7 +20,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import google_crc32c
 import numpy as np
@@ -44,6 +44,13 @@ _PAGE_MAX, _PAGE_BYTES = 2048, 1 << 20
 logger = logging.getLogger(__name__)
 
 
+class Contents(NamedTuple):
+    """What a command's checks need to know of an array."""
+
+    extremes: np.ndarray  # values that pass only if all do: the least, the greatest, and one that isn't whole
+    rising: bool  # whether each whole number is above the one before
+
+
 class BlobStore:
     def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path) -> None:
         self._cluster, self._log = cluster, log
@@ -55,7 +62,7 @@ class BlobStore:
         self._lock, self._reserved = threading.Lock(), 0
         self._logged: dict[str, Blob] = {}
         self._pulls: dict[str, asyncio.Task[None]] = {}
-        self._verdicts: dict[tuple[str, str], asyncio.Task[np.ndarray]] = {}
+        self._verdicts: dict[tuple[str, str], asyncio.Task[Contents]] = {}
         for draft in self._folder.glob("draft-*"):
             draft.unlink()
         self._following = self._loop.create_task(self._follow())
@@ -74,7 +81,7 @@ class BlobStore:
             verdict = self.verdict(blob)
         if not verdict.done():
             raise Unavailable(f"{blob.param} is still being stored on the gateways")
-        extremes = verdict.result()
+        contents = verdict.result()
         try:
             stored = (self._folder / blob.digest).stat().st_size
         except OSError as error:
@@ -82,10 +89,10 @@ class BlobStore:
             raise Unavailable(f"this gateway has lost its copy of {blob.param}") from error
         if stored != size:
             raise BadRequest(f"the upload has {stored} bytes, which don't make {blob.dtype} of shape {blob.shape}")
-        commands.check_blob(spec, name, args, blob.param, extremes)
+        commands.check_blob(spec, name, args, blob.param, contents.extremes, contents.rising)
 
-    def verdict(self, blob: Blob) -> asyncio.Task[np.ndarray]:
-        """Ends when the array is on a majority of gateways and has been read through. Gives its extreme values."""
+    def verdict(self, blob: Blob) -> asyncio.Task[Contents]:
+        """Ends when the array is on a majority of gateways and has been read through."""
         key = (blob.digest, blob.dtype)
         if key not in self._verdicts:
             if len(self._verdicts) >= VERDICTS_MAX:
@@ -191,10 +198,10 @@ class BlobStore:
         for folder in (self._folder, self._folder.parent):
             sync_folder(folder)
 
-    async def _secure(self, blob: Blob) -> np.ndarray:
+    async def _secure(self, blob: Blob) -> Contents:
         await self.hold(blob)
         copies = [asyncio.ensure_future(self._in_thread(self._replicate, peer, blob)) for peer in self._peers]
-        extremes = await self._in_thread(self._read_through, blob)
+        contents = await self._in_thread(self._read_through, blob)
         needed, troubles = (len(self._peers) + 1) // 2, []
         for copy in asyncio.as_completed(copies) if needed else ():
             if trouble := await copy:
@@ -203,9 +210,9 @@ class BlobStore:
                 break
         if needed:
             raise Unavailable(f"{blob.param} could not be stored on a majority of gateways: {'; '.join(troubles)}")
-        return extremes
+        return contents
 
-    def _expire(self, key: tuple[str, str], verdict: asyncio.Task[np.ndarray]) -> None:
+    def _expire(self, key: tuple[str, str], verdict: asyncio.Task[Contents]) -> None:
         error = None if verdict.cancelled() else verdict.exception()
         after_s = VERDICT_S if error is None else 0.5 if isinstance(error, Unavailable) else REFUSAL_S
         self._loop.call_later(after_s, lambda: self._verdicts.get(key) is verdict and self._verdicts.pop(key))
@@ -243,11 +250,12 @@ class BlobStore:
             f"no gateway has the upload of {blob.param}, perhaps after a lost disk; send the command again"
         )
 
-    def _read_through(self, blob: Blob) -> np.ndarray:
-        """Values that pass a command's checks only if all do: the least, the greatest, and one that isn't whole."""
-        found, dtype, done = [], np.dtype(blob.dtype), 0
+    def _read_through(self, blob: Blob) -> Contents:
+        found: list[Any] = []
+        dtype, done, rising = np.dtype(blob.dtype), 0, True
         with (self._folder / blob.digest).open("rb") as file:
             while len(values := np.fromfile(file, dtype, blobs.BLOCK_BYTES // dtype.itemsize)):
+                rising = rising and (not found or found[-1] < values[0]) and (values[:-1] < values[1:]).all()
                 found += [values.min(), values.max()]
                 if not np.isfinite(found[-2:]).all():
                     first = int(np.argmin(np.isfinite(values)))
@@ -256,7 +264,7 @@ class BlobStore:
                 if dtype.kind == "f":
                     found.append(values[np.argmax(values != np.floor(values))])
                 done += len(values)
-        return np.array(found, dtype)
+        return Contents(np.array(found, dtype), bool(rising))
 
     async def _in_thread(self, function: Any, *args: Any) -> Any:
         try:
@@ -271,7 +279,7 @@ class BlobStore:
             known, ticks = len(self._logged), ticks + 1
             with contextlib.suppress(SteeringError, OSError):
                 while read < log.head and (entries := await log.entries(read, _PAGE_MAX, _PAGE_BYTES)):
-                    self._logged |= {blob.digest: blob for _, blob in blobs.blobs_in(entries)}
+                    self._logged |= {blob.digest: blob for _, uploads in blobs.blobs_in(entries) for blob in uploads}
                     read = entries[-1].index
                     await asyncio.sleep(0.001)
                 if len(self._logged) > known or not ticks % _HEAL_TICKS:

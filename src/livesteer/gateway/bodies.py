@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from livesteer import commands
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.picture import Picture
+from livesteer.model.coordinates import brief
 from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Blob, Command
 from livesteer.model.errors import BadRequest
-from livesteer.model.region import brief
-from livesteer.wire import api, codec
+from livesteer.wire import api, blobs, codec
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -32,7 +32,9 @@ class Bodies:
         if self._log.sealed:
             raise BadRequest("the run has ended, and takes no more commands")
         call = api.Call(request.object, request.command, request.args, request.incarnation)
-        command = self._command(call, [request.blob] if request.blob else [])
+        uploads = [request.blob] if request.blob else []
+        blobs.check_together(list(map(blobs.size_of, uploads)))
+        command = self._command(call, uploads)
         body = codec.encode(replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time()))
         if len(body) > ENTRY_BYTES_MAX:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
@@ -55,13 +57,13 @@ class Bodies:
         spec = self._picture.spec(call.object)
         if call.incarnation not in (None, spec.incarnation):
             raise BadRequest(f"{spec.name!r} has been deleted and made again since this client looked it up")
-        blob = uploads[0] if uploads else None
-        args, effects = commands.prepare(spec, call.command, call.args, blob)
-        if blob:
+        args, effects = commands.prepare(spec, call.command, call.args, uploads)
+        for blob in uploads:
             self._blobs.vouch(spec, call.command, args, blob)
         declared = spec.commands[call.command]
-        traits = {"effects": tuple(effects), "checked": declared.checked, "stock": declared.stock, "blob": blob}
-        return Command(spec.key, call.command, args, **traits)  # type: ignore[arg-type]
+        traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "stock": declared.stock}
+        traits |= {"blob": uploads[0], "more_blobs": tuple(uploads[1:])} if uploads else {}
+        return Command(spec.key, call.command, args, **traits)
 
     def _group(self, group: api.Group, uploads: list[Blob]) -> Command:
         """An upload's `param` is its command's place from 0, a dot, and the name."""

@@ -47,11 +47,13 @@ class Command(Struct, frozen=True, omit_defaults=True):
     stock: bool = False
     blob: Blob | None = None
     parts: tuple[Command, ...] = ()
+    more_blobs: tuple[Blob, ...] = ()  # after `blob`
 
     @property
     def uploads(self) -> list[Blob]:
         """Its large arrays, and those of its parts."""
-        return ([self.blob] if self.blob else []) + [blob for part in self.parts for blob in part.uploads]
+        own = [self.blob, *self.more_blobs] if self.blob else []
+        return own + [blob for part in self.parts for blob in part.uploads]
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):

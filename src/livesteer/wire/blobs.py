@@ -19,6 +19,7 @@ from livesteer.model.errors import BadRequest, SteeringError, Unavailable, Usage
 from livesteer.wire import bulk, codec, secure
 
 BLOB_BYTES_MAX = 512 << 20
+UPLOADS_MAX, UPLOADS_BYTES_MAX = 32, 1 << 30  # of one entry, which every node holds at once
 FOLDER = "blobs"
 BLOCK_BYTES = 1 << 20
 PATIENCE_S = 10.0  # for a gateway or agent that has gone silent
@@ -47,11 +48,20 @@ def check_size(param: str, size: int) -> None:
         )
 
 
-def blobs_in(entries: list[Entry]) -> Iterator[tuple[int, Blob]]:
+def check_together(sizes: list[int]) -> None:
+    """Of all the large arrays of one entry."""
+    if len(sizes) > UPLOADS_MAX or sum(sizes) > UPLOADS_BYTES_MAX:
+        raise BadRequest(
+            f"this has {len(sizes)} large arrays of {sum(sizes)} bytes in all, and the limits are {UPLOADS_MAX} and "
+            f"{UPLOADS_BYTES_MAX} ({UPLOADS_BYTES_MAX >> 30} GiB); send it in several commands"
+        )
+
+
+def blobs_in(entries: list[Entry]) -> Iterator[tuple[int, list[Blob]]]:
     """With their entries' indices. Most entries need not be decoded."""
     for entry in entries:
-        if b"\xa4blob" in entry.body and (blob := _decode_command(entry.body).blob):
-            yield entry.index, blob
+        if b"\xa4blob" in entry.body and (uploads := _decode_command(entry.body).uploads):
+            yield entry.index, uploads
 
 
 def turns(cluster: Cluster) -> Iterator[tuple[str, float]]:

@@ -30,11 +30,11 @@ logger = logging.getLogger(__name__)
 
 
 class BlobFetcher:
-    """Fetches one blob at a time, in log order, and the next only once the ranks have applied the one before."""
+    """Fetches one blob at a time, in log order, and an entry's only once the ranks have applied those before."""
 
     def __init__(self, cluster: Cluster, node: str, folder: Path, frames: NodeFrames, pacer: Pacer) -> None:
         self._cluster, self._node, self._folder, self._frames, self._pacer = cluster, node, folder, frames, pacer
-        self._wanted: dict[int, Blob] = {}  # by index, until applied
+        self._wanted: dict[int, list[Blob]] = {}  # by index, until applied
         self._files: dict[str, BlobFile] = {}
         self._timer: asyncio.TimerHandle | None = None
         for path in self._folder.glob("blob-*"):
@@ -62,21 +62,28 @@ class BlobFetcher:
         frames, now = self._frames, time.monotonic()
         applied, have = frames.least(control.APPLIED), frames.least(control.HAVE)
         ended = frames.least(control.ENDED)
-        self._wanted = {index: blob for index, blob in self._wanted.items() if index > applied and not ended}
+        self._wanted = {index: it for index, it in self._wanted.items() if index > applied and not ended}
         if self._wanted and (first := min(self._wanted)) > have:
-            blob = self._wanted[first]
-            if blob.digest not in self._files:
-                for earlier in list(self._files.values())[:-1]:
-                    self._drop(earlier)
-                self._files[blob.digest] = blob_file = BlobFile(blob, self._folder, self._pacer)
-                threading.Thread(target=self._fetch, args=(blob_file,), name="bulk", daemon=True).start()
-            self._files[blob.digest].wanted_at = now
+            self._want(self._wanted[first], now)
         linger_s = _LINGER_S if len(self._cluster.nodes) > 2 else 0.0
         for blob_file in list(self._files.values()):
             if now - blob_file.wanted_at > (linger_s if blob_file.whole else 0.0):
                 self._drop(blob_file)
         busy = self._wanted or self._files
         self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick) if busy else None
+
+    def _want(self, uploads: list[Blob], now: float) -> None:
+        digests = {blob.digest for blob in uploads}
+        for blob in uploads:
+            if blob.digest not in self._files:
+                for earlier in [it for digest, it in self._files.items() if digest not in digests][:-1]:
+                    self._drop(earlier)
+                self._files[blob.digest] = blob_file = BlobFile(blob, self._folder, self._pacer)
+                threading.Thread(target=self._fetch, args=(blob_file,), name="bulk", daemon=True).start()
+            if not self._files[blob.digest].whole:
+                break
+        for digest in digests & self._files.keys():
+            self._files[digest].wanted_at = now
 
     def _drop(self, blob_file: BlobFile) -> None:
         del self._files[blob_file.blob.digest]
