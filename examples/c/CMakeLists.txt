@@ -1,0 +1,6 @@
+cmake_minimum_required(VERSION 3.18)
+project(lamp C)
+find_package(MPI REQUIRED)
+find_package(livesteer REQUIRED)
+add_executable(lamp lamp.c)
+target_link_libraries(lamp livesteer::livesteer MPI::MPI_C)

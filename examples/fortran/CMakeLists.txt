@@ -1,0 +1,6 @@
+cmake_minimum_required(VERSION 3.18)
+project(pond Fortran)
+find_package(MPI REQUIRED)
+find_package(livesteer REQUIRED)
+add_executable(pond pond.f90)
+target_link_libraries(pond livesteer::fortran_mpi)

@@ -1,0 +1,62 @@
+/* Linked into an example with --wrap. It times the steps, and the library's calls within them.
+ *
+ * $WORK pads each step with that many thousand sines. With $BARE, the boundary's calls never reach the library.
+ */
+#include <livesteer.h>
+#include <math.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+
+static int bare, work, steps;
+static double inside_s, started_s, seconds;
+
+static double clock_s(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + 1e-9 * now.tv_nsec;
+}
+
+#define TIMED(name, parameters, ...)                         \
+    int __real_livesteer_##name parameters;                  \
+    static int timed_##name parameters {                     \
+        double before_s = clock_s();                         \
+        int result = __real_livesteer_##name(__VA_ARGS__);   \
+        inside_s += clock_s() - before_s;                    \
+        return result;                                       \
+    }
+#define SKIPPED(name, parameters, ...)    \
+    TIMED(name, parameters, __VA_ARGS__)  \
+    int __wrap_livesteer_##name parameters { return bare ? 0 : timed_##name(__VA_ARGS__); }
+
+SKIPPED(agree, (double *value), value)
+SKIPPED(apply, (int64_t step, double time), step, time)
+SKIPPED(set_layout, (const char *a, size_t b, int c, int *d, int *e, int *f), a, b, c, d, e, f)
+SKIPPED(bind_patches, (const char *a, const char *b, livesteer_type c, void **d), a, b, c, d)
+TIMED(get, (const char *owner, const char *name, double *value), owner, name, value)
+TIMED(publish, (int64_t step, double time), step, time)
+
+int __wrap_livesteer_get(const char *owner, const char *name, double *value) {
+    static double known[128];
+    double *last = &known[name[0] & 127];
+    int result = bare ? 0 : timed_get(owner, name, last);
+    *value = *last;
+    return result;
+}
+
+int __wrap_livesteer_publish(int64_t step, double time) {
+    int result = bare ? 0 : timed_publish(step, time);
+    if (step == 1) bare = getenv("BARE") != NULL, work = atoi(getenv("WORK")), started_s = clock_s() + 2;
+    volatile double sum = 0;
+    for (int i = 0; i < 1000 * work; i++) sum += sin(i);
+    if (!steps && clock_s() < started_s) return result;
+    if (!steps++) started_s = clock_s(), inside_s = 0;
+    if (!seconds && clock_s() > started_s + 4) {
+        seconds = clock_s() - started_s;
+        printf("{\"step_ms\": %f, \"inside_us\": %f}\n", 1e3 * seconds / (steps - 1), 1e6 * inside_s / (steps - 1));
+        fflush(stdout);
+        _Exit(0);
+    }
+    return result;
+}

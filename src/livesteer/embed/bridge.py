@@ -1,0 +1,283 @@
+"""One method for each function of livesteer.h. Pointers arrive as integers, and errors leave as exceptions."""
+
+from __future__ import annotations
+
+import ctypes
+from collections.abc import Callable
+from ctypes import c_double, c_int64, c_size_t, c_void_p
+from numbers import Integral, Real
+from typing import Any, TypeVar
+
+import numpy as np
+
+from livesteer.embed import declarations
+from livesteer.embed.arrays import Arrays
+from livesteer.embed.comm import CompiledComm
+from livesteer.embed.memory import Allocations, array_at, dtype_of, present
+from livesteer.model.errors import SteeringError, UsageError
+from livesteer.model.params import offer
+from livesteer.model.region import Region, brief
+from livesteer.rank.objects import Fielded, Mesh, Parameters, Points, Steerable
+from livesteer.rank.steering import Steering, attach
+
+FAILED, MISUSE = -1, -2
+_AXES_MAX = 4
+_NOUNS = {Mesh: "mesh", Points: "point set", Parameters: "parameters object", Fielded: "mesh or point set"}
+_Object = TypeVar("_Object", bound=Steerable)
+
+
+class CallbackError(SteeringError):
+    """The solver's handler, check or reaction returned a failure."""
+
+
+class Bridge:
+    def __init__(self, call_back: int, message: int) -> None:
+        self._call_back, self._message = ctypes.CFUNCTYPE(c_int64, c_void_p, c_void_p)(call_back), message
+        self._steering: Steering | None = None
+        self._is_open = False
+        self._objects: dict[str, Steerable] = {}
+        self._arrays: dict[str, Arrays] = {}
+        self._effects: frozenset[str] = frozenset()
+        self._arguments: dict[str, Any] | None = None  # of the command whose callback is running
+        self._allocations = Allocations()
+        self._checkpoint = b""
+
+    def explain(self, error: BaseException) -> tuple[int, str]:
+        text = str(error) if isinstance(error, SteeringError) else f"{type(error).__name__}: {error}"
+        code = MISUSE if isinstance(error, UsageError | TypeError | ValueError) else FAILED
+        return code, text.replace("\0", " ").encode(errors="replace").decode()
+
+    def attach(self, comm: int, resume: bytes | None, options: str | None) -> None:
+        if self._is_open:
+            raise UsageError("this process is attached already; close that run first")
+        self._steering = attach(CompiledComm(comm) if comm else None, resume=resume, **declarations.keywords(options))
+        self._is_open, self._objects, self._arrays, self._effects = True, {}, {}, frozenset()
+
+    def close(self) -> None:
+        self._is_open = False
+        self._run.close()
+
+    def checkpoint(self, data: int, count: int) -> None:
+        self._checkpoint = self._run.checkpoint()
+        c_void_p.from_address(present(data, "bytes")).value = ctypes.cast(self._checkpoint, c_void_p).value  # type: ignore[arg-type]
+        c_size_t.from_address(present(count, "count")).value = len(self._checkpoint)
+
+    def progress(self, step: int, index: int) -> None:
+        for address, value in ((step, self._run.step), (index, self._run.index)):
+            if address:
+                c_int64.from_address(address).value = value
+
+    def agree(self, value: int) -> None:
+        number = c_double.from_address(present(value, "value"))
+        number.value = self._run.agree(number.value)
+
+    def looking(self) -> bool:
+        return bool(self._run.looking)
+
+    def apply(self, step: int, time: float) -> None:
+        self._effects = frozenset()
+        self._effects = self._run.apply(step)
+
+    def caused(self, effect: str) -> bool:
+        return effect in self._effects
+
+    def publish(self, step: int, time: float) -> None:
+        self._run.publish(step, time)
+
+    def mesh(
+        self,
+        name: str,
+        dim: int,
+        domain: int,
+        cells: int,
+        levels: int,
+        ratios: int,
+        ghosts: int,
+        fields: str | None,
+        options: str | None,
+    ) -> None:
+        given = _spatial(dim, domain, fields, options)
+        given.update(levels=levels, ghosts=ghosts)
+        if ratios and levels > 1:
+            given["ratio"] = array_at(ratios, np.intc, (levels - 1,), "ratios").tolist()
+        mesh = self._run.mesh(_named(name), cells=array_at(cells, np.intc, (dim,), "cells").tolist(), **given)
+        self._objects[name], self._arrays[name] = mesh, Arrays(mesh, self._allocations)
+
+    def set_layout(self, name: str, count: int, dim: int, level: int, lo: int, hi: int) -> None:
+        mesh = self._find(name, Mesh)
+        corners = (array_at(it, np.intc, (count, _checked_dim(dim)), "a corner") for it in (lo, hi))
+        mesh.set_layout(array_at(level, np.intc, (count,), "level"), *corners)
+        self._arrays[name] = Arrays(mesh, self._allocations)
+
+    def set_bounds(self, name: str, field: str, count: int, high: int, low: int) -> None:
+        mesh, shape = self._find(name, Mesh), (self._arrays[name].count,)
+        if (count,) != shape:
+            raise UsageError(f"{name} needs a bound for each of this rank's {shape[0]} patches, not {count}")
+        mesh.set_bounds(field, *[array_at(it, float, shape, "bounds").copy() if it else None for it in (high, low)])
+
+    def points(self, name: str, dim: int, domain: int, fields: str | None, options: str | None) -> None:
+        points = self._run.points(_named(name), **_spatial(dim, domain, fields, options))
+        self._objects[name], self._arrays[name] = points, Arrays(points, self._allocations)
+
+    def set_rows(self, name: str, count: int, dim: int, ids: int, positions: int, ghost: int) -> None:
+        points = self._find(name, Points)
+        points.set_rows(
+            array_at(ids, np.int64, (count,), "ids"),
+            array_at(positions, float, (count, _checked_dim(dim)), "positions"),
+            array_at(ghost, np.uint8, (count,), "ghost") if ghost else None,
+        )
+        if count != self._arrays[name].count:
+            self._arrays[name] = Arrays(points, self._allocations)
+
+    def parameters(self, name: str, params: str | None, count: int, defaults: int, options: str | None) -> None:
+        declared: Any = declarations.params(params, array_at(defaults, float, (count,), "defaults").tolist())
+        self._objects[name] = self._run.parameters(_named(name), **declarations.keywords(options), **declared)
+
+    def view(self, owner: str, name: str, path: str) -> None:
+        self._find(owner, Steerable).view(_named(name), path)
+
+    def delete(self, name: str) -> None:
+        self._run.delete(name)
+        self._objects.pop(name, None)
+        self._arrays.pop(name, None)
+
+    def bind(self, name: str, field: str, kind: int, data: int, count: int) -> None:
+        self._arrays_of(name).bind(field, kind, data, count)
+
+    def bind_patches(self, name: str, field: str, kind: int, patches: int) -> None:
+        self._arrays_of(name).bind_patches(field, kind, patches)
+
+    def bind_strided(self, name: str, field: str, patch: int, kind: int, data: int, axes: int, *sizes: int) -> None:
+        if not 1 <= axes <= _AXES_MAX:
+            raise UsageError(f"an array has 1 to {_AXES_MAX} axes, not {axes}")
+        shape, strides = (array_at(it, np.int64, (axes,), "the shape or the strides").tolist() for it in sizes)
+        self._arrays_of(name).bind_strided(field, patch, kind, data, shape, strides)
+
+    def edit(self, name: str, field: str) -> None:
+        owner = self._find(name, Fielded)
+        if field not in owner.arrays:
+            raise UsageError(f"{name}[{field!r}] is not bound; {offer('bound fields', owner.arrays)}")
+        owner.edit(field)
+
+    def allocate(self, kind: int, count: int, data: int) -> None:
+        result = c_void_p.from_address(present(data, "data"))
+        result.value = self._allocations.add(self._run.empty(max(count, 1), dtype_of(kind), in_place=True))
+
+    def writing(self, data: int) -> None:
+        if not data:
+            self._run.writing()
+        elif held := self._allocations.holding(data):
+            self._run.writing(held[0])
+        else:
+            raise UsageError("livesteer_writing takes a pointer into what livesteer_allocate gave")
+
+    def release(self, data: int) -> None:
+        freed = self._allocations.remove(data)
+        for arrays in self._arrays.values():
+            arrays.forget(freed)
+        self._run.release(freed)
+
+    def command(
+        self, owner: str, name: str, params: str | None, options: str | None, handler: int, check: int, data: int
+    ) -> None:
+        given, run = declarations.keywords(options), self._callback(present(handler, "handler"), data)
+        run.__name__, run.__doc__ = _named(name), given.pop("doc", "")
+        declarations.sign(run, declarations.params(params))
+        checked = self._callback(check, data) if check else None
+        self._find(owner, Steerable).command(run, check=checked, **given)
+
+    def react(self, effect: str, per_step: int, reaction: int, data: int) -> None:
+        self._run.react(_named(effect), self._callback(present(reaction, "reaction"), data), per_step)
+
+    def given(self, owner: str, name: str) -> bool:
+        return self._value(owner, name, object, "") is not None
+
+    def get(self, owner: str, name: str, value: int) -> None:
+        c_double.from_address(present(value, "value")).value = self._value(owner, name, Real, "a number")
+
+    def get_int(self, owner: str, name: str, value: int) -> None:
+        c_int64.from_address(present(value, "value")).value = self._value(owner, name, Integral, "of type int or bool")
+
+    def get_text(self, owner: str, name: str, text: int, capacity: int) -> None:
+        data = self._value(owner, name, str, "text").encode()
+        if b"\0" in data or len(data) >= capacity:
+            raise UsageError(f"{name} is not text of at most {capacity - 1} bytes with no zero among them")
+        ctypes.memmove(present(text, "text"), data + b"\0", len(data) + 1)
+
+    def get_array(self, owner: str, name: str, values: int, capacity: int, count: int) -> None:
+        value = self._value(owner, name, Region | tuple | np.ndarray, "a point, an array or a region")
+        numbers = np.ravel(value.bounds if isinstance(value, Region) else value)
+        if count:
+            c_size_t.from_address(count).value = len(numbers)
+        if values and len(numbers) > capacity:
+            raise UsageError(f"{name} has {len(numbers)} numbers, and there is room for {capacity}")
+        if values:
+            array_at(values, float, numbers.shape, "values")[...] = numbers
+
+    def contains(self, owner: str, name: str, dim: int, count: int, positions: int, inside: int) -> None:
+        axes = array_at(positions, float, (count, _checked_dim(dim)), "positions").T
+        array_at(inside, bool, (count,), "inside")[...] = self._value(owner, name, Region, "a region").contains(*axes)
+
+    def set(self, owner: str, name: str, value: float) -> None:
+        parameters = self._find(owner, Parameters)
+        param = parameters.spec.params.get(name)
+        parameters[name] = declarations.as_type(value, param) if param else value
+
+    @property
+    def _run(self) -> Steering:
+        if self._steering is None:
+            raise UsageError("call livesteer_attach first")
+        return self._steering
+
+    def _find(self, name: str, kind: type[_Object]) -> _Object:
+        if not isinstance(found := self._objects.get(name), kind):
+            raise UsageError(f"there is no {_NOUNS.get(kind, 'object')} {name!r}; {offer('objects', self._objects)}")
+        return found
+
+    def _arrays_of(self, name: str) -> Arrays:
+        self._find(name, Fielded)
+        return self._arrays[name]
+
+    def _value(self, owner: str, name: str, kind: Any, noun: str) -> Any:
+        values = self._find(owner, Parameters).values if owner else self._arguments
+        if values is None:
+            raise UsageError("a command's arguments can be read only inside its handler or check")
+        if name not in values:
+            raise UsageError(f"{owner or 'the command'} has no parameter {name!r}; {offer('parameters', values)}")
+        if not isinstance(values[name], kind):
+            raise UsageError(f"{name} is {'left out' if values[name] is None else brief(values[name])}, not {noun}")
+        return values[name]
+
+    def _callback(self, function: int, data: int) -> Callable[..., int]:
+        def run(target: Steerable | None = None, /, **arguments: Any) -> int:
+            self._arguments = arguments if target else None
+            try:
+                result = int(self._call_back(function, data))
+            finally:
+                self._arguments = None
+            if result < 0:
+                why = ctypes.string_at(self._message).decode(errors="replace")
+                raise CallbackError(why or f"the callback returned {result}")
+            return result
+
+        return run
+
+
+def _named(name: str | None) -> str:
+    if not name:
+        raise UsageError("a name must not be empty")
+    return name
+
+
+def _checked_dim(dim: int) -> int:
+    if dim not in (2, 3):
+        raise UsageError(f"dim must be 2 or 3, not {dim}")
+    return dim
+
+
+def _spatial(dim: int, domain: int, fields: str | None, options: str | None) -> dict[str, Any]:
+    corners = array_at(domain, float, (2 * _checked_dim(dim),), "domain").tolist()
+    given = declarations.keywords(options)
+    if twice := given.keys() & {"domain", "fields", "levels", "ghosts"}:
+        raise UsageError(f"{min(twice)} is an argument of its own, not one of the options")
+    return given | {"domain": corners, "fields": declarations.fields(fields)}

@@ -1,0 +1,75 @@
+"""A `livesteer_comm`, as the communicator that the library takes."""
+
+from __future__ import annotations
+
+from ctypes import CFUNCTYPE, Structure, addressof, c_char, c_int, c_void_p
+from typing import Any
+
+import numpy as np
+
+from livesteer.model.errors import SteeringError, UsageError
+
+_REDUCE = CFUNCTYPE(c_int, c_void_p, c_void_p, c_int)
+_PIECE_BYTES_MAX = 1 << 30  # counts are C ints
+# MPI writes to a request's array even if the run has been dropped.
+_under_way: dict[int, np.ndarray] = {}
+
+
+class _Functions(Structure):
+    _fields_ = (
+        ("rank", c_int),
+        ("size", c_int),
+        ("data", c_void_p),
+        ("minimum", _REDUCE),
+        ("broadcast", CFUNCTYPE(c_int, c_void_p, c_void_p, c_int, c_int)),
+        ("start_minimum", _REDUCE),
+        ("finish_minimum", CFUNCTYPE(c_int, c_void_p, c_int, c_void_p)),
+    )
+
+
+class CompiledComm:
+    def __init__(self, address: int) -> None:
+        self._functions = it = _Functions.from_buffer_copy(_Functions.from_address(address))
+        if not (0 <= it.rank < it.size and it.minimum and it.broadcast):
+            raise UsageError("a livesteer_comm needs a rank below its size, a minimum and a broadcast")
+        self.rank, self.size, self._data, self._minimum = it.rank, it.size, it.data, it.minimum
+        if it.start_minimum and it.finish_minimum:
+            self.start_minimum = self._start_minimum
+
+    def minimum(self, values: np.ndarray) -> None:
+        _check(self._minimum(self._data, _address(values), values.size))
+
+    def broadcast(self, data: bytes | None, root: int) -> bytes:
+        size = np.array([len(data or b"")], np.int64)
+        _check(self._functions.broadcast(self._data, _address(size), size.nbytes, root))
+        buffer = bytearray(data or b"") if self.rank == root else bytearray(int(size[0]))
+        for start in range(0, len(buffer), _PIECE_BYTES_MAX):
+            count = min(len(buffer) - start, _PIECE_BYTES_MAX)
+            _check(self._functions.broadcast(self._data, _address(buffer) + start, count, root))
+        return bytes(buffer)
+
+    def _start_minimum(self, values: np.ndarray) -> CompiledComm:
+        """One is under way at a time, so the communicator is its own request."""
+        _under_way[self._data] = values
+        _check(self._functions.start_minimum(self._data, _address(values), values.size))
+        return self
+
+    def Test(self) -> bool:
+        return self._finish(wait=False)
+
+    def Wait(self) -> None:
+        self._finish(wait=True)
+
+    def _finish(self, wait: bool) -> bool:
+        done = c_int()
+        _check(self._functions.finish_minimum(self._data, wait, addressof(done)))
+        return bool(done.value)
+
+
+def _address(buffer: Any) -> int:
+    return addressof(c_char.from_buffer(buffer))
+
+
+def _check(code: int) -> None:
+    if code:
+        raise SteeringError(f"the solver's communicator failed with code {code}")

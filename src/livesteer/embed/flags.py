@@ -1,0 +1,68 @@
+"""What a compiler needs to build a solver with Livesteer.
+
+The shim has to name the interpreter that it will start, so it is compiled where it is used, into the user's cache.
+It is linked statically, and a finished program doesn't need the cache.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import os
+import shlex
+import subprocess
+import sys
+import sysconfig
+import tempfile
+from pathlib import Path
+
+from livesteer.model.errors import SteeringError
+
+HOME = Path(__file__).parent
+INCLUDE, FORTRAN, CMAKE = HOME / "include", HOME / "fortran", HOME / "cmake"
+
+
+def compiler_flags() -> list[str]:
+    return [f"-I{INCLUDE}"]
+
+
+def linker_flags() -> list[str]:
+    return [str(shim_library()), *_python_flags(), "-lm"]
+
+
+def shim_library() -> Path:
+    headers = Path(sysconfig.get_path("include"))
+    if not (headers / "Python.h").exists():
+        raise SteeringError(f"there is no Python.h in {headers}; install Python's development files (python3-dev)")
+    python = json.dumps(sys.executable, ensure_ascii=False)
+    options = ["-std=c99", "-O2", "-fPIC", f"-I{headers}", f"-I{INCLUDE}", f"-DLIVESTEER_PYTHON={python}"]
+    compiler, sources = shlex.split(os.environ.get("CC") or "cc"), (HOME / "shim.c", INCLUDE / "livesteer.h")
+    made_from = [compiler, options, sys.version, os.uname().machine, *(it.read_bytes() for it in sources)]
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "livesteer"
+    library = cache / hashlib.sha256(repr(made_from).encode()).hexdigest()[:16] / "liblivesteer.a"
+    if not library.exists():
+        library.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=library.parent) as scratch:  # `make -j` asks many times at once
+            _run([*compiler, *options, "-c", str(sources[0]), "-o", f"{scratch}/shim.o"])
+            _run(["ar", "rcs", f"{scratch}/{library.name}", f"{scratch}/shim.o"])
+            os.replace(f"{scratch}/{library.name}", library)
+    return library
+
+
+def _python_flags() -> list[str]:
+    setting = sysconfig.get_config_var
+    name, folder = f"libpython{setting('LDVERSION')}", Path(setting("LIBDIR"))
+    for shared in (folder / f"{name}.so", folder / (setting("MULTIARCH") or "") / f"{name}.so"):
+        if shared.exists():
+            return [str(shared), f"-Wl,-rpath,{shared.parent}"]
+    if not (static := Path(setting("LIBPL")) / f"{name}.a").exists():
+        raise SteeringError(f"there is no {name} in {folder}; install Python's development files (python3-dev)")
+    # Extension modules such as NumPy's find Python's functions in the program itself.
+    whole = f"-Wl,--export-dynamic,--whole-archive,{static},--no-whole-archive"
+    return [whole, *shlex.split(" ".join(setting(it) or "" for it in ("LOCALMODLIBS", "LIBS", "SYSLIBS")))]
+
+
+def _run(command: list[str]) -> None:
+    done = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    if done.returncode:
+        raise SteeringError(f"{shlex.join(command)} failed:\n{done.stderr}")

@@ -1,0 +1,454 @@
+! Livesteer for Fortran 2018. Each procedure is the function of the same name in livesteer.h, which has the rules.
+!
+! - Sizes come from the arrays. Patches are numbered from 1, but cells are counted from 0, as clients see them.
+! - With `stat`, a failure sets it below 0 and livesteer_error() gives the cause. Without, it stops the program.
+! - An array that is bound needs the TARGET or POINTER attribute. Any section without vector subscripts will do.
+module livesteer
+  use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: error_unit
+  implicit none
+  private
+  public :: livesteer_error, livesteer_attach, livesteer_close, livesteer_checkpoint, livesteer_progress, &
+            livesteer_agree, livesteer_looking, livesteer_apply, livesteer_caused, livesteer_publish, &
+            livesteer_mesh, livesteer_set_layout, livesteer_set_bounds, livesteer_points, livesteer_set_rows, &
+            livesteer_parameters, livesteer_view, livesteer_delete, livesteer_bind, livesteer_edit, &
+            livesteer_allocate, livesteer_writing, livesteer_release, livesteer_fail, livesteer_command, &
+            livesteer_react, livesteer_given, livesteer_get, livesteer_contains, livesteer_set, livesteer_callback
+
+  integer, parameter :: dp = c_double, int64 = c_int64_t
+  integer, parameter, public :: LIVESTEER_FAILED = -1, LIVESTEER_MISUSE = -2
+  integer(c_int), parameter, public :: LIVESTEER_FLOAT64 = 0, LIVESTEER_FLOAT32 = 1, LIVESTEER_INT64 = 2, &
+                                       LIVESTEER_INT32 = 3
+  character(*), parameter, public :: LIVESTEER_ARGUMENTS = ""
+
+  type, bind(c), public :: livesteer_comm
+    integer(c_int) :: rank, size
+    type(c_ptr) :: data
+    type(c_funptr) :: minimum, broadcast, start_minimum, finish_minimum
+  end type
+
+  abstract interface
+    !> Gives how many pieces it touched on this rank, or livesteer_fail("why").
+    integer function livesteer_callback()
+    end function
+  end interface
+
+  type :: callbacks
+    procedure(livesteer_callback), pointer, nopass :: handler => null(), check => null()
+  end type
+
+  interface livesteer_bind
+    module procedure bind_float64, bind_float32, bind_int64, bind_int32
+  end interface
+
+  interface livesteer_get
+    module procedure get_real, get_int64, get_int32, get_logical, get_text, get_array
+  end interface
+
+  include "livesteer_c.inc"
+
+contains
+
+  function livesteer_error() result(text)
+    character(:), allocatable :: text
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(c_error(), letters, [c_length(c_error())])
+    allocate (character(size(letters)) :: text)
+    text = transfer(letters, text)
+  end function
+
+  integer function livesteer_fail(message)
+    character(*), intent(in) :: message
+    livesteer_fail = c_fail(c(message))
+  end function
+
+  !> An empty or unallocated `resume` starts afresh.
+  subroutine livesteer_attach(comm, resume, options, stat)
+    type(livesteer_comm), intent(in), optional :: comm
+    integer(c_int8_t), intent(in), optional :: resume(:)
+    character(*), intent(in), optional :: options
+    integer, intent(out), optional :: stat
+    integer(c_int8_t), allocatable :: bytes(:)
+    integer(c_size_t) :: count
+    count = 0
+    if (present(resume)) count = size(resume, kind=c_size_t)
+    if (count > 0) bytes = resume
+    call check(c_attach(comm, bytes, count, c(options)), stat)
+  end subroutine
+
+  subroutine livesteer_close(stat)
+    integer, intent(out), optional :: stat
+    call check(c_close(), stat)
+  end subroutine
+
+  subroutine livesteer_checkpoint(state, stat)
+    integer(c_int8_t), allocatable, intent(out) :: state(:)
+    integer, intent(out), optional :: stat
+    integer(c_int8_t), pointer :: bytes(:)
+    type(c_ptr) :: at
+    integer(c_size_t) :: count
+    if (failed(c_checkpoint(at, count), stat)) return
+    call c_f_pointer(at, bytes, [count])
+    state = bytes
+  end subroutine
+
+  subroutine livesteer_progress(step, index, stat)
+    integer(int64), intent(out), optional :: step, index
+    integer, intent(out), optional :: stat
+    call check(c_progress(step, index), stat)
+  end subroutine
+
+  subroutine livesteer_agree(value, stat)
+    real(dp), intent(inout) :: value
+    integer, intent(out), optional :: stat
+    call check(c_agree(value), stat)
+  end subroutine
+
+  logical function livesteer_looking()
+    livesteer_looking = c_looking()
+  end function
+
+  subroutine livesteer_apply(step, time, stat)
+    integer, intent(in) :: step
+    real(dp), intent(in) :: time
+    integer, intent(out), optional :: stat
+    call check(c_apply(int(step, int64), time), stat)
+  end subroutine
+
+  logical function livesteer_caused(effect)
+    character(*), intent(in) :: effect
+    livesteer_caused = c_caused(c(effect))
+  end function
+
+  subroutine livesteer_publish(step, time, stat)
+    integer, intent(in) :: step
+    real(dp), intent(in) :: time
+    integer, intent(out), optional :: stat
+    call check(c_publish(int(step, int64), time), stat)
+  end subroutine
+
+  !> There is one level more than there are `ratios`.
+  subroutine livesteer_mesh(name, domain, cells, fields, ratios, ghosts, options, stat)
+    character(*), intent(in) :: name, fields
+    real(dp), intent(in) :: domain(:)
+    integer, intent(in) :: cells(:)
+    integer, intent(in), optional :: ratios(:), ghosts
+    character(*), intent(in), optional :: options
+    integer, intent(out), optional :: stat
+    integer(c_int), allocatable :: finer(:)
+    integer(c_int) :: border
+    if (misfit(size(domain) == 2*size(cells), "domain needs two numbers for each of cells", stat)) return
+    allocate (finer(0))
+    if (present(ratios)) finer = int(ratios, c_int)
+    border = 0
+    if (present(ghosts)) border = int(ghosts, c_int)
+    call check(c_mesh(c(name), size(cells, kind=c_int), domain, int(cells, c_int), size(finer, kind=c_int) + 1_c_int, &
+                      finer, border, c(fields), c(options)), stat)
+  end subroutine
+
+  !> `lo` and `hi` are (axis, patch).
+  subroutine livesteer_set_layout(mesh, level, lo, hi, stat)
+    character(*), intent(in) :: mesh
+    integer, intent(in) :: level(:), lo(:, :), hi(:, :)
+    integer, intent(out), optional :: stat
+    if (misfit(all(shape(lo) == shape(hi)) .and. size(lo, 2) == size(level), "lo and hi must be (axis, patch)", stat)) return
+    call check(c_set_layout(c(mesh), size(level, kind=c_size_t), size(lo, 1, c_int), int(level, c_int), int(lo, c_int), &
+                            int(hi, c_int)), stat)
+  end subroutine
+
+  subroutine livesteer_set_bounds(mesh, field, high, low, stat)
+    character(*), intent(in) :: mesh, field
+    real(dp), intent(in), optional :: high(:), low(:)
+    integer, intent(out), optional :: stat
+    real(dp), allocatable :: highs(:), lows(:)
+    integer(c_size_t) :: count
+    count = 0
+    if (present(high)) highs = high
+    if (present(high)) count = size(high)
+    if (present(low)) then
+      if (misfit(.not. present(high) .or. count == size(low), "high and low differ in size", stat)) return
+      lows = low
+      count = size(low)
+    end if
+    call check(c_set_bounds(c(mesh), c(field), count, highs, lows), stat)
+  end subroutine
+
+  subroutine livesteer_points(name, domain, fields, options, stat)
+    character(*), intent(in) :: name, fields
+    real(dp), intent(in) :: domain(:)
+    character(*), intent(in), optional :: options
+    integer, intent(out), optional :: stat
+    if (misfit(mod(size(domain), 2) == 0, "domain needs a low corner and a high one", stat)) return
+    call check(c_points(c(name), int(size(domain)/2, c_int), domain, c(fields), c(options)), stat)
+  end subroutine
+
+  !> `positions` is (axis, point).
+  subroutine livesteer_set_rows(points, ids, positions, ghost, stat)
+    character(*), intent(in) :: points
+    integer(int64), intent(in) :: ids(:)
+    real(dp), intent(in) :: positions(:, :)
+    logical, intent(in), optional :: ghost(:)
+    integer, intent(out), optional :: stat
+    logical(c_bool), allocatable :: flags(:)
+    if (misfit(size(positions, 2) == size(ids), "positions must be (axis, point)", stat)) return
+    if (present(ghost)) then
+      if (misfit(size(ghost) == size(ids), "ghost needs a flag for each point", stat)) return
+      flags = logical(ghost, c_bool)
+    end if
+    call check(c_set_rows(c(points), size(ids, kind=c_size_t), size(positions, 1, c_int), ids, positions, flags), stat)
+  end subroutine
+
+  subroutine livesteer_parameters(name, params, defaults, options, stat)
+    character(*), intent(in) :: name, params
+    real(dp), intent(in), optional :: defaults(:)
+    character(*), intent(in), optional :: options
+    integer, intent(out), optional :: stat
+    real(dp), allocatable :: values(:)
+    allocate (values(0))
+    if (present(defaults)) values = defaults
+    call check(c_parameters(c(name), c(params), size(values, kind=c_size_t), values, c(options)), stat)
+  end subroutine
+
+  subroutine livesteer_view(object, name, path, stat)
+    character(*), intent(in) :: object, name, path
+    integer, intent(out), optional :: stat
+    call check(c_view(c(object), c(name), c(path)), stat)
+  end subroutine
+
+  subroutine livesteer_delete(object, stat)
+    character(*), intent(in) :: object
+    integer, intent(out), optional :: stat
+    call check(c_delete(c(object)), stat)
+  end subroutine
+
+  ! A mesh's array is (x, y, [z,] [patch]), and a point set's is ([value,] point). With `patch`, it is that patch's,
+  ! and every patch must be bound before the next boundary. As a pointer, it can't be a compiler's passing copy.
+  subroutine bind_float64(object, field, array, patch, stat)
+    real(c_double), pointer, intent(in) :: array(..)
+    integer(c_int), parameter :: code = LIVESTEER_FLOAT64
+    include "livesteer_bind.inc"
+  end subroutine
+
+  subroutine bind_float32(object, field, array, patch, stat)
+    real(c_float), pointer, intent(in) :: array(..)
+    integer(c_int), parameter :: code = LIVESTEER_FLOAT32
+    include "livesteer_bind.inc"
+  end subroutine
+
+  subroutine bind_int64(object, field, array, patch, stat)
+    integer(c_int64_t), pointer, intent(in) :: array(..)
+    integer(c_int), parameter :: code = LIVESTEER_INT64
+    include "livesteer_bind.inc"
+  end subroutine
+
+  subroutine bind_int32(object, field, array, patch, stat)
+    integer(c_int32_t), pointer, intent(in) :: array(..)
+    integer(c_int), parameter :: code = LIVESTEER_INT32
+    include "livesteer_bind.inc"
+  end subroutine
+
+  subroutine bind_strided(object, field, code, at, extents, patch, stat)
+    character(*), intent(in) :: object, field
+    integer(c_int), intent(in) :: code
+    type(c_ptr), intent(in) :: at(0:4)
+    integer(int64), intent(in) :: extents(:)
+    integer, intent(in), optional :: patch
+    integer, intent(out), optional :: stat
+    integer(c_intptr_t) :: address(0:4)
+    integer(c_int) :: axes, which
+    axes = size(extents, kind=c_int)
+    if (misfit(axes >= 1 .and. axes <= 4, "an array has 1 to 4 axes", stat)) return
+    which = -1
+    if (present(patch)) then
+      if (misfit(patch >= 1, "patches are numbered from 1", stat)) return
+      which = int(patch - 1, c_int)
+    end if
+    address = transfer(at, address)
+    call check(c_bind_strided(c(object), c(field), which, code, at(0), axes, extents(axes:1:-1), &
+                              int(address(axes:1:-1) - address(0), int64)), stat)
+  end subroutine
+
+  subroutine livesteer_edit(object, field, stat)
+    character(*), intent(in) :: object, field
+    integer, intent(out), optional :: stat
+    call check(c_edit(c(object), c(field)), stat)
+  end subroutine
+
+  !> Give `data` its shape with c_f_pointer.
+  subroutine livesteer_allocate(type, extents, data, stat)
+    integer(c_int), intent(in) :: type
+    integer, intent(in) :: extents(:)
+    type(c_ptr), intent(out) :: data
+    integer, intent(out), optional :: stat
+    call check(c_allocate(type, product(int(max(extents, 0), c_size_t)), data), stat)
+  end subroutine
+
+  subroutine livesteer_writing(data, stat)
+    type(c_ptr), intent(in), optional :: data
+    integer, intent(out), optional :: stat
+    if (present(data)) call check(c_writing(data), stat)
+    if (.not. present(data)) call check(c_writing(c_null_ptr), stat)
+  end subroutine
+
+  subroutine livesteer_release(data, stat)
+    type(c_ptr), intent(in) :: data
+    integer, intent(out), optional :: stat
+    call check(c_release(data), stat)
+  end subroutine
+
+  subroutine livesteer_command(object, name, params, handler, checker, options, stat)
+    character(*), intent(in) :: object, name, params
+    procedure(livesteer_callback) :: handler
+    procedure(livesteer_callback), optional :: checker
+    character(*), intent(in), optional :: options
+    integer, intent(out), optional :: stat
+    type(callbacks), pointer :: own
+    type(c_funptr) :: checking
+    allocate (own)
+    own%handler => handler
+    checking = c_null_funptr
+    if (present(checker)) own%check => checker
+    if (present(checker)) checking = c_funloc(run_check)
+    call check(c_command(c(object), c(name), c(params), c(options), c_funloc(run_handler), checking, c_loc(own)), stat)
+  end subroutine
+
+  subroutine livesteer_react(effect, reaction, per_step, stat)
+    character(*), intent(in) :: effect
+    procedure(livesteer_callback) :: reaction
+    integer, intent(in), optional :: per_step
+    integer, intent(out), optional :: stat
+    type(callbacks), pointer :: own
+    integer(c_int) :: times
+    allocate (own)
+    own%handler => reaction
+    times = 1
+    if (present(per_step)) times = int(per_step, c_int)
+    call check(c_react(c(effect), times, c_funloc(run_handler), c_loc(own)), stat)
+  end subroutine
+
+  integer(int64) function run_handler(data) bind(c, name="livesteer_fortran_handler")
+    type(c_ptr), value :: data
+    type(callbacks), pointer :: own
+    call c_f_pointer(data, own)
+    run_handler = own%handler()
+  end function
+
+  integer(int64) function run_check(data) bind(c, name="livesteer_fortran_check")
+    type(c_ptr), value :: data
+    type(callbacks), pointer :: own
+    call c_f_pointer(data, own)
+    run_check = own%check()
+  end function
+
+  logical function livesteer_given(owner, name)
+    character(*), intent(in) :: owner, name
+    livesteer_given = c_given(c(owner), c(name))
+  end function
+
+  subroutine get_real(owner, name, value, stat)
+    character(*), intent(in) :: owner, name
+    real(dp), intent(out) :: value
+    integer, intent(out), optional :: stat
+    call check(c_get(c(owner), c(name), value), stat)
+  end subroutine
+
+  subroutine get_int64(owner, name, value, stat)
+    character(*), intent(in) :: owner, name
+    integer(int64), intent(out) :: value
+    integer, intent(out), optional :: stat
+    call check(c_get_int(c(owner), c(name), value), stat)
+  end subroutine
+
+  subroutine get_int32(owner, name, value, stat)
+    character(*), intent(in) :: owner, name
+    integer(c_int32_t), intent(out) :: value
+    integer, intent(out), optional :: stat
+    integer(int64) :: wide
+    if (failed(c_get_int(c(owner), c(name), wide), stat)) return
+    if (.not. misfit(abs(wide) <= huge(value), name//" does not fit in 32 bits", stat)) value = int(wide, c_int32_t)
+  end subroutine
+
+  subroutine get_logical(owner, name, value, stat)
+    character(*), intent(in) :: owner, name
+    logical, intent(out) :: value
+    integer, intent(out), optional :: stat
+    integer(int64) :: wide
+    if (.not. failed(c_get_int(c(owner), c(name), wide), stat)) value = wide /= 0
+  end subroutine
+
+  subroutine get_text(owner, name, value, stat)
+    character(*), intent(in) :: owner, name
+    character(*), intent(out) :: value
+    integer, intent(out), optional :: stat
+    character(len(value) + 1) :: text
+    if (failed(c_get_text(c(owner), c(name), text, len(text, c_size_t)), stat)) return
+    value = text(:index(text, c_null_char) - 1)
+  end subroutine
+
+  subroutine get_array(owner, name, value, stat)
+    character(*), intent(in) :: owner, name
+    real(dp), allocatable, intent(out) :: value(:)
+    integer, intent(out), optional :: stat
+    integer(c_size_t) :: count
+    if (failed(c_get_array(c(owner), c(name), capacity=0_c_size_t, count=count), stat)) return
+    allocate (value(count))
+    call check(c_get_array(c(owner), c(name), value, size(value, kind=c_size_t), count), stat)
+  end subroutine
+
+  !> `positions` is (axis, point).
+  subroutine livesteer_contains(owner, name, positions, inside, stat)
+    character(*), intent(in) :: owner, name
+    real(dp), intent(in) :: positions(:, :)
+    logical, intent(out) :: inside(:)
+    integer, intent(out), optional :: stat
+    logical(c_bool), allocatable :: flags(:)
+    if (misfit(size(positions, 2) == size(inside), "positions must be (axis, point)", stat)) return
+    allocate (flags(size(inside)))
+    if (failed(c_contains(c(owner), c(name), size(positions, 1, c_int), size(flags, kind=c_size_t), positions, flags), &
+               stat)) return
+    inside = flags
+  end subroutine
+
+  subroutine livesteer_set(parameters, name, value, stat)
+    character(*), intent(in) :: parameters, name
+    real(dp), intent(in) :: value
+    integer, intent(out), optional :: stat
+    call check(c_set(c(parameters), c(name), value), stat)
+  end subroutine
+
+  function c(text)
+    character(*), intent(in), optional :: text
+    character(:, c_char), allocatable :: c
+    c = c_null_char
+    if (present(text)) c = trim(text)//c_null_char
+  end function
+
+  subroutine check(code, stat)
+    integer(c_int), intent(in) :: code
+    integer, intent(out), optional :: stat
+    if (present(stat)) then
+      stat = code
+    else if (code /= 0) then
+      write (error_unit, "(2a)") "livesteer: ", livesteer_error()
+      flush (error_unit)
+      error stop 1
+    end if
+  end subroutine
+
+  logical function failed(code, stat)
+    integer(c_int), intent(in) :: code
+    integer, intent(out), optional :: stat
+    call check(code, stat)
+    failed = code /= 0
+  end function
+
+  !> Fails the call with this message, unless the arguments fit.
+  logical function misfit(fits, message, stat)
+    logical, intent(in) :: fits
+    character(*), intent(in) :: message
+    integer, intent(out), optional :: stat
+    misfit = .not. fits
+    if (present(stat)) stat = 0
+    if (misfit) call check(min(c_fail(c(message)), int(LIVESTEER_MISUSE, c_int)), stat)
+  end function
+end module

@@ -1,0 +1,160 @@
+/* Livesteer for C and C++. Under MPI, include livesteer_mpi.h instead.
+ *
+ * Each function is the Python call of the same name, with the same rules about which are collective.
+ *
+ * - A process has one run. Objects and fields are named by text. Call from one thread at a time.
+ * - A result of 0 is success. After any other, livesteer_error() gives the cause.
+ * - `fields`, `params` and `options` are Python's keyword arguments, written as the inside of a TOML table:
+ *   "level = {unit = 'm', low = 0}, bed = 'm'". They may be NULL.
+ * - Arguments are copied, except the arrays that are bound.
+ * - The solver's floating-point traps, flags and rounding are put aside during a call, and hold in its callbacks.
+ */
+#ifndef LIVESTEER_H
+#define LIVESTEER_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+enum {
+    LIVESTEER_OK = 0,
+    LIVESTEER_FAILED = -1, /* Python could not start, a callback failed, or the system refused something */
+    LIVESTEER_MISUSE = -2  /* the call breaks the library's rules */
+};
+
+typedef enum {
+    LIVESTEER_FLOAT64,
+    LIVESTEER_FLOAT32,
+    LIVESTEER_INT64,
+    LIVESTEER_INT32,
+    LIVESTEER_INT8,
+    LIVESTEER_UINT8,
+    LIVESTEER_BOOL
+} livesteer_type;
+
+/* The cause of the last failure. */
+const char *livesteer_error(void);
+
+/* ---- The run ---- */
+
+/* How ranks talk. Each function returns 0 for success. livesteer_mpi.h fills this in for MPI. */
+typedef struct {
+    int rank, size;
+    void *data;
+    int (*minimum)(void *data, double *values, int count); /* in place, over all ranks */
+    int (*broadcast)(void *data, void *bytes, int count, int root);
+    int (*start_minimum)(void *data, double *values, int count); /* may be NULL; one is under way at a time */
+    int (*finish_minimum)(void *data, int wait, int *done);
+} livesteer_comm;
+
+/* `comm` is NULL for one process. `resume` is NULL, or what livesteer_checkpoint gave. Collective. */
+int livesteer_attach(const livesteer_comm *comm, const void *resume, size_t resume_bytes, const char *options);
+/* Bound arrays must still exist. Call it before MPI_Finalize. Collective. */
+int livesteer_close(void);
+/* What to store in the solver's own checkpoint. The bytes last until the next call of this function. */
+int livesteer_checkpoint(const void **bytes, size_t *count);
+/* The last boundary's step, and the index of the last command or of the one being applied. Either may be NULL. */
+int livesteer_progress(int64_t *step, int64_t *index);
+
+/* ---- The boundary ---- */
+
+/* Replaces `value` with its minimum over all ranks, in place of the solver's own reduction. Collective. */
+int livesteer_agree(double *value);
+/* After livesteer_agree: whether this boundary uses the objects. If not, layouts and binding can wait. */
+bool livesteer_looking(void);
+/* Runs the commands that are due. Call it once for each accepted step. Collective. */
+int livesteer_apply(int64_t step, double time);
+/* Whether a command of the last livesteer_apply had this effect. Every command has the effect "applied". */
+bool livesteer_caused(const char *effect);
+/* Shows the objects as they are now. Collective. */
+int livesteer_publish(int64_t step, double time);
+
+/* ---- Objects ---- */
+
+/* `domain` is the low corner then the high one. `ratios` has levels - 1 numbers, or is NULL for 2 throughout. */
+int livesteer_mesh(const char *name, int dim, const double *domain, const int *cells, int levels, const int *ratios,
+                   int ghosts, const char *fields, const char *options);
+/* This rank's patches. Corners are x first, from 0, in cells of the patch's level, and `hi` is exclusive.
+ * It unbinds every field, so the old arrays may be freed. */
+int livesteer_set_layout(const char *mesh, size_t count, int dim, const int *level, const int *lo, const int *hi);
+/* True bounds of a field, one for each patch, for the next livesteer_publish. Either may be NULL. */
+int livesteer_set_bounds(const char *mesh, const char *field, size_t count, const double *high, const double *low);
+
+int livesteer_points(const char *name, int dim, const double *domain, const char *fields, const char *options);
+/* This rank's points, with `dim` coordinates for each. `ghost` may be NULL. If `count` changes, it unbinds every
+ * field. */
+int livesteer_set_rows(const char *points, size_t count, int dim, const int64_t *ids, const double *positions,
+                       const bool *ghost);
+
+/* The first `count` of `params` take their defaults from `defaults`. A resumed run starts from its checkpoint's. */
+int livesteer_parameters(const char *name, const char *params, size_t count, const double *defaults,
+                         const char *options);
+/* A view written in Python, named as "module:Class". */
+int livesteer_view(const char *object, const char *name, const char *path);
+/* Collective. */
+int livesteer_delete(const char *object);
+
+/* ---- Arrays ----
+ * A bound array is read and written at later boundaries, so it must last until the field is bound again or unbound.
+ * A patch includes its ghost cells, and x varies fastest unless strides say otherwise. */
+
+/* `count` elements in one block: the patches one after another, or each point's values. */
+int livesteer_bind(const char *object, const char *field, livesteer_type type, void *data, size_t count);
+/* One pointer for each patch of the layout. */
+int livesteer_bind_patches(const char *mesh, const char *field, livesteer_type type, void *const *patches);
+/* Any arrangement, for one patch or, with LIVESTEER_ALL, for the whole field. The axes are ([patch,] [z,] y, x), or
+ * (point, [value]). */
+#define LIVESTEER_ALL (-1)
+int livesteer_bind_strided(const char *object, const char *field, int patch, livesteer_type type, void *data,
+                           int axes, const int64_t *shape, const int64_t *strides_bytes);
+/* Call it before writing to a static field. */
+int livesteer_edit(const char *object, const char *field);
+
+/* Memory that other processes read in place, with no copy. The solver must call livesteer_writing before its first
+ * write to it after each livesteer_publish. Without shared memory it is ordinary memory. */
+int livesteer_allocate(livesteer_type type, size_t count, void **data);
+/* `data` points anywhere into what livesteer_allocate gave, or is NULL for all of it. It never waits. */
+int livesteer_writing(const void *data);
+int livesteer_release(void *data);
+
+/* ---- Commands ---- */
+
+/* Returns how many pieces it touched on this rank (0 from a check or a reaction), or a negative number for failure.
+ * It may call this library. No C++ exception may leave it. */
+typedef int64_t (*livesteer_callback)(void *data);
+/* `return livesteer_fail("why");` fails a callback, and tells the client why. */
+int livesteer_fail(const char *message);
+
+/* `check` may be NULL. If it fails on any rank, no rank runs `handler`. */
+int livesteer_command(const char *object, const char *name, const char *params, const char *options,
+                      livesteer_callback handler, livesteer_callback check, void *data);
+/* Runs `reaction` straight after a command with this effect, up to `per_step` times a step. Collective. */
+int livesteer_react(const char *effect, int per_step, livesteer_callback reaction, void *data);
+
+/* ---- Values ----
+ * `owner` is a parameters object or, inside a handler or check, LIVESTEER_ARGUMENTS. */
+#define LIVESTEER_ARGUMENTS ""
+
+/* False if an optional value was left out. */
+bool livesteer_given(const char *owner, const char *name);
+int livesteer_get(const char *owner, const char *name, double *value);
+/* A whole number, or 0 or 1 for a bool. */
+int livesteer_get_int(const char *owner, const char *name, int64_t *value);
+/* UTF-8, with its terminating zero. */
+int livesteer_get_text(const char *owner, const char *name, char *text, size_t capacity);
+/* A point, an array in C order, or a region's bounds. With `values` NULL it gives only the count. */
+int livesteer_get_array(const char *owner, const char *name, double *values, size_t capacity, size_t *count);
+/* Which of `count` positions, of `dim` coordinates each, are in a region. */
+int livesteer_contains(const char *owner, const char *name, int dim, size_t count, const double *positions,
+                       bool *inside);
+/* Assigns to a parameter that is a number or a bool. Do it on all ranks. */
+int livesteer_set(const char *parameters, const char *name, double value);
+
+#ifdef __cplusplus
+}
+#endif
+#endif

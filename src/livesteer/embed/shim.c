@@ -1,0 +1,229 @@
+/* Starts Python inside the solver, and passes each call to the method of that name in bridge.py.
+ *
+ * Pointers cross as integers, and the bridge reads and writes through them, so nothing here knows about steering.
+ * `livesteer config` compiles this file, with the paths of its own interpreter and package.
+ */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include <fenv.h>
+#include <stdarg.h>
+
+#include "livesteer.h"
+
+#define INTERFACE 1 /* as in bridge.py */
+#define AT(pointer) ((unsigned long long)(uintptr_t)(pointer))
+#define SIZE(count) ((unsigned long long)(count))
+
+static PyObject *bridge;
+static char message[2048];
+static fenv_t *solver_floats; /* as the solver had them at the innermost call */
+
+const char *livesteer_error(void) { return message; }
+
+int livesteer_fail(const char *why) {
+    if (why != message) snprintf(message, sizeof message, "%s", why ? why : "");
+    return LIVESTEER_FAILED;
+}
+
+static int64_t call_back(livesteer_callback function, void *data) {
+    fenv_t *floats = solver_floats;
+    message[0] = 0;
+    fesetenv(floats);
+    int64_t result = function(data);
+    fegetenv(floats);
+    fesetenv(FE_DFL_ENV);
+    return result;
+}
+
+/* Turns Python's exception into a code and a message. */
+static int take_exception(void) {
+    PyObject *type, *error, *traceback;
+    PyErr_Fetch(&type, &error, &traceback);
+    PyErr_NormalizeException(&type, &error, &traceback);
+    PyObject *said = bridge ? PyObject_CallMethod(bridge, "explain", "O", error)
+                            : Py_BuildValue("iN", LIVESTEER_FAILED,
+                                            PyUnicode_FromFormat("%s can't load livesteer: %R", LIVESTEER_PYTHON, error));
+    int code = LIVESTEER_FAILED;
+    const char *text = "the cause could not be put into words";
+    if (!said || !PyArg_ParseTuple(said, "is", &code, &text)) PyErr_Clear();
+    livesteer_fail(text);
+    Py_XDECREF(said);
+    Py_XDECREF(type);
+    Py_XDECREF(error);
+    Py_XDECREF(traceback);
+    return code;
+}
+
+/* The solver's locale, standard streams and signal handlers stay as they are. */
+static int start_python(void) {
+    PyPreConfig early;
+    PyPreConfig_InitPythonConfig(&early);
+    early.configure_locale = early.parse_argv = 0;
+    early.utf8_mode = 1;
+    PyStatus status = Py_PreInitialize(&early);
+    PyConfig config;
+    PyConfig_InitPythonConfig(&config);
+    config.install_signal_handlers = config.configure_c_stdio = config.parse_argv = 0;
+    if (!PyStatus_Exception(status)) status = PyConfig_SetBytesString(&config, &config.program_name, LIVESTEER_PYTHON);
+    if (!PyStatus_Exception(status)) status = Py_InitializeFromConfig(&config);
+    PyConfig_Clear(&config);
+    if (PyStatus_Exception(status)) {
+        snprintf(message, sizeof message, "%s could not start: %s", LIVESTEER_PYTHON, status.err_msg);
+        return LIVESTEER_FAILED;
+    }
+    PyEval_SaveThread();
+    return LIVESTEER_OK;
+}
+
+static int load_bridge(void) {
+    static int python_failed;
+    bool is_ours = !Py_IsInitialized();
+    if (python_failed) return livesteer_fail("Python could not start");
+    if (is_ours && (python_failed = start_python())) return python_failed;
+    PyGILState_STATE lock = PyGILState_Ensure();
+    PyObject *module = PyImport_ImportModule("livesteer.embed.start");
+    if (module) bridge = PyObject_CallMethod(module, "start", "iiKK", INTERFACE, is_ours, AT(call_back), AT(message));
+    int code = bridge ? LIVESTEER_OK : take_exception();
+    Py_XDECREF(module);
+    PyGILState_Release(lock);
+    return code;
+}
+
+/* Gives the method's result if that is true or false, and otherwise 0 or a failure's code. */
+static int call(const char *name, const char *format, ...) {
+    fenv_t floats, *outer = solver_floats;
+    fegetenv(solver_floats = &floats);
+    fesetenv(FE_DFL_ENV);
+    int code = bridge ? LIVESTEER_OK : load_bridge();
+    if (bridge) {
+        PyGILState_STATE lock = PyGILState_Ensure();
+        va_list list;
+        va_start(list, format);
+        PyObject *arguments = Py_VaBuildValue(format, list);
+        va_end(list);
+        PyObject *method = arguments ? PyObject_GetAttrString(bridge, name) : NULL;
+        PyObject *result = method ? PyObject_CallObject(method, arguments) : NULL;
+        code = result ? result == Py_True : take_exception();
+        Py_XDECREF(result);
+        Py_XDECREF(method);
+        Py_XDECREF(arguments);
+        PyGILState_Release(lock);
+    }
+    solver_floats = outer;
+    fesetenv(&floats);
+    return code;
+}
+
+int livesteer_attach(const livesteer_comm *comm, const void *resume, size_t resume_bytes, const char *options) {
+    return call("attach", "(Ky#s)", AT(comm), (const char *)resume, (Py_ssize_t)resume_bytes, options);
+}
+
+int livesteer_close(void) { return call("close", "()"); }
+
+int livesteer_checkpoint(const void **bytes, size_t *count) { return call("checkpoint", "(KK)", AT(bytes), AT(count)); }
+
+int livesteer_progress(int64_t *step, int64_t *index) { return call("progress", "(KK)", AT(step), AT(index)); }
+
+int livesteer_agree(double *value) { return call("agree", "(K)", AT(value)); }
+
+bool livesteer_looking(void) { return call("looking", "()") != 0; }
+
+int livesteer_apply(int64_t step, double time) { return call("apply", "(Ld)", (long long)step, time); }
+
+bool livesteer_caused(const char *effect) { return call("caused", "(s)", effect) == 1; }
+
+int livesteer_publish(int64_t step, double time) { return call("publish", "(Ld)", (long long)step, time); }
+
+int livesteer_mesh(const char *name, int dim, const double *domain, const int *cells, int levels, const int *ratios,
+                   int ghosts, const char *fields, const char *options) {
+    return call("mesh", "(siKKiKiss)", name, dim, AT(domain), AT(cells), levels, AT(ratios), ghosts, fields, options);
+}
+
+int livesteer_set_layout(const char *mesh, size_t count, int dim, const int *level, const int *lo, const int *hi) {
+    return call("set_layout", "(sKiKKK)", mesh, SIZE(count), dim, AT(level), AT(lo), AT(hi));
+}
+
+int livesteer_set_bounds(const char *mesh, const char *field, size_t count, const double *high, const double *low) {
+    return call("set_bounds", "(ssKKK)", mesh, field, SIZE(count), AT(high), AT(low));
+}
+
+int livesteer_points(const char *name, int dim, const double *domain, const char *fields, const char *options) {
+    return call("points", "(siKss)", name, dim, AT(domain), fields, options);
+}
+
+int livesteer_set_rows(const char *points, size_t count, int dim, const int64_t *ids, const double *positions,
+                       const bool *ghost) {
+    return call("set_rows", "(sKiKKK)", points, SIZE(count), dim, AT(ids), AT(positions), AT(ghost));
+}
+
+int livesteer_parameters(const char *name, const char *params, size_t count, const double *defaults,
+                         const char *options) {
+    return call("parameters", "(ssKKs)", name, params, SIZE(count), AT(defaults), options);
+}
+
+int livesteer_view(const char *object, const char *name, const char *path) {
+    return call("view", "(sss)", object, name, path);
+}
+
+int livesteer_delete(const char *object) { return call("delete", "(s)", object); }
+
+int livesteer_bind(const char *object, const char *field, livesteer_type type, void *data, size_t count) {
+    return call("bind", "(ssiKK)", object, field, (int)type, AT(data), SIZE(count));
+}
+
+int livesteer_bind_patches(const char *mesh, const char *field, livesteer_type type, void *const *patches) {
+    return call("bind_patches", "(ssiK)", mesh, field, (int)type, AT(patches));
+}
+
+int livesteer_bind_strided(const char *object, const char *field, int patch, livesteer_type type, void *data,
+                           int axes, const int64_t *shape, const int64_t *strides_bytes) {
+    return call("bind_strided", "(ssiiKiKK)", object, field, patch, (int)type, AT(data), axes, AT(shape),
+                AT(strides_bytes));
+}
+
+int livesteer_edit(const char *object, const char *field) { return call("edit", "(ss)", object, field); }
+
+int livesteer_allocate(livesteer_type type, size_t count, void **data) {
+    return call("allocate", "(iKK)", (int)type, SIZE(count), AT(data));
+}
+
+int livesteer_writing(const void *data) { return call("writing", "(K)", AT(data)); }
+
+int livesteer_release(void *data) { return call("release", "(K)", AT(data)); }
+
+int livesteer_command(const char *object, const char *name, const char *params, const char *options,
+                      livesteer_callback handler, livesteer_callback check, void *data) {
+    return call("command", "(ssssKKK)", object, name, params, options, AT(handler), AT(check), AT(data));
+}
+
+int livesteer_react(const char *effect, int per_step, livesteer_callback reaction, void *data) {
+    return call("react", "(siKK)", effect, per_step, AT(reaction), AT(data));
+}
+
+bool livesteer_given(const char *owner, const char *name) { return call("given", "(ss)", owner, name) == 1; }
+
+int livesteer_get(const char *owner, const char *name, double *value) {
+    return call("get", "(ssK)", owner, name, AT(value));
+}
+
+int livesteer_get_int(const char *owner, const char *name, int64_t *value) {
+    return call("get_int", "(ssK)", owner, name, AT(value));
+}
+
+int livesteer_get_text(const char *owner, const char *name, char *text, size_t capacity) {
+    return call("get_text", "(ssKK)", owner, name, AT(text), SIZE(capacity));
+}
+
+int livesteer_get_array(const char *owner, const char *name, double *values, size_t capacity, size_t *count) {
+    return call("get_array", "(ssKKK)", owner, name, AT(values), SIZE(capacity), AT(count));
+}
+
+int livesteer_contains(const char *owner, const char *name, int dim, size_t count, const double *positions,
+                       bool *inside) {
+    return call("contains", "(ssiKKK)", owner, name, dim, SIZE(count), AT(positions), AT(inside));
+}
+
+int livesteer_set(const char *parameters, const char *name, double value) {
+    return call("set", "(ssd)", parameters, name, value);
+}
