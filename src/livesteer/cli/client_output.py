@@ -14,8 +14,8 @@ import numpy as np
 from livesteer.client import Reply, display
 from livesteer.client.declared import outline
 from livesteer.client.reply import spans
-from livesteer.model.entries import Outcome
-from livesteer.model.spec import ObjectSpec
+from livesteer.model.entries import Command, Outcome
+from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
 
 ROWS_SHOWN_MAX = 40
@@ -119,7 +119,7 @@ def show_history(records: Sequence[api.Record]) -> None:
             str(record.index),
             time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(record.command.logged_at)),
             record.command.user,
-            f"{record.command.key.rpartition('#')[0]}.{record.command.name} {_arguments(record.command.args)}",
+            _call(record.command),
             fate(record.outcome),
         )
         for record in records
@@ -127,13 +127,20 @@ def show_history(records: Sequence[api.Record]) -> None:
     table(rows, ("index", "logged", "by", "command", "outcome"))
 
 
+def _call(command: Command) -> str:
+    head = f"{name_in(command.key)}.{command.name} {_arguments(command.args)}".lstrip(".").rstrip()
+    return f"{head} ({'; '.join(map(_call, command.parts))})" if command.parts else head
+
+
 def fate(outcome: Outcome | None) -> str:
     if outcome is None:
         return "waiting"
     words = {"deleted": "not applied: its object was deleted", "not_applied": "not applied: the run ended first"}
     text = words.get(outcome.status, outcome.status) + ("" if outcome.step is None else f" at step {outcome.step}")
-    if outcome.status == "applied" and outcome.pieces is not None:
+    if outcome.status == "applied" and outcome.pieces:
         text += f" to {outcome.pieces} piece{'s' * (outcome.pieces != 1)}"
+    if outcome.time is not None:
+        text += f" (time {outcome.time:.10g})"
     ranks = f" on ranks {spans(list(outcome.ranks))}" if outcome.ranks else ""
     return text + ranks + (f": {outcome.error}" if outcome.error else "")
 

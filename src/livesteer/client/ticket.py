@@ -30,10 +30,14 @@ class Receipt:
     def seq(self) -> int:
         return self._order.submit.seq
 
+    @property
+    def _name(self) -> str:
+        return f"{self._order.submit.object}.{self._order.submit.command}".lstrip(".")
+
     def __repr__(self) -> str:
         order = self._order
         state = f"logged as {order.index}" if order.index else order.refusal or "in doubt"
-        return f"<Ticket for {order.submit.object}.{order.submit.command}: {state}>"
+        return f"<Ticket for {self._name}: {state}>"
 
 
 class Ticket(Receipt):
@@ -54,7 +58,7 @@ class Ticket(Receipt):
         return order.index
 
     async def wait(self, timeout: float | None = None) -> Outcome:
-        """What became of the command: its `status`, its `step` and the number of `pieces` that it touched.
+        """What became of the command: its `status`, its `step` and `time`, and the number of `pieces` that it touched.
 
         After this, every query by this client shows the command's effect.
         """
@@ -80,6 +84,6 @@ class Ticket(Receipt):
         return self.index is None
 
     def _unknown(self, reason: str) -> Unavailable:
-        error = Unavailable(f"{self._order.submit.object}.{self._order.submit.command}: {reason}")
+        error = Unavailable(f"{self._name}: {reason}")
         error.ticket = self
         return error

@@ -26,6 +26,7 @@ from livesteer.front import text, websocket
 from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection, Connections
 from livesteer.front.conversation import Conversation
 from livesteer.gateway import Caller
+from livesteer.model.entries import CANCEL, GROUP, SCHEDULE, SCHEDULES_MAX
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api
 
@@ -35,6 +36,7 @@ BINARY, JSON = "application/octet-stream", "application/json"
 SMALL_BYTES = 4096  # an answer that is never refused for want of memory, as an ack must not be
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
+STATUSES["rank_died"] = 503
 STATUSES["forgotten"] = 409  # by the log: the client needs a new name
 HEADERS = {
     "Cache-Control": "no-store",
@@ -104,6 +106,10 @@ def make_app(connections: Connections) -> web.Application:
             web.post(view, _view),
             web.post("/api/query_all", _query_all),
             web.post(OBJECT + "/commands/{name:[^/]+}", _command),
+            web.post("/api/command_all", _command_all),
+            web.post("/api/schedules", _schedule),
+            web.get("/api/schedules", _schedules),
+            web.delete("/api/schedules/{index:[0-9]{1,18}}", _cancel),
             web.get("/api/commands/{index:[0-9]{1,18}}", _outcome),
             web.put("/api/budget", _budget),
             web.get("/api/ws", _websocket),
@@ -271,13 +277,44 @@ async def _replies(request: web.Request, answer: Any, options: ViewOptions) -> w
 
 async def _command(request: web.Request) -> web.StreamResponse:
     options, args = await _call(request, CommandOptions)
+    return await _submit(request, options, request.match_info["object"], request.match_info["name"], args)
+
+
+async def _command_all(request: web.Request) -> web.StreamResponse:
+    options = _options(dict(request.query), CommandOptions)
+    calls = await _body(request, list[Any], "a JSON list of objects with object, command and args")
+    example = '[{"object": "breach", "command": "set", "args": {"inflow": 900}}]'
+    return await _submit(request, options, "", GROUP, {"commands": calls or _missing(example)})
+
+
+async def _schedule(request: web.Request) -> web.StreamResponse:
+    options, args = await _call(request, CommandOptions)
+    action = {name: args.pop(name) for name in ("object", "command", "args") if name in args}
+    if "commands" in args and not action:
+        action = {"object": "", "command": GROUP, "args": {"commands": args.pop("commands")}}
+    return await _submit(request, options, "", SCHEDULE, {"action": action} | args)
+
+
+async def _schedules(request: web.Request) -> web.StreamResponse:
+    options = _options({"limit": str(SCHEDULES_MAX)} | dict(request.query), HistoryOptions)
+    return await _json(request, await _ask(request, api.History(0, options.after, options.limit, True), options))
+
+
+async def _cancel(request: web.Request) -> web.StreamResponse:
+    options = _options(dict(request.query), CommandOptions)
+    return await _submit(request, options, "", CANCEL, {"index": int(request.match_info["index"])})
+
+
+async def _submit(
+    request: web.Request, options: CommandOptions, target: str, name: str, args: dict[str, Any]
+) -> web.StreamResponse:
     if (options.client is None) != (options.seq is None):
         raise BadRequest("client and seq go together: name yourself, and number your commands 1, 2, 3...")
-    gateway, match = connection_of(request).all.gateway, request.match_info
+    gateway = connection_of(request).all.gateway
     born = options.born or (0 if options.client else gateway.log.position)
     client, seq = options.client or secrets.token_hex(12), options.seq or 1
     again: dict[str, Any] = {"client": client, "seq": seq, "born": born}
-    submit = api.Submit(0, client, born, seq, match["object"], match["name"], args, options.incarnation)
+    submit = api.Submit(0, client, born, seq, target, name, args, options.incarnation)
     submit.void = options.void
     ack = await _ask(request, submit, options)
     if isinstance(ack, api.Failure):
