@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from livesteer.model.entries import Progress
+from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.wire import codec
 from tests.races.support import outcome, restart_ranks, steer
 from tests.races.test_objects import Gauged
@@ -97,3 +98,66 @@ def test_own_commands_add_no_wait_for_a_slow_reduction(boot):
         world.run(0.1)
     assert len(history(world.job)) >= 27
     assert world.job.step - first >= (world.now - began) / 0.1 - 1
+
+
+@pytest.mark.parametrize("overlaps", [True, False])
+def test_a_stock_commands_fate_is_right_while_the_nodes_that_have_its_target_are_silent(boot, overlaps):
+    world = boot(toy=Gauged, overlaps=overlaps)
+    user, thaw = world.user("ann").ready(), world.freeze("rank0")
+    hit, miss = (user.call(lambda run, ids=ids: run["gauges"].add("level", 1.0, ids=ids)) for ids in ([1], [77]))
+    world.kill("agent1")
+    world.kill("agent2")
+    thaw()
+    found = [user.call(lambda run, ticket=ticket: ticket.wait()) for ticket in (hit, miss)]
+    assert [(it.status, it.pieces) for it in found] == [("applied", None), ("missed", None)]
+
+
+def test_a_checkpoint_knows_that_a_stock_commands_target_was_deleted(boot):
+    world = boot(toy=Gauged, checkpoint_every=1)
+    user, job = world.user("ann").ready(), world.job
+    world.run(2)
+    thaw = world.freeze("rank0")
+    user.call(lambda run: run["gauges"].set("level", 2.0))
+    world.run(0.1)
+    world.kill("gateway0")
+    for rank in job.ranks:
+        rank.plans[min(it.step for it in job.ranks)] = (Gauged.delete,)
+    thaw()
+    world.run(1)
+    job.kill()
+    for name in world.names:
+        world.kill(name)
+    for name in ("gateway0", "station0", "station1"):
+        world.start(name)
+    restart_ranks(world, job.checkpoints[-1])
+    assert user.call(lambda run: run.outcome(1)).status == "deleted"
+
+
+def test_a_ticket_does_not_wait_out_its_timeout_once_a_rank_has_died(boot):
+    world = boot(toy=Gauged)
+    user = world.user("ann").ready()
+    world.freeze("rank0")
+    ticket, began = user.call(poke), world.now
+    world.job.ranks[1].process.kill()
+    with pytest.raises(Unavailable, match="a rank has died"):
+        user.call(lambda run: ticket.wait(15))
+    assert world.now - began < 4
+
+
+def test_a_skipped_command_does_not_hold_new_ones_back_until_its_step(boot):
+    world = boot(toy=Gauged, checkpoint_every=1000)
+    user = world.user("ann").ready()
+    world.run(10)
+    bad = steer(user, "gauges", "poke")
+    restart_ranks(world, None, skip=(bad.index,))
+    world.run(1)
+    assert steer(user, "gauges", "poke").step < bad.step / 2
+
+
+def test_a_region_outside_the_domain_is_refused_before_the_ack(boot):
+    user = boot(toy=Gauged).user("ann").ready()
+    for name, region in (("row", (12, 0, 13, 1)), ("row", (0, -5, 3, 0)), ("gauges", (5e5, 6e6, 6e5, 7e6))):
+        with pytest.raises(BadRequest, match="wholly outside"):
+            steer(user, name, "set", field="level", value=1, region=region)
+    assert steer(user, "gauges", "set", field="level", value=1, region=(9, 0, 10, 9)).status == "missed"
+    assert steer(user, "row", "set", field="level", value=1, region=(0, 0, 0.1, 0.1)).status == "missed"

@@ -2,15 +2,15 @@
 
 from __future__ import annotations
 
-import time
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
+from livesteer.cli import client_schedules
+from livesteer.cli.client_commands import command_arguments, follow, wait_option
 from livesteer.cli.client_options import (
     FREE_ARGUMENTS,
     as_call,
@@ -20,12 +20,10 @@ from livesteer.cli.client_options import (
     parse_arguments,
 )
 from livesteer.cli.client_tokens import token
-from livesteer.model.errors import BadRequest, Incomplete, SteeringError, Unavailable, UsageError
+from livesteer.model.errors import BadRequest, Incomplete, UsageError
 
 if TYPE_CHECKING:
     from livesteer.client import Object, Run
-
-EXIT_IN_DOUBT = 3
 
 
 def _call(what: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
@@ -117,7 +115,7 @@ def watch(
 
 @click.command(context_settings=FREE_ARGUMENTS)
 @_call("command")
-@click.option("--wait/--no-wait", default=True, help="Wait until it is applied, or only until it is durably logged.")
+@wait_option
 @connected
 def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, ...], wait: bool) -> None:
     """Change the simulation. `livesteer objects OBJECT` lists the commands.
@@ -130,31 +128,9 @@ def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, 
     Exits with 1 if it was refused or not applied, and with 3 if it may yet apply: then look in `livesteer history`
     before you send it again.
     """
-    from livesteer.cli import client_output as output
-
     target = run[name]
     values, named = _command_arguments(target, command, words)
-    try:
-        ticket = target.command(command, *values, **named)
-    except Unavailable as error:
-        if error.ticket is None:
-            raise
-        raise _in_doubt(error) from None
-    answer: dict[str, Any] = {"type": "Ack", "index": ticket.index}
-    try:
-        outcome = ticket.wait() if wait else None
-    except Unavailable as error:
-        if as_json:
-            output.print_json(answer | {"outcome": None})
-        raise _in_doubt(error) from None
-    if as_json:
-        output.print_json(answer | ({"outcome": outcome} if wait else {}))
-    else:
-        click.echo(output.tame(f"Command {ticket.index}: {output.fate(outcome) if wait else 'logged'}"))
-    if outcome is not None and outcome.status != "applied":
-        raise click.exceptions.Exit(1)
-    if outcome is not None:
-        _wait_until_shown(run, outcome.step or 0)
+    follow(run, lambda: target.command(command, *values, **named), wait, as_json)
 
 
 @click.command()
@@ -203,19 +179,10 @@ def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> tuple[
 
 
 def _command_arguments(target: Object, command: str, words: tuple[str, ...]) -> tuple[list[Any], dict[str, Any]]:
-    params = target.command_params(command)
+    args = command_arguments(target, command, words)
     if (target.kind, command) != ("parameters", "set"):
-        return as_call(parse_arguments(words, params), params)
-    args = parse_arguments(("=".join(words),) if len(words) == 2 and words[0] in params else words, params)
+        return as_call(args, target.command_params(command))
     return ["timeout", args.pop("timeout")] if "timeout" in args else [], args  # `as_call` would set the others too
-
-
-def _wait_until_shown(run: Run, step: int) -> None:
-    """The shell's next query is a new client's, and would otherwise get a step from before the command."""
-    deadline = time.monotonic() + run.timeout
-    with suppress(SteeringError):  # the command has applied, whatever happens here
-        while (run.status().step or 0) < step and time.monotonic() < deadline:
-            time.sleep(0.02)
 
 
 def _check_whole(reply: Any, allow_partial: bool) -> None:
@@ -223,12 +190,6 @@ def _check_whole(reply: Any, allow_partial: bool) -> None:
 
     if not reply.complete and not allow_partial:
         raise Incomplete(f"{shortfall(reply)}; --allow-partial prints what arrived")
-
-
-def _in_doubt(error: Unavailable) -> click.ClickException:
-    failure = click.ClickException(f"{error}\nIt may yet apply. See `livesteer history` before you send it again.")
-    failure.exit_code = EXIT_IN_DOUBT  # type: ignore[misc]
-    return failure
 
 
 def _export(target: str | None, path: Path, data: str | None) -> None:
@@ -245,4 +206,4 @@ def _export(target: str | None, path: Path, data: str | None) -> None:
     click.echo(f"Wrote {path}")
 
 
-COMMANDS = [status, objects, query, watch, command, history, budget, token]
+COMMANDS = [status, objects, query, watch, command, *client_schedules.COMMANDS, history, budget, token]

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Generator
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pkgutil import resolve_name
@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.client import arguments
+from livesteer.client import arguments, compound
 from livesteer.client.bulk import calls
 from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.follow import Follower
@@ -22,7 +22,7 @@ from livesteer.client.places import Target, locate
 from livesteer.client.reply import STOCK_WINDOW, Reply, shortfall
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
-from livesteer.model.entries import ENTRY_BYTES_MAX, Outcome
+from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Outcome
 from livesteer.model.errors import BadRequest, Incomplete, Unauthorized, Unavailable
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api, blobs, codec
@@ -50,19 +50,11 @@ class Object(Declared):
 
     def command(self, name: str, /, *args: Any, timeout: float | None = None, **named: Any) -> asyncio.Future[Ticket]:
         """Send a command. It takes its place in this client's order now; await the result for its ticket."""
-        session, spec = self.session, self.spec
+        spec = self.spec
         if (spec.kind, name, len(args)) == ("parameters", "set", 2) and str(args[0]) in spec.params:
             named, args = {args[0]: args[1], **named}, ()  # set("inflow", 300), as on a mesh
         given = arguments.named(f"{spec.name}.{name}", self.command_params(name), args, named, timeout)
-        param = _bulky(given)
-        array = _snapshot(param, given.pop(param)) if param else np.empty(0)
-        data = arguments.encoded(given)  # Decoded below, so that a resend is the same whatever the caller changes.
-        timeout_s = seconds(timeout, self.run.timeout + array.nbytes / UPLOAD_BYTES_PER_S)
-        submit = api.Submit(0, "", 0, 0, spec.name, name, codec.decode(data), spec.incarnation)
-        order = Order(submit, len(data) + array.nbytes, session.loop.time() + timeout_s, session.loop.create_future())
-        order.ticket = Ticket(order, session, self.run.timeout)
-        session.pipeline.add(order, partial(calls.upload, session, param, array, timeout_s) if param else None)
-        return order.acked
+        return self.run._send(api.Call(spec.name, name, given, spec.incarnation), {"": given}, timeout)
 
     def subscribe(
         self,
@@ -141,6 +133,42 @@ class Run:
         }
         return dict(self.known)
 
+    def command_all(self, commands: Iterable[Any], timeout: float | None = None) -> asyncio.Future[Ticket]:
+        """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""
+        args = compound.group(self.__getitem__, commands)
+        parts = {f"{place}.": call["args"] for place, call in enumerate(args["commands"])}
+        return self._send(api.Call("", GROUP, args), parts, timeout)
+
+    def schedule(
+        self,
+        object: str | list[Any],
+        command: str | None = None,
+        args: Mapping[str, Any] | None = None,
+        *,
+        at_step: int | None = None,
+        at_time: float | None = None,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Ticket]:
+        """Have the ranks run a command, or a list as for `command_all`, once they reach a step or a model time.
+
+        The ticket's outcome says whether the plan is in place. The action's own comes later, in the history.
+        """
+        given = compound.schedule(self.__getitem__, object, command, args, at_step, at_time)
+        return self._send(api.Call("", SCHEDULE, given), {}, timeout)
+
+    def cancel(self, schedule: Any, timeout: float | None = None) -> asyncio.Future[Ticket]:
+        """Cancel a schedule, given its index, ticket or record. That is rejected if its action has run."""
+        index = _whole_number("a schedule's index", getattr(schedule, "index", schedule))
+        return self._send(api.Call("", CANCEL, {"index": index}), {}, timeout)
+
+    async def schedules(self, timeout: float | None = None) -> list[api.Record]:
+        """The schedules whose actions are still to run, in the order of the log."""
+        records: list[api.Record] = []
+        after = 0
+        while page := (await self._ask(api.History(0, after, scheduled=True), timeout)).records:
+            records, after = records + page, page[-1].index
+        return records
+
     async def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
         """The run's health. With `nodes`, each agent adds its own figures."""
         return await self._ask(api.Inspect(0, bool(nodes)), timeout)
@@ -153,12 +181,12 @@ class Run:
         records: list[api.Record] = []
         if after is None:
             newest = await self._ask(api.History(0, None, min(limit, 100)), timeout)
-            if len(newest.records) >= min(limit, newest.head):
+            if _entries_in(newest.records) >= min(limit, newest.head):
                 return newest.records
             after = max(0, newest.head - limit)
         after = _whole_number("after", after)
-        while len(records) < limit:
-            page = await self._ask(api.History(0, after, min(limit - len(records), 1000)), timeout)
+        while (count := _entries_in(records)) < limit:
+            page = await self._ask(api.History(0, after, min(limit - count, 1000)), timeout)
             records += page.records
             if not page.records or (after := page.records[-1].index) >= page.head:
                 break
@@ -191,6 +219,19 @@ class Run:
 
     def __repr__(self) -> str:
         return f"<Run {self.run_id}, as {self.user}, who may {'steer' if self.can_steer else 'watch'}>"
+
+    def _send(self, call: api.Call, parts: dict[str, dict[str, Any]], timeout: float | None) -> asyncio.Future[Ticket]:
+        """`parts` are the arguments within the call that may be uploaded, by the prefix of their uploads' names."""
+        session, places = self.session, {at + name: (args, name) for at, args in parts.items() for name in args}
+        param = _bulky({label: args[name] for label, (args, name) in places.items()})
+        array = _snapshot(param, places[param][0].pop(places[param][1])) if param else np.empty(0)
+        data = arguments.encoded(call.args)  # Decoded below, so that a resend is the same whatever the caller changes.
+        timeout_s = seconds(timeout, self.timeout + array.nbytes / UPLOAD_BYTES_PER_S)
+        submit = api.Submit(0, "", 0, 0, call.object, call.command, codec.decode(data), call.incarnation)
+        order = Order(submit, len(data) + array.nbytes, session.loop.time() + timeout_s, session.loop.create_future())
+        order.ticket = Ticket(order, session, self.timeout)
+        session.pipeline.add(order, partial(calls.upload, session, param, array, timeout_s) if param else None)
+        return order.acked
 
     def _ask(self, request: Any, timeout: float | None) -> Awaitable[Any]:
         return self.session.request(request, seconds(timeout, self.timeout))
@@ -269,6 +310,11 @@ def _whole_number(name: str, value: Any) -> int:
     if not isinstance(value, int | np.integer) or not 0 <= value < 1 << 62:
         raise BadRequest(f"{name} must be a whole number, 0 or more, not {value!r}")
     return int(value)
+
+
+def _entries_in(records: list[api.Record]) -> int:
+    """A schedule's action has a record too, with the same index."""
+    return records[-1].index - records[0].index + 1 if records else 0
 
 
 def _bulky(args: dict[str, Any]) -> str:

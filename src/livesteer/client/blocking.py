@@ -11,7 +11,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from inspect import isawaitable
 from queue import SimpleQueue
@@ -19,7 +19,7 @@ from typing import Any
 
 import uvloop
 
-from livesteer.client import aio, ticket
+from livesteer.client import aio, compound, ticket
 from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.places import Target
 from livesteer.client.reply import Reply
@@ -214,6 +214,38 @@ class Run:
         self._known = {name: Object(self._worker, inner) for name, inner in listed.items()}
         self._listed_at = time.monotonic()
         return dict(self._known)
+
+    def command_all(self, commands: Iterable[Any], timeout: float | None = None) -> Ticket:
+        """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""
+        commands = list(commands) if isinstance(commands, Iterator) else commands
+        compound.group(self.__getitem__, commands)  # which looks for objects that are new
+        return Ticket(self._worker, self._worker.call(self._inner.command_all, commands, timeout))
+
+    def schedule(
+        self,
+        object: str | list[Any],
+        command: str | None = None,
+        args: Mapping[str, Any] | None = None,
+        *,
+        at_step: int | None = None,
+        at_time: float | None = None,
+        timeout: float | None = None,
+    ) -> Ticket:
+        """Have the ranks run a command, or a list as for `command_all`, once they reach a step or a model time.
+
+        The ticket's outcome says whether the plan is in place. The action's own comes later, in the history.
+        """
+        compound.schedule(self.__getitem__, object, command, args, at_step, at_time)  # which looks for new objects
+        named = {"at_step": at_step, "at_time": at_time, "timeout": timeout}
+        return Ticket(self._worker, self._worker.call(self._inner.schedule, object, command, args, **named))
+
+    def cancel(self, schedule: Any, timeout: float | None = None) -> Ticket:
+        """Cancel a schedule, given its index, ticket or record. That is rejected if its action has run."""
+        return Ticket(self._worker, self._worker.call(self._inner.cancel, schedule, timeout))
+
+    def schedules(self, timeout: float | None = None) -> list[api.Record]:
+        """The schedules whose actions are still to run, in the order of the log."""
+        return self._worker.call(self._inner.schedules, timeout)
 
     def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
         """The run's health. With `nodes`, each agent adds its own figures."""

@@ -195,7 +195,9 @@ class Session:
         hopes = [it for it in call.links if it is self.gateways.link or self.gateways.is_heard(it)]
         if isinstance(error, Overloaded) and hopes:
             call.error, call.trusts = error, hopes[-1]  # another copy may yet be answered
-        elif not isinstance(error, Unavailable) or isinstance(error, RankDied) or call.deadline - now < MARGIN_S + TICK_S:
+        elif (
+            not isinstance(error, Unavailable) or isinstance(error, RankDied) or call.deadline - now < MARGIN_S + TICK_S
+        ):
             if isinstance(error, Overloaded) and type(call.message) is api.Query:
                 self._note_refusal(error, now)
             self._finish(id, error)

@@ -1,0 +1,201 @@
+"""Groups of commands, and actions that the ranks run later by themselves."""
+
+from __future__ import annotations
+
+import pytest
+
+import livesteer
+from livesteer.model.errors import BadRequest
+from tests.races.support import restart_ranks, steer
+from tests.races.test_objects import Gauged, at_next_step
+
+
+class Gated(Gauged):
+    """It notes the gate as each step was published, and gives the model time only to `publish`."""
+
+    def declare(self):
+        super().declare()
+        self.seen, self.effects = {}, {}
+        gate = self.steering.parameters("gate", opening=livesteer.Param(0.0))
+        self.steering.parameters("pump", effects=("dt",), rate=livesteer.Param(0.0))
+        apply, publish = self.steering.apply, self.steering.publish
+
+        def applying(step):
+            self.effects[step] = apply(step, *self.time_of(step))
+
+        def publishing(step, time):
+            publish(step, time)
+            self.seen[step] = gate["opening"]
+
+        def wide_enough(target, by: float):
+            if self.rank == 3 and by < 0:
+                raise ValueError("it can only widen")
+
+        @gate.command(check=wide_enough)
+        def widen(target, by: float):
+            target["opening"] += by
+
+        self.steering.apply, self.steering.publish = applying, publishing
+
+    def time_of(self, step):
+        return ()
+
+
+class Timed(Gated):
+    def time_of(self, step):
+        return (step / 10,)
+
+
+def done(user, send):
+    async def act(run):
+        return await (await send(run)).wait()
+
+    return user.call(act)
+
+
+def widen_at(user, by=1.0, **moment):
+    return done(user, lambda run: run.schedule("gate", "widen", {"by": by}, **moment))
+
+
+def actions(user):
+    records = user.call(lambda run: run.history())
+    return [(it.index, it.outcome.status, it.outcome.step) for it in records if it.outcome and it.outcome.action]
+
+
+def listed(user):
+    return [it.index for it in user.call(lambda run: run.schedules())]
+
+
+def run_to(world, step):
+    world.until(lambda: min(rank.step for rank in world.job.ranks) > step + 2, "the step has not come")
+    world.run(0.3)
+
+
+def opens_at(world, step, by=1.0):
+    return all((rank.seen[step - 1], rank.seen[step], rank.seen[step + 1]) == (0, by, by) for rank in world.job.ranks)
+
+
+def test_a_group_applies_in_order_at_one_step(boot):
+    world = boot(toy=Gated)
+    user = world.user("ann").ready()
+    calls = [
+        ("gate", "set", {"opening": 5}),
+        ("gate", "widen", {"by": 2}),
+        ("gauges", "poke"),
+        ("pump", "set", {"rate": 1}),
+    ]
+    outcome = done(user, lambda run: run.command_all(calls))
+    run_to(world, outcome.step)
+    assert (outcome.status, outcome.pieces, outcome.time) == ("applied", 14, outcome.step / 10)
+    assert opens_at(world, outcome.step, 7) and world.job.ranks[1].pokes == [outcome.step]
+    assert all(rank.effects[outcome.step] == {"applied", "dt"} for rank in world.job.ranks)
+    assert len(user.call(lambda run: run.history())) == 1
+
+
+def test_no_part_of_a_group_applies_if_one_is_refused_rejected_or_has_lost_its_target(boot):
+    world = boot(toy=Gated)
+    user, first = world.user("ann").ready(), ("gate", "set", {"opening": 5})
+    with pytest.raises(BadRequest, match="command 2 of 2: by is required"):
+        done(user, lambda run: run.command_all([first, ("gate", "widen", {})]))
+    rejected = done(user, lambda run: run.command_all([first, ("gate", "widen", {"by": -1})]))
+    assert (rejected.status, rejected.ranks) == ("rejected", (3,))
+    assert rejected.error == "command 2 of 2: ValueError: it can only widen"
+    thaw = world.freeze("rank0")
+    ticket = user.call(lambda run: run.command_all([first, ("gauges", "poke", {})]))
+    for rank in world.job.ranks:
+        rank.plans[min(it.step for it in world.job.ranks)] = (Gauged.delete,)
+    thaw()
+    assert user.call(lambda run: ticket.wait()).status == "deleted"
+    assert {opening for rank in world.job.ranks for opening in rank.seen.values()} == {0}
+
+
+@pytest.mark.parametrize("toy", [Gated, Timed])
+@pytest.mark.parametrize("reduces", [True, False])
+@pytest.mark.parametrize("by_time", [True, False])
+def test_an_action_runs_at_its_moment_with_every_steering_process_dead(boot, toy, reduces, by_time):
+    world = boot(toy=toy, reduces=reduces)
+    user = world.user("ann").ready()
+    step = world.job.step + 40
+    plan = widen_at(user, **({"at_time": step / 10 - 0.05} if by_time else {"at_step": step}))
+    assert plan.status == "applied" and listed(user) == [plan.index]
+    for name in world.names:
+        world.kill(name)
+    run_to(world, step)
+    assert opens_at(world, step)
+    late = by_time and toy is Gated
+    assert all(rank.effects[step + late] == {"applied"} for rank in world.job.ranks)
+    for name in world.names:
+        world.start(name)
+    world.run(2)
+    assert actions(user) == [(plan.index, "applied", step)] and listed(user) == []
+    record = user.call(lambda run: run.history())[-1]
+    assert (record.command.name, record.command.user, record.outcome.time) == ("widen", "user", step / 10)
+
+
+def test_a_moment_that_has_passed_is_rejected_and_so_is_one_that_the_solver_could_not_answer(boot):
+    world = boot(toy=Gated)
+    user = world.user("ann").ready()
+    step = user.call(lambda run: run["gate"].values()).step
+    for moment in ({"at_step": step}, {"at_time": step / 10}):
+        outcome = widen_at(user, **moment)
+        assert outcome.status == "rejected" and "has passed" in outcome.error
+    outcome = done(user, lambda run: run.schedule("pump", "set", {"rate": 1}, at_time=1e6))
+    assert outcome.status == "rejected" and "apply(step, time)" in outcome.error
+    assert listed(user) == actions(user) == []
+
+
+def test_a_cancelled_action_never_runs_and_one_that_has_run_cannot_be_cancelled(boot):
+    world = boot(toy=Timed)
+    user = world.user("ann").ready()
+    step = world.job.step + 30
+    dropped, kept = widen_at(user, 5, at_step=step), widen_at(user, at_step=step)
+    cancelled = done(user, lambda run: run.cancel(dropped.index))
+    assert cancelled.status == "applied" and listed(user) == [kept.index]
+    run_to(world, step)
+    assert opens_at(world, step)
+    assert done(user, lambda run: run.cancel(kept.index)).status == "rejected"
+    assert actions(user) == [(dropped.index, "cancelled", cancelled.step), (kept.index, "applied", step)]
+
+
+@pytest.mark.parametrize("checkpoint", ["before the schedule", "before the action", "after the action"])
+def test_an_action_runs_once_across_a_resume(boot, checkpoint):
+    world = boot(toy=Timed, checkpoint_every=5)
+    user = world.user("ann").ready()
+    run_to(world, 5)
+    step = world.job.step + 32
+    plan = widen_at(user, at_step=step)
+    world.kill("gateway0")
+    run_to(world, step + 5)
+    before = {"before the schedule": plan.step, "before the action": step - 1}.get(checkpoint, step + 6)
+    saved = [it for it in world.job.checkpoints if it.step < before][-1]
+    world.job.kill()
+    for name in world.names:
+        world.kill(name)
+    for name in ("gateway0", "station0", "station1"):
+        world.start(name)
+    restart_ranks(world, saved)
+    run_to(world, step + 10)
+    assert {rank.seen[step + 10] for rank in world.job.ranks} == {1}
+    assert saved.step >= step or opens_at(world, step)
+    assert actions(user) == [(plan.index, "applied", step)] and listed(user) == []
+
+
+def test_a_skipped_schedule_has_no_action(boot):
+    world = boot(toy=Timed, checkpoint_every=1000)
+    user = world.user("ann").ready()
+    step = world.job.step + 20
+    plan = widen_at(user, at_step=step)
+    restart_ranks(world, None, skip=(plan.index,))
+    run_to(world, step)
+    assert world.job.ranks[0].seen[step + 1] == 0 and actions(user) == [(plan.index, "skipped", None)]
+
+
+def test_an_action_whose_target_has_gone_says_so(boot):
+    world = boot(toy=Timed)
+    user = world.user("ann").ready()
+    step = world.job.step + 20
+    plan = done(user, lambda run: run.schedule([("gate", "widen", {"by": 1}), ("gauges", "poke")], at_step=step))
+    at_next_step(world, Gauged.delete)
+    run_to(world, step)
+    assert actions(user) == [(plan.index, "deleted", step)] and world.job.ranks[0].seen[step + 1] == 0
+    assert steer(user, "gate", "widen", by=1).status == "applied"
