@@ -28,7 +28,7 @@ SAVE_EVERY_S = 0.25
 CONNECT_S = 120.0
 CONFIRM_S = 30.0
 HOLD_STEPS = 20
-SPIN_S = 0.001
+TICK_S = 0.001
 # A runaway client goes on sending when nothing comes back, so the generator needs a bound of its own.
 IN_FLIGHT_MAX = 20_000
 
@@ -61,10 +61,10 @@ def send(run: Any, order: Order, timeout_s: float, solver: str = "saltmarsh") ->
     return getattr(run["water"], order.kind)("inflow", order.mark, region=order.box, timeout=timeout_s)
 
 
-async def sleep_until(due: float) -> None:
-    """The loop's timers are good only to a millisecond, so it spins through the last of the wait."""
+async def sleep_until(due: float, exact: bool = True) -> None:
+    """The loop's timers are good only to a millisecond, so an exact wait ends by spinning."""
     while (early_s := due - time.time()) > 0:
-        await asyncio.sleep(early_s - SPIN_S if early_s > SPIN_S + 0.001 else 0)
+        await asyncio.sleep(early_s + TICK_S if not exact else early_s - TICK_S if early_s > 2 * TICK_S else 0)
 
 
 class Sender:
@@ -95,7 +95,8 @@ class Sender:
             await sleep_until(start)
             self.in_flight |= {asyncio.create_task(self._follow(client, start)) for client in self.runs}
         for at, client, what in self.timed:
-            await sleep_until(due := start + at)
+            # Turns time the solver, and on a virtual machine a core that spins can slow another.
+            await sleep_until(due := start + at, exact=not self.load.turn_s)
             if len(self.in_flight) >= IN_FLIGHT_MAX:
                 await asyncio.wait(self.in_flight, return_when=asyncio.FIRST_COMPLETED)
             job = self._ask(client, what, due) if isinstance(what, Question) else self._order(client, what, due)

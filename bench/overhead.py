@@ -74,10 +74,16 @@ def interval(values: list[float]) -> dict[str, float | None]:
     return {"mean": round(statistics.fmean(values), 2), "within": half}
 
 
-def turn_means(steps: Steps, cycle: int, spans: list[Span], steered: bool) -> np.ndarray:
-    """Each turn's mean step in ms, or NaN. `steered` says whether the log must show every other turn as steered."""
+def turn_means(steps: Steps, cycle: int, spans: list[Span], steered: bool, less_stencil: bool = False) -> np.ndarray:
+    """Each turn's mean step in ms, or NaN. `steered` says whether the log must show every other turn as steered.
+
+    `less_stencil` takes out how the stencil's own CPU time varied. That is most of the noise, but it includes whatever
+    steering does to the solver's caches, and to a core that it shares with another thread.
+    """
     assert steps.steered is not None
     begin, took_ms, flag = steps.time[:-1], np.diff(steps.time) * 1e3, steps.steered[1:]
+    if less_stencil and steps.stencil_ms is not None:
+        took_ms = took_ms - (steps.stencil_ms[1:] - np.nanmean(steps.stencil_ms))
     kind = np.where(steps.moved[1:] > UPHEAVAL_MOVES, cycle, steps.step[1:] % cycle)
     turn = np.full(len(begin), -1)
     for number, (first, last) in enumerate(spans):
@@ -86,7 +92,7 @@ def turn_means(steps: Steps, cycle: int, spans: list[Span], steered: bool) -> np
     switched = (flag == (turn % 2 == 1) * steered) & (flag == steps.steered[:-1])
     if (due & switched).sum() < 0.8 * due.sum():  # such a run would otherwise seem to have no overhead
         raise ValueError("the run did not switch on time; were earlier commands still waiting?")
-    kept = due & switched
+    kept = due & switched & ~np.isnan(took_ms)
     turn, kind, took_ms = turn[kept], kind[kept], took_ms[kept]
     usual_ms = np.bincount(kind, took_ms) / np.maximum(np.bincount(kind), 1)
     with np.errstate(invalid="ignore"):

@@ -133,6 +133,9 @@ class Driver:
         steps, spans = self.read_steps(), turns.spans(record.header.start - turns.lead_s)
         steered = kind != "control" and bool(steps.steered is not None and steps.steered.any())  # a peer logs none
         row = added_time(turn_means(steps, self.cycle, spans, steered)) | {"turn_s": turns.turn_s}
+        if steps.stencil_ms is not None:
+            direct = added_time(turn_means(steps, self.cycle, spans, steered, less_stencil=True))
+            row |= {"direct": direct["added"], "direct_within": direct["within"]}
         row["in_turns"] = service(record, steps, spans[1::2], gatherer)
         return Phase(row, record, gatherer.faults, spans[1::2], spans[::2])
 

@@ -72,6 +72,8 @@ def exactly_once(record: Record) -> Iterator[str]:
             yield f"{name} is in the log with another box, at {indices}"
         elif ordered.step is not None and ordered.step != entries[0].step:
             yield f"{name} was confirmed at step {ordered.step}, but the log says {entries[0].step}"
+        elif ordered.status == "missed" and ordered.order.kind not in ("refine", "reset"):
+            yield f"{name} covers whole cells, yet is said to have touched none"
         elif ordered.status in ("failed", "rejected", "deleted"):
             yield f"{name} was valid, yet its outcome is {ordered.status}"
 

@@ -12,9 +12,20 @@ from rich.table import Table
 from rich.text import Text
 
 WAIT_COLUMNS = ("count", "failed", "p50_ms", "p90_ms", "p99_ms", "max_ms")
-_ROW = "{:<11} {:<10} {:>5} {:>6} {:>11} {:>9} {:>7} {:>7} {:>13} {:>11} {:>5}"
+_ROW = "{:<11} {:<10} {:>5} {:>6} {:>11} {:>9} {:>9} {:>7} {:>7} {:>13} {:>11} {:>5}"
 HEADING = _ROW.format(
-    "case", "load", "step", "served", "p50/p99", "added", "ack", "confirm", "CPU us g/s/a", "MB g/s/a", "wrong"
+    "case",
+    "load",
+    "step",
+    "served",
+    "p50/p99",
+    "added",
+    "direct",
+    "ack",
+    "confirm",
+    "CPU us g/s/a",
+    "MB g/s/a",
+    "wrong",
 )
 _EXTRAS = {
     "gather_gb_s": "gathered {} GB/s",
@@ -62,6 +73,7 @@ def row_line(row: dict[str, Any]) -> str:
         "-" if row.get("served") is None else f"{row['served']:g}",
         pair(""),
         f"{row['added']:+.1f}±{row['within']:.1f}" if "added" in row else "-",
+        f"{row['direct']:+.1f}±{row['direct_within']:.1f}" if "direct" in row else "-",
         pair("ack_"),
         pair("confirm_"),
         roles(row.get("cpu_us", {})),

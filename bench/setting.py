@@ -129,6 +129,12 @@ def run_bare(setting: Setting, seed: int, **changes: Any) -> tuple[Steps, float]
         return Steps.read(log), memory_mb
 
 
+def warm_up() -> None:
+    """Have one process compile Saltmarsh's kernels, or every rank would, in the middle of a measurement."""
+    tiny = ["--ranks=1", "--patches=32", "--steps=1", "--no-steering"]
+    subprocess.run([sys.executable, "-m", "saltmarsh", *tiny], check=True, stdout=subprocess.DEVNULL)
+
+
 @dataclass(frozen=True)
 class Calibration:
     """A bare step takes `least_ms` at --work 1, and `sweep_ms` more for each further sweep."""
@@ -144,7 +150,6 @@ class Calibration:
             steps, memory_mb = run_bare(setting, seed, work=work, steps=last)
             return steps.mean_ms(WARM_UP_STEPS, last), memory_mb
 
-        run_bare(Setting(1, 1, patches=32, patch_size=4), 0, steps=8, witness=True)  # one process compiles for all
         (least_ms, memory_mb), (slow_ms, _) = step_ms(1.0, 12), step_ms(9.0, 2)
         return cls(least_ms, max(slow_ms - least_ms, 0.08) / 8, memory_mb)
 

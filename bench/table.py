@@ -10,7 +10,7 @@ from typing import Any
 
 from bench.desk import System, Trial, fresh_seed, livesteer_system, run_case, whole_runs
 from bench.phases import OVERLOADS
-from bench.setting import Calibration, Setting
+from bench.setting import Calibration, Setting, warm_up
 
 # Whose memory the solver computes in, and whether each agent has a core to itself.
 CASES: dict[str, dict[str, str]] = {
@@ -38,6 +38,7 @@ def measure(
     setting: Setting, trial: Trial, cases: Sequence[str], steps_ms: Sequence[float], work: float | None, rounds: int
 ) -> Iterator[Row]:
     """`work` is used as it is, in place of calibrating. Seconds in `trial` grow with the step time."""
+    warm_up()
     calibration = None if work or trial.solver != "saltmarsh" else Calibration.measure(setting, fresh_seed())
     for step_ms in steps_ms:
         sized = replace(setting, work=calibration.work_for(step_ms) if calibration else work or 1.0)
@@ -64,7 +65,7 @@ def misses(row: Row, peer: Row | None) -> Iterator[str]:
     kind = row["load"].partition(":")[0]
     if "added" in row and kind == "control" and abs(row["added"]) > row["within"]:
         yield "the control does not read 0"
-    elif "added" in row and row["added"] + row["within"] > ADDED_MAX:
+    if kind != "control" and "added" in row and row["added"] + row["within"] > ADDED_MAX:
         yield "added time is over 5%" if row["added"] > ADDED_MAX else "added time's interval passes 5%"
     served_min = SERVED_MIN_BY_LOAD.get(kind, 0 if kind in OVERLOADS and kind != "gather" else SERVED_MIN)
     if row.get("served") is not None and row["served"] < served_min:

@@ -23,6 +23,7 @@ class Steps:
     time: np.ndarray
     moved: np.ndarray  # the fraction of patches that changed rank
     steered: np.ndarray | None = None  # 1 or 0, where it is known
+    stencil_ms: np.ndarray | None = None  # the slowest rank's CPU time in the stencil, in a run that takes turns
 
     @classmethod
     def read(cls, path: Path) -> Steps:
@@ -32,7 +33,11 @@ class Steps:
         if not by_step:
             raise ValueError(f"{path} lists no steps; it should be what Saltmarsh wrote with --step-log")
         step = sorted(by_step)
-        return cls(np.array(step), *np.array([by_step[one] for one in step]).T)
+        steps = cls(np.array(step), *np.array([by_step[one] for one in step]).T)
+        if (beside := Path(f"{path}.stencil")).exists():
+            known = dict(line.split() for line in beside.read_text().split("\n")[:-1])
+            steps.stencil_ms = np.array([float(known.get(str(one), "nan")) for one in step])
+        return steps
 
     @classmethod
     def seen(cls, record: Record) -> Steps:
@@ -119,7 +124,7 @@ class Waits:
     def _add_commands(self, record: Record, begin: float) -> None:
         measured = [ordered for ordered in record.ordered if ordered.due >= begin]
         for ordered in measured:
-            applied = ordered.confirmed if ordered.status == "applied" else None
+            applied = ordered.confirmed if ordered.status in ("applied", "missed") else None
             self.by_kind["command ack"].append((ordered.acked or math.inf) - ordered.due)
             self.by_kind["command applied"].append((applied or math.inf) - ordered.due)
             if applied is None:

@@ -12,7 +12,6 @@ import uvloop
 import saltmarsh
 from bench.peers.inband import InbandServer, Rank
 from bench.peers.sst import SstRank, SstServer
-from livesteer import views
 from saltmarsh.launcher import under_mpiexec
 
 
@@ -29,7 +28,6 @@ async def serve(kind: type[InbandServer], folder: Path) -> None:
 if __name__ == "__main__":
     system, folder, role, argument = sys.argv[1], Path(sys.argv[2]), sys.argv[3], json.loads(sys.argv[4])
     rank, server = {"in-band": (Rank, InbandServer), "sst": (SstRank, SstServer)}[system]
-    views.warm()
     if role == "ranks":
         start = saltmarsh.run if under_mpiexec() else saltmarsh.launch
         start(saltmarsh.Options(**argument | {"pin": tuple(argument["pin"])}), rank(folder))

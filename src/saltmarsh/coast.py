@@ -94,6 +94,8 @@ class Coast:
         self._squall_start = draw()
         # Small meshes get faster fronts, so that they too split and merge at most regrids.
         self._squall_period = options.regrid_every * min(max(options.patches / 8, 16), 256)
+        cells, line = np.zeros((0, 1, 1)), np.zeros((0, 1))
+        self.refill((cells,) * 4, np.zeros(0, np.int64), cells > 0, line, line)  # compiles it before any command comes
 
     def terrain(self, x: np.ndarray, y: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The bed, and the water's surface at the start: minus infinity where there is none."""

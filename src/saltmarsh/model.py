@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import time
 from collections.abc import Iterator, Mapping
 from typing import Protocol
 
@@ -46,6 +47,7 @@ class Model:
         self.step, self.time, self.dt = 0, 0.0, 0.0
         self.upheaval = (0.0, 0)  # the fraction to move, and at how many more regrids
         self.moved_fraction = 0.0  # what this step's regrid aimed to move
+        self.sweeping_s = 0.0  # the CPU time of this step's stencil
         self.timetable = Timetable(options.turn or 0.0)
         self._scratch = np.zeros(stencil.SCRATCH)
         self._work_arrays = Memory()
@@ -78,10 +80,13 @@ class Model:
         def sweep(count: int, measured: np.ndarray) -> None:
             given = (patches.state, patches.state_in(after), patches.flat("inflow"), patches.full, n)
             faces = (halo.first_face, halo.faces, strips)
+            self.sweeping_s -= time.thread_time()
             for done in range(0, count, max(len(patches), 1)):
                 some = (patches.row[: count - done], patches.corner, patches.side, stress)
                 stencil.advance(*given, some, faces, forcing, measured, self._scratch)
+            self.sweeping_s += time.thread_time()
 
+        self.sweeping_s = 0.0
         work = round(self.options.work * len(patches))
         late = min(round(work * UPDATING_SHARE), work - len(patches)) if self.options.in_place else 0
         sweep(work - late, patches.measured)

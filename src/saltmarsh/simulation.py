@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from dataclasses import asdict, astuple
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
     from saltmarsh.steered import Steered
 
 STOP = 0.0  # a dt that no rank needs, so the wish to stop rides in the reduction that each step has anyway
+TURN_STEPS_MAX = 4096  # whose stencil times are kept
 
 Summary = dict[str, Any]
 
@@ -117,6 +119,7 @@ class Simulation:
             self._steered.declare(self.model)
         self._active = self._steered  # None while steering is off
         self._turn = self._next_turn = Turn.STEERED
+        self._sweeps_s: deque[float] = deque(maxlen=TURN_STEPS_MAX)
         self._memories = {Turn.STEERED: self.model.patches.memory, Turn.BARE: Memory(), Turn.CONTROL: Memory()}
 
     def run(self) -> Summary:
@@ -136,6 +139,7 @@ class Simulation:
                     self._switch(self._next_turn)
                     clock.restart()
                 model.advance()
+                self._sweeps_s.append(model.sweeping_s)
                 going = self._boundary()
                 clock.tick(model, self._active is not None)
         if self._steered:
@@ -190,7 +194,18 @@ class Simulation:
         self.model.patches.change_memory(self._memories[turn])
         self._turn = self._next_turn = turn
         self._active = self._steered if turn is Turn.STEERED else None
+        self._log_sweeps()
         self.model.comm.barrier()
+
+    def _log_sweeps(self) -> None:
+        """Beside the step log, note the slowest rank's time in the stencil for each step of the last turn."""
+        model, longest_s = self.model, -np.array(self._sweeps_s)
+        self._sweeps_s.clear()
+        model.comm.minimum(longest_s)
+        if self._options.step_log and self._options.turn is not None and model.comm.rank == 0:
+            with open(f"{self._options.step_log}.stencil", "a") as log:
+                first = model.step + 1 - len(longest_s)
+                log.writelines(f"{step} {-it * 1e3:.4f}\n" for step, it in enumerate(longest_s, first))
 
     def _summary(self, clock: _Clock) -> Summary:
         model = self.model

@@ -208,7 +208,7 @@ class Steered:
         model = self._model
         if looking := self._steering.looking:
             self._show()
-        effects = self._steering.apply(model.step)
+        effects = self._steering.apply(model.step, model.time)
         if effects:
             self._read_back()
         if "dt" in effects:
