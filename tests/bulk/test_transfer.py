@@ -10,6 +10,7 @@ import pytest
 
 from livesteer.client.bulk import transfer
 from livesteer.client.bulk.throttle import Throttle
+from livesteer.model.errors import Overloaded
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.wire import bulk, link, tree
 
@@ -146,3 +147,21 @@ def test_streams_spread_over_all_gateways_that_work(broken):
 
     job = gather(Linked(24, 8, cross), Throttle(6, 6))
     assert all(count >= 32 for way, count in enumerate(chunks) if way != broken) and job.resumed <= 3
+
+
+def test_a_full_gateway_is_not_asked_for_more_streams_again_and_again():
+    room, refused = threading.Semaphore(2), []
+
+    class Full(Nodes):
+        def read(self, request, turn):
+            if not room.acquire(timeout=0.02):
+                refused.append(request)
+                raise Overloaded("full", 0.05)
+            return super().read(request, turn)
+
+        def serve(self, request, stream):
+            super().serve(request, stream)
+            room.release()
+
+    gather(Full(12, 8, lambda *_: time.sleep(0.002)), Throttle(12, 12))
+    assert 1 <= len(refused) <= 14

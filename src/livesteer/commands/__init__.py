@@ -99,7 +99,7 @@ def prepare(
 def check_blob(
     spec: ObjectSpec, name: str, args: dict[str, Any], param: str, array: np.ndarray, rising: bool = False
 ) -> None:
-    """Check an array that `prepare` knew only as a blob, by its extreme values, given the arguments that it returned."""
+    """Check the extreme values of an array that `prepare` knew only as a blob, given what that returned."""
     command = spec.commands[name]
     params.check_array(spec, param, command.params[param], array)
     if command.stock and name == "scatter" and param == "ids" and not rising:

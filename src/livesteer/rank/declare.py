@@ -11,10 +11,11 @@ from typing import Any, Protocol
 import msgspec
 import numpy as np
 
+from livesteer.model.coordinates import brief
 from livesteer.model.errors import UsageError
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout
-from livesteer.model.region import Region, brief
+from livesteer.model.region import Region
 from livesteer.model.spec import Field, Kind, ObjectSpec
 from livesteer.rank.comm import Communicator, from_first
 
@@ -63,7 +64,7 @@ def spatial_spec(
         raise UsageError(f"the finest level of {name} is over 2^{_CELLS_BITS_MAX} cells across; declare fewer levels")
     declared = {key: Field(field) if isinstance(field, str) else field for key, field in fields.items()}
     declared = {key: _checked_field(name, key, declared) for key in declared}
-    named = {key: Region.parse(region).to_wire() for key, region in (regions or {}).items()}
+    named = {key: Region.parse(region, repair=False).to_wire() for key, region in (regions or {}).items()}
     counts, system = tuple(map(int, cells)), _crs_text(crs)
     return ObjectSpec(name, kind, domain=box, cells=counts, fields=declared, regions=named, crs=system, **mesh)
 

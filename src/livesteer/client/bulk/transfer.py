@@ -24,7 +24,7 @@ from livesteer.wire import api, bulk
 SILENCE_S = 3.0  # an agent that is short of budget still sends something every second
 STALL_S = 60.0  # a reader that takes no chunk for this long gives up the pin
 _STRIPE_CHUNKS_MIN, _STRIPES_PER_STREAM = 8, 4
-_SHUN_S = 10.0
+_SHUN_S, _FULL_S = 10.0, 2.0
 _RETRY_S, _PROBE_S, _RENEW_S_MAX = 0.1, 0.25, 2.0
 
 
@@ -135,6 +135,7 @@ class Transfer:
         self._open: set[socket.socket] = set()
         self._threads: list[threading.Thread] = []
         self._working = self._delivering = 0
+        self._room = (0, 0.0)  # for how many streams a full gateway or agent had room, and until when that holds
         self._moved_at, self._round_trip_s = monotonic(), 0.0
         self.place: Place = lambda start_cell, shape: {name: np.empty(shape, it) for name, it in dtypes.items()}
         self._pings, self._ways = count(), _Ways(source.ways)
@@ -168,6 +169,12 @@ class Transfer:
         self._error = self._error or error or Unavailable("the gather was stopped")
         self._halt()
 
+    @property
+    def _allowed(self) -> int:
+        """How many streams may run now."""
+        room, until = self._room
+        return min(self._throttle.allowed, room) if monotonic() < until else self._throttle.allowed
+
     def _halt(self) -> None:
         with self._lock:
             self.stopped.set()
@@ -177,7 +184,7 @@ class Transfer:
     def _staff(self, deliver: Callable[[Chunk], None]) -> None:
         with self._lock:
             self._threads = [thread for thread in self._threads if thread.is_alive()] or self._threads[:1]
-            for _ in range(min(self._throttle.allowed - self._working, len(self._stripes))):
+            for _ in range(min(self._allowed - self._working, len(self._stripes))):
                 if not self.stopped.is_set():
                     thread = threading.Thread(target=self._work, args=(deliver,), daemon=True)
                     thread.start()
@@ -222,7 +229,7 @@ class Transfer:
         with self._lock:
             if last and last.next < last.end:
                 self._stripes.appendleft(last)
-            if self._stripes and self._working <= self._throttle.allowed and not self.stopped.is_set():
+            if self._stripes and self._working <= self._allowed and not self.stopped.is_set():
                 return self._stripes.popleft()
             self._working -= 1
             if not self._working:
@@ -238,6 +245,9 @@ class Transfer:
             self._ways.leave(way, failed=trouble is not None and not isinstance(trouble, Overloaded))
             if trouble is None or self.stopped.is_set():
                 break
+            if isinstance(trouble, Overloaded) and self._working > 1:
+                self._room = (self._working - 1, monotonic() + _FULL_S)
+                break
             if (stripe.next, self._lend) != failed_at:
                 failures, failing_since, failed_at = 0, monotonic(), (stripe.next, self._lend)
             failures, self.resumed = failures + 1, self.resumed + 1
@@ -248,7 +258,7 @@ class Transfer:
                 self._gaps[stripe.portion.node] = _gap(stripe.portion, reason)
                 self._halt()
             elif failures >= self._source.ways:
-                self.stopped.wait(_RETRY_S)
+                self.stopped.wait(getattr(trouble, "retry_after", _RETRY_S))
 
     def _try(self, stripe: _Stripe, turn: int, deliver: Callable[[Chunk], None]) -> Exception | None:
         """Returns what went wrong on the way here. What goes wrong in `deliver` is raised."""
@@ -270,7 +280,7 @@ class Transfer:
                     return error
                 self._hand_over(chunk, deliver)
                 stripe.next += 1
-                if self._working > self._throttle.allowed:
+                if self._working > self._allowed:
                     break
             return None
         finally:
