@@ -14,6 +14,8 @@
 #
 # Ask for one task fewer than a node has cores, and the agent has a core to itself. Add --mpi=pmi2, or whatever
 # your MPI needs, through SLURM_MPI_TYPE.
+#
+# The run's folder, and so its command log, may be on NFS or Lustre. A second job for a live run is refused.
 set -euo pipefail
 
 export LIVESTEER_DIR
@@ -26,11 +28,11 @@ options=(--nodes "$SLURM_JOB_NODELIST" --cell-size "${CELL_SIZE:-32}" --port "${
 [ ! -e "$LIVESTEER_DIR/cluster.json" ] || options+=(--resume)
 livesteer init "${options[@]}"
 
-# Slurm's name for a node need not be its host name, so each task is told it.
+# Slurm's name for a node need not be its host name, so each task is told it. srun passes LIVESTEER_DIR on.
 as_node=(sh -c 'LIVESTEER_NODE=$SLURMD_NODENAME exec "$@"' task)
 
 # A job that is cancelled or out of time can start no step to clean up, so the agents' tasks do it as they end.
-tidily=(sh -c 'tidy() { kill $! 2> /dev/null; wait; rm -rf "$0"; }; "$@" & trap tidy TERM; wait $!' "$shm")
+tidily=(sh -c 'trap "" USR1 USR2; tidy() { kill $! 2> /dev/null; wait; rm -rf "$0"; }; "$@" & trap tidy TERM; wait $!' "$shm")
 
 # Runs one task on each host of a role, beside the ranks. A task that is lost takes no other with it.
 on_hosts() {

@@ -229,23 +229,20 @@ async def test_members_restart_at_their_quota_and_win_back_what_space_they_can(t
                 await log.store.etcd.call("kv/put", {"key": b"rewritten", "value": os.urandom(400_000)})
         await log.close()
 
-        log, acked = await restart(), 2
+        log, acked = await restart(), 1
 
-        async def takes_commands():
-            await asyncio.sleep(1.0)  # so that every member has tidied its own disk
-            with suppress(Unavailable):
-                return await log.submit(command("a", 2))
-
-        await until(takes_commands, 30)
-        with pytest.raises(Unavailable, match="quota"):
-            while True:
+        async def has_taken_more_than_the_next_quota():
+            nonlocal acked
+            with suppress(Unavailable):  # while members tidy their disks
                 acked = await log.submit(Submission("a", 0, acked + 1, b"", os.urandom(200_000)))
+            return acked > 6
+
+        await until(has_taken_more_than_the_next_quota, 30)
         await log.close()
-        assert acked > 3
 
         quota_bytes //= 4
         log = await restart()
-        assert log.head >= acked
+        assert log.head == acked
         with pytest.raises(Unavailable, match="quota"):
             await log.submit(command("b", 1))
         await log.close()

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.cluster import split_address
-from livesteer.wire import link
+from livesteer.wire import link, tree
 from tests.simulator.loop import Process
 
 
@@ -90,10 +90,20 @@ class Request:
 def exchange(process: Process, address: str, messages: list[Any], decoder: Any, timeout_s: float, keys: Any) -> Any:
     """Stands in for `livesteer.wire.link.exchange`, the blocking call of rank 0."""
     wake, answers = process.waker(), []
+    heard_at, until = process.time(), process.time() + link.WORKING_S_MAX
 
     def answered(_: link.Link, message: Any) -> None:
-        answers.append(message)
-        wake()
+        nonlocal heard_at
+        heard_at = process.time()
+        if not isinstance(message, tree.Beat):
+            answers.append(message)
+            wake()
+
+    def check_silence() -> None:
+        if (left_s := min(heard_at + timeout_s, until) - process.time()) > 1e-6 and not end.is_closing():
+            process.call_later(left_s, check_silence)
+        else:
+            wake()
 
     def connected() -> None:
         if end.refused:
@@ -104,7 +114,7 @@ def exchange(process: Process, address: str, messages: list[Any], decoder: Any, 
                 opened.send(message)
 
     end = process.network.dial(process, *split_address(address), connected)
-    wake(timeout_s)
+    process.call_later(timeout_s, check_silence)
     process.block()
     end.close()
     if not answers:

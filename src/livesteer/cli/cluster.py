@@ -22,6 +22,7 @@ from livesteer.launch.folder import (
     check_replaceable,
     issue_owner_token,
     private_folder,
+    run_folder,
     write_cluster,
     write_connection,
     write_private,
@@ -62,10 +63,11 @@ def init(folder: Path, https: bool, ca: Path | None, resume: bool, force: bool, 
     cluster = _plan(**given)
     check_replaceable(folder, *(f"{HOSTS}/{kind}" for kind in KINDS))
     claims = click.get_current_context().with_resource(Claims())
-    with suppress(OSError):  # some shared file systems have no locks
+    with suppress(FileNotFoundError):  # which loading the run explains
         claims.folder(folder if resume else private_folder(folder))
     if resume:
-        cluster = _moved(load_cluster(folder), cluster)
+        cluster = _moved(old := load_cluster(folder), cluster)
+        _check_not_running(folder, old, cluster)
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
     credentials = {key: _copy_into(folder, getattr(cluster.log, key), f"etcd-{key[:-5]}.pem") for key in ETCD_FILES}
@@ -96,6 +98,18 @@ def _moved(old: Cluster, new: Cluster) -> Cluster:
     if new.log.endpoints and not old.log.endpoints:
         raise UsageError("the run's log is in SQLite, and can't be moved to etcd")
     return replace(new, run_id=old.run_id, secret=old.secret, log=new.log if new.log.endpoints else old.log)
+
+
+def _check_not_running(folder: Path, old: Cluster, new: Cluster) -> None:
+    """A job that is submitted twice would otherwise take the log from the first, and its clients' addresses too."""
+    from livesteer.log import log_path
+    from livesteer.log.sqlite_files import owner_path
+    from livesteer.wire import secure
+
+    address = old.gateways[0].tree
+    if address != new.gateways[0].tree and owner_path(log_path(old, run_folder(folder, old) / "gateway0")).exists():
+        with suppress(OSError), secure.connect_blocking(secure.run_keys(old), address, 2.0):
+            raise UsageError(f"the run's gateway is still running at {address}; end it, and its job, first")
 
 
 def _plan(

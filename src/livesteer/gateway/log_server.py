@@ -10,7 +10,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.tallies import Tallies
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
-from livesteer.model.errors import BadRequest, SteeringError, Unavailable
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.tree import details
 from livesteer.wire import tree
 from livesteer.wire.link import Link
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _PAGE_MAX, _PAGE_BYTES = 8192, 8 << 20
-_FINISH_S = 1.0
+_FINISH_S, _BEAT_S = 1.0, 0.25
 _WATCH_S, _WATCH_ROUNDS = 0.25, 5  # a job that has just started, or is just being killed, shows that within these
 
 
@@ -28,10 +28,13 @@ class LogServer:
         self._cluster, self._log, self._recorder, self._tallies = cluster, log, recorder, tallies
 
     async def serve(self, link: Link, request: Any) -> None:
+        beats = asyncio.create_task(_beat(link))
         try:
             verdict = await self._decide(request)
         except SteeringError as error:
             verdict = tree.Denied(str(error), final=isinstance(error, BadRequest))
+        finally:
+            beats.cancel()
         link.send(verdict)
         link.close(flush=True)
 
@@ -50,7 +53,7 @@ class LogServer:
             case tree.Seal():
                 return tree.Granted(await log.seal(request.attempt))
             case tree.Fetch():
-                await log.refresh()
+                await log.refresh(reserved=True)
                 saved = log.saved
                 entries = await log.entries(request.after, _PAGE_MAX, _PAGE_BYTES) if request.after < log.head else []
                 count = min(len(entries), saved - request.after)
@@ -63,7 +66,7 @@ class LogServer:
             case tree.Finish():
                 # The agents know more than rank 0 does, such as how many pieces were touched, so they go first.
                 last = request.outcomes[-1].index if request.outcomes else 0
-                with contextlib.suppress(TimeoutError):
+                with contextlib.suppress(TimeoutError, Overloaded):
                     await asyncio.wait_for(self._recorder.until(lambda: log.saved >= last), _FINISH_S)
                 return tree.Granted(await log.save_outcomes(request.attempt, request.outcomes))
         raise Unavailable(f"{type(request).__name__} is not a request")
@@ -89,3 +92,10 @@ class LogServer:
                 "A run steers one simulation, attached once: end that job or close its steering first. Give each "
                 "member of an ensemble a run of its own, and attach coupled models once, on all their ranks"
             )
+
+
+async def _beat(link: Link) -> None:
+    """Tells rank 0 to go on waiting."""
+    while not link.closed:
+        link.send(tree.Beat())
+        await asyncio.sleep(_BEAT_S)

@@ -6,7 +6,6 @@ Each role's modules are imported only when it runs, so that stations and gateway
 from __future__ import annotations
 
 import asyncio
-import fcntl
 import logging
 import os
 import signal
@@ -26,6 +25,7 @@ from msgspec import Struct
 
 from livesteer.launch import roster, system
 from livesteer.launch.folder import private_folder, run_folder
+from livesteer.log.disk import try_lock
 from livesteer.model.cluster import Cluster, load_cluster, split_address
 from livesteer.model.errors import UsageError
 
@@ -140,10 +140,9 @@ async def _start(part: Any, stack: AsyncExitStack) -> None:
 
 def _be_alone(role: Role, folder: Path, stack: AsyncExitStack) -> None:
     """Other roles fail on their ports. Two agents would take the node's link from each other without end."""
-    lock = stack.enter_context((folder / f"{role.kind}.lock").open("a"))
     try:
-        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except (BlockingIOError, PermissionError):
+        try_lock(stack.enter_context((folder / f"{role.kind}.lock").open("a")).fileno())
+    except BlockingIOError:
         raise UsageError(f"{role.name} is already running; end that first") from None
 
 
@@ -174,15 +173,19 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     from livesteer.front.server import Front
     from livesteer.gateway import Gateway
     from livesteer.log.opening import open_log, with_credentials_in
+    from livesteer.wire import secure
 
     tls, data = server_tls(role), private_folder(role.data_folder(cluster))
+    # Opening a SQLite log takes it over, which a gateway that was started on the wrong machine must not do.
+    place = cluster.gateways[role.index]
+    (await secure.listen(secure.run_keys(cluster), place.tree, role.listen, asyncio.Protocol)).close()
     log = await open_log(with_credentials_in(Path(role.folder), cluster), data, role.index)
     stack.push_async_callback(log.close)
     gateway = Gateway(cluster, role.index, log, data, role.listen)
     await _start(gateway, stack)
-    address = _bound(role, cluster.gateways[role.index].public)
+    address = _bound(role, place.public)
     limits = Limits(allow_plain_http=os.environ.get("LIVESTEER_ALLOW_PLAIN_HTTP") == "1")
-    front = Front(gateway, Path(role.folder), cluster.gateways[role.index].public, tls, limits, role.listen)
+    front = Front(gateway, Path(role.folder), place.public, tls, limits, role.listen)
     await _start(front, stack)
     return f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}"
 

@@ -171,7 +171,7 @@ class CommandLog:
         return await self._save(attempt, batch, size)
 
     def _save(self, attempt: int, outcomes: list[Outcome], size: int) -> asyncio.Future[int]:
-        return self._enqueue(lambda draft: draft.save(attempt, outcomes), size)
+        return self._enqueue(lambda draft: draft.save(attempt, outcomes), size, reserved=True)
 
     async def begin_attempt(self, nonce: str, progress: Progress | None, skip: Sequence[int], after: int = 0) -> int:
         """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce.
@@ -184,24 +184,27 @@ class CommandLog:
                 return 0
             return await resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip))
 
-        return await self._enqueue(decide, alone=True)
+        return await self._enqueue(decide, alone=True, reserved=True)
 
     async def seal(self, attempt: int) -> int:
         """Refuses later commands, until another attempt begins. Returns the last index."""
-        return await self._enqueue(lambda draft: draft.seal(attempt))
+        return await self._enqueue(lambda draft: draft.seal(attempt), reserved=True)
 
     async def set_budget(self, budget: float) -> None:
         await self._enqueue(lambda draft: draft.set_budget(budget))
 
-    async def refresh(self) -> None:
+    async def refresh(self, reserved: bool = False) -> None:
         """Returns once the state holds everything that any gateway had committed before the call."""
-        await self._enqueue(lambda draft: None)
+        await self._enqueue(lambda draft: None, reserved=reserved)
 
-    def _enqueue(self, decide: Callable[[Draft], Any], size: int = 0, alone: bool = False) -> asyncio.Future[Any]:
-        future = self._loop.create_future()
+    def _enqueue(
+        self, decide: Callable[[Draft], Any], size: int = 0, alone: bool = False, reserved: bool = False
+    ) -> asyncio.Future[Any]:
+        """The run's own requests are `reserved`: they have room that clients can't fill."""
+        future, room = self._loop.create_future(), 1.25 if reserved else 1
         if self._worker is None:
             future.set_exception(Unavailable("the command log is closed"))
-        elif len(self._queue) >= QUEUE_MAX or self._queue_bytes + size > QUEUE_BYTES_MAX:
+        elif len(self._queue) >= room * QUEUE_MAX or self._queue_bytes + size > room * QUEUE_BYTES_MAX:
             future.set_exception(Unavailable("too many requests are waiting for the command log; try again"))
         else:
             self._queue.append(_Request(decide, size, future, alone))

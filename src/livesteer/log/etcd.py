@@ -67,7 +67,7 @@ class EtcdStore(Store):
         """Reads unless it writes. One record and one pack always fit in an answer."""
         reads = self._reads(position, min(count, self._loose_max))
         try:
-            return await (self.etcd.transact(writes, when, reads) if writes else self.etcd.transact(reads))
+            return await (self.etcd.transact(writes, when, reads) if writes else self.etcd.read(reads))
         except TooLarge:
             if count == 1:
                 raise
@@ -104,7 +104,7 @@ class EtcdStore(Store):
         return page(records[position - first : position - first + count_max]) if position >= first else []
 
     async def _get(self, key: bytes, end: bytes | None = None, **options: Any) -> list[Any]:
-        return (await self.etcd.transact([get(key, end, **options)])).responses[0].response_range.kvs
+        return (await self.etcd.read([get(key, end, **options)])).responses[0].response_range.kvs
 
     async def load_snapshot(self) -> bytes | None:
         parts: dict[bytes, list[bytes]] = {}

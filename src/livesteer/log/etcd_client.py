@@ -48,8 +48,13 @@ class Pair(Struct):
     value: bytes = b""
 
 
+class _Header(Struct, frozen=True):
+    revision: str = "0"
+
+
 class Range(Struct):
     kvs: list[Pair] = []
+    header: _Header = _Header()
 
 
 class Result(Struct):
@@ -121,6 +126,17 @@ class Etcd:
     ) -> Transaction:
         answer = await self.call("kv/txn", {"compare": when, "success": then, "failure": otherwise})
         return msgspec.json.decode(answer, type=Transaction)
+
+    async def read(self, gets: list[Any]) -> Transaction:
+        """As of one revision. Over its quota, etcd 3.4.16 refuses even a transaction that only reads."""
+        try:
+            return await self.transact(gets)
+        except NoSpace:
+            ranges: list[Range] = []
+            for request in gets:
+                request = request["request_range"] | {"revision": ranges[0].header.revision if ranges else "0"}
+                ranges.append(msgspec.json.decode(await self.call("kv/range", request), type=Range))
+            return Transaction(True, list(map(Result, ranges)))
 
     async def call(self, method: str, request: Any) -> bytes:
         """The first answer from any endpoint. After Unavailable the request may still take effect."""

@@ -65,11 +65,16 @@ def _headers(path: Path) -> list[bytes]:
     return headers
 
 
+def owner_path(path: Path) -> Path:
+    """It exists while a gateway has the log, and after one has been killed."""
+    return Path(f"{path}-owner")
+
+
 class Ownership:
     """The right to write a log. `locks` is whether its file system has any."""
 
     def __init__(self, path: Path) -> None:
-        self._path = Path(f"{path}-owner")
+        self._path = owner_path(path)
         self._name = f"{secrets.token_hex(8)} {socket.gethostname()}".encode()
         self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
         try:

@@ -11,18 +11,20 @@ import logging
 import os
 import struct
 from collections.abc import Callable, Sequence
+from time import monotonic
 from typing import Any, cast
 
 import msgspec
 import numpy as np
 
-from livesteer.wire import api, codec, secure
+from livesteer.wire import api, codec, secure, tree
 
 MAGIC = b"\x89LS1"
 LENGTH = struct.Struct("<I")
 GREETING_BYTES_MAX = 4096
 MESSAGE_BYTES_MAX = 64 << 20
 UNSENT_BYTES_MAX = 96 << 20
+WORKING_S_MAX = 60.0
 _READ_BYTES = 16 << 10
 _APART_BYTES_MIN = 4 << 10
 _GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
@@ -232,10 +234,18 @@ async def dial(
 def exchange(
     address: str, messages: list[Any], decoder: msgspec.msgpack.Decoder[Any], timeout_s: float, keys: secure.Keys
 ) -> Any:
-    """Send messages on a new blocking connection, and return the first one back. Raises OSError on silence."""
+    """Send messages on a new blocking connection, and return the first one back that is not a beat.
+
+    Raises OSError after `timeout_s` of silence, or once there have been only beats for WORKING_S_MAX.
+    """
     with secure.connect_blocking(keys, address, timeout_s) as stream, stream.makefile("rb") as reader:
         stream.sendall(b"".join([MAGIC, *map(frame, messages)]))
         try:
-            return decoder.decode(reader.read(min(LENGTH.unpack(reader.read(4))[0], MESSAGE_BYTES_MAX)))
+            until = monotonic() + WORKING_S_MAX
+            while monotonic() < until:
+                answer = decoder.decode(reader.read(min(LENGTH.unpack(reader.read(4))[0], MESSAGE_BYTES_MAX)))
+                if not isinstance(answer, tree.Beat):
+                    return answer
+            raise TimeoutError(f"{address} is still at work on the request")
         except codec.DECODE_ERRORS as error:
             raise ConnectionError(f"{address} closed the connection without an answer") from error
