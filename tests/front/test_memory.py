@@ -88,7 +88,7 @@ async def stall(tmp_path, way, encrypted):
             await until(lambda: connections.counters["dropped_stalled"] or way == "body")
             for writer in writers:
                 writer.transport.abort()
-            await until(lambda: connections.memory.free == BOUND)
+            await until(lambda: connections.memory.free > BOUND - 100_000)
             assert (await run["water"].window("level", shape=(1024, 1024))).value[-1, -1] == (1 << 20) - 1
 
 

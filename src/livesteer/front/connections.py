@@ -12,7 +12,7 @@ import math
 import resource
 import socket
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, cast
@@ -29,9 +29,8 @@ MAGIC_BYTES = 4
 NO_ROOM = "the gateway holds as many requests and unread replies as it can; keep fewer open at once, or try again"
 IN_THE_CLEAR = "a token is not taken in the clear from another machine; use https://, or forward a port to localhost"
 _UNCOUNTED_BYTES = 4 << 10  # each way, on each connection
-_SLICE_BYTES = 64 << 10  # TLS copies what it is given, and keeps the largest buffer that it has needed
-_TLS_HIDDEN_BYTES = 4 * _SLICE_BYTES  # in its buffers, while the peer is behind
-_TLS_PLACES = 4  # an idle TLS connection takes as much memory as this many others
+_QUEUED_BYTES = 200  # what a message takes in the queue, beside its own
+_IDLE_BYTES, _IDLE_TLS_BYTES = 16 << 10, 64 << 10  # what a connection takes by itself
 
 Inner = asyncio.Protocol | Link
 logger = logging.getLogger(__name__)
@@ -69,11 +68,10 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self._inner: Inner | None = None
         self._held = 0  # of `memory`, where the gateway also reserves replies
         self._unread = self._unread_held = 0
-        self._queue: deque[tuple[Iterator[Any], int]] = deque()  # the rest of each unsent message, and its size
+        self._queue: deque[tuple[tuple[Any, ...] | None, int]] = deque()  # unsent; None once the transport has it
         self._paused = self._closing = self._lost = self._metered = False
-        self._received = 0
+        self._received = self._written = 0
         self._progress = (0, 0, 0)
-        self._slices = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -118,9 +116,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
             self._unread_held = self._unread
 
     def eof_received(self) -> bool | None:
-        if self._inner and self._inner.eof_received():
-            return not self.is_tls
-        return None
+        return self._inner.eof_received() if self._inner else None
 
     def pause_writing(self) -> None:
         self._paused = True
@@ -130,7 +126,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def resume_writing(self) -> None:
         self._paused = False
-        self.all.loop.call_soon(self._resume)  # TLS can't be written to from within this call
+        self.all.loop.call_soon(self._resume)  # not from within the transport's own write
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.all.leave(self)
@@ -162,13 +158,11 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         if self._closing or self.transport.is_closing():
             return
         pieces = list_of_data if type(list_of_data) is tuple else tuple(list_of_data)
-        if not (self._queue or self._paused or self.is_tls):
-            self.transport.writelines(pieces)
-            if self._paused:
-                self._keep(iter(()), sum(map(len, pieces)))
-        else:
-            self._keep(_sliced(pieces) if self.is_tls else iter(pieces), sum(map(len, pieces)))
-            self._flush()
+        if self._queue or self._paused:
+            return self._keep(pieces, sum(map(len, pieces)) + _QUEUED_BYTES)
+        self.transport.writelines(pieces)
+        if self._paused:
+            self._keep(None, sum(map(len, pieces)))
 
     def close(self) -> None:
         self._closing = True
@@ -203,13 +197,12 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def stalled_s(self, now: float) -> float:
         """How long the peer has kept bytes waiting here, without reading any or sending the rest."""
-        progress = self._slices, self.transport.get_write_buffer_size(), 0 if self._paused else self._received
+        progress = self._written, self.transport.get_write_buffer_size(), 0 if self._paused else self._received
         if progress != self._progress or not (self._paused or self._unread_held or self.prepaid):
             self._progress, self.moved_at = progress, now
         return now - self.moved_at
 
-    def _keep(self, pieces: Iterator[Any], size: int) -> None:
-        size += _TLS_HIDDEN_BYTES if self.is_tls and size > _SLICE_BYTES else 200
+    def _keep(self, pieces: tuple[Any, ...] | None, size: int) -> None:
         self._queue.append((pieces, size))
         self._held += size
         self.memory.hold(size)
@@ -219,11 +212,12 @@ class Connection(asyncio.Protocol, asyncio.Transport):
     def _flush(self) -> None:
         queue = self._queue
         while queue and not self._paused and not self.transport.is_closing():
-            if (piece := next(queue[0][0], None)) is None:
+            pieces, size = queue[0]
+            if pieces is None:
                 self.release(queue.popleft()[1])
             else:
-                self._slices += 1
-                self.transport.write(piece)
+                queue[0], self._written = (None, size), self._written + 1
+                self.transport.writelines(pieces)
 
     def _resume(self) -> None:
         self._flush()
@@ -234,12 +228,6 @@ class Connection(asyncio.Protocol, asyncio.Transport):
             self.transport.close()
         elif self._inner:
             self._inner.resume_writing()
-
-
-def _sliced(pieces: Iterable[Any]) -> Iterator[memoryview]:
-    for piece in pieces:
-        for start in range(0, len(piece), _SLICE_BYTES):
-            yield memoryview(piece)[start : start + _SLICE_BYTES]
 
 
 class Connections:
@@ -253,8 +241,6 @@ class Connections:
         self.open: dict[Connection, None] = {}
         self.counters: Counter[str] = Counter()
         self._strangers: dict[Connection, None] = {}  # oldest first
-        self._places: dict[Connection, int] = {}  # that each of the others takes
-        self._taken = 0
         self._refusals, self._short_until = 0, 0.0
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._open_max = descriptors * 3 // 4 if descriptors > 0 else 1 << 30
@@ -268,7 +254,6 @@ class Connections:
     def leave(self, connection: Connection) -> None:
         self.open.pop(connection, None)
         self._strangers.pop(connection, None)
-        self._taken -= self._places.pop(connection, 0)
         if connection.caller is not None:
             connection.caller.gone = True
 
@@ -312,7 +297,6 @@ class Connections:
         self.counters["dropped_revoked"] += 1
         # A peer that won't take its farewell is a stranger past its time, and goes at the next sweep.
         connection.grant, connection.opened_at, connection.caller.gone = None, -math.inf, True
-        self._taken -= self._places.pop(connection, 0)
         self._strangers[connection] = None
         connection.on_revoked()
 
@@ -321,12 +305,11 @@ class Connections:
         connection.drop()
 
     def _give_place(self, connection: Connection) -> None:
-        places = _TLS_PLACES if connection.is_tls else 1
-        if self._taken + places > self.limits.connections_max or len(self._places) >= self._open_max:
+        full = len(self.open) - len(self._strangers) >= min(self._open_max, self.limits.connections_max)
+        if full or not connection.reserve(_IDLE_TLS_BYTES if connection.is_tls else _IDLE_BYTES):
             self.counters["turned_away"] += 1
             raise Overloaded("this gateway has as many connections as it can hold; try again, or try another", 1.0)
         del self._strangers[connection]
-        self._places[connection], self._taken = places, self._taken + places
         if (stream := connection.get_extra_info("socket")) is not None:
             with suppress(OSError):  # So that a laptop which vanished doesn't hold its place for good.
                 stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

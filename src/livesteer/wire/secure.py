@@ -24,9 +24,10 @@ from functools import cache, cached_property, partial
 from typing import TypeVar
 
 from livesteer.model.cluster import Cluster, split_address
+from livesteer.wire.tls import Tls
 
 BACKLOG = 2048
-OPENING_S, OPENING_MAX = 10.0, 1024  # for connections that have proved nothing yet; the oldest makes way
+OPENING_S, OPENING_MAX = 10.0, 256  # for connections that have proved nothing yet; the oldest makes way
 _LOCAL_BUFFER_BYTES = 1 << 20  # so that a window is one write and one wake
 _CREDENTIALS = struct.Struct("3i")
 _MEMBER = "member.livesteer.invalid"
@@ -98,14 +99,10 @@ async def connect(keys: Keys, address: str, factory: Callable[[], Protocol]) -> 
         return (await loop.create_unix_connection(factory, sock=stream))[1]
     host, port = split_address(address)
     context, name = keys.client_tls(host)
-    transport, protocol = await loop.create_connection(factory, host, port, ssl=context, server_hostname=name)
-    try:
-        if context:
-            keys.check(transport.get_extra_info("ssl_object"))
-    except OSError:
-        transport.abort()
-        raise
-    return protocol
+    if not context:
+        return (await loop.create_connection(factory, host, port))[1]
+    _, tls = await loop.create_connection(lambda: Tls(context, name, keys.check, factory), host, port)
+    return await tls.opened()
 
 
 def connect_blocking(keys: Keys, address: str, timeout_s: float) -> socket.socket:
@@ -130,7 +127,12 @@ async def listen(keys: Keys, address: str, host: str | None, factory: Callable[[
 
     async def serve(stream: socket.socket, context: ssl.SSLContext | None) -> None:
         taken = socket.socket(fileno=stream.detach())  # so that only the loop closes it, however this ends
-        await asyncio.get_running_loop().connect_accepted_socket(factory, taken, ssl=context)
+        accept = asyncio.get_running_loop().connect_accepted_socket
+        if context:
+            _, tls = await accept(lambda: Tls(context, None, keys.check, factory), taken)
+            await tls.opened()
+        else:
+            await accept(factory, taken)
 
     return Listener(keys, address, host, serve)
 
@@ -217,7 +219,7 @@ class Listener:
             self.counters["dropped_crowded_out"] += 1
         task = self._loop.create_task(self._open(stream))
         self._opening[task] = None
-        task.add_done_callback(partial(self._opened, stream))
+        task.add_done_callback(partial(self._finish, stream))
 
     async def _open(self, stream: socket.socket) -> None:
         stream.setblocking(False)
@@ -230,7 +232,7 @@ class Listener:
                 context = await self._keys.server_tls(stream)
             await self._serve(stream, context)
 
-    def _opened(self, stream: socket.socket, task: asyncio.Task[None]) -> None:
+    def _finish(self, stream: socket.socket, task: asyncio.Task[None]) -> None:
         self._opening.pop(task, None)
         if task.cancelled():
             stream.close()

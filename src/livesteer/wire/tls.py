@@ -1,0 +1,161 @@
+"""Python's `ssl` between a transport and a protocol.
+
+The event loop can do this too, but takes 300 kB for each connection, keeps buffers as large as the largest message, and
+doesn't count all that is unsent. This takes 50 kB, and leaves what is unsent in the transport, where it can be seen.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import ssl
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import Any, cast
+
+_RECORD_BYTES = 16 << 10
+_FED_BYTES = 2 * _RECORD_BYTES  # at a time, since OpenSSL keeps the largest buffer that it has needed
+
+
+class Tls(asyncio.Protocol, asyncio.Transport):
+    """With no `name` it is the server. After the handshake and `check`, it makes its protocol with `factory`."""
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        name: str | None,
+        check: Callable[[ssl.SSLObject], None],
+        factory: Callable[[], Any],
+    ) -> None:
+        self._opened: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=name is None, server_hostname=name)
+        self._check, self._factory = check, factory
+        self._inner: Any = None
+        self._buffered = False
+
+    async def opened(self) -> Any:
+        """The protocol. Raises OSError if the handshake fails."""
+        try:
+            await self._opened
+        except BaseException:
+            self.abort()
+            raise
+        if self._inner is None:
+            raise ConnectionResetError("it closed the connection")
+        return self._inner
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._shake_hands()
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            for start in range(0, len(data), _FED_BYTES):
+                self._incoming.write(data if len(data) <= _FED_BYTES else memoryview(data)[start : start + _FED_BYTES])
+                if self._inner or self._shake_hands():
+                    self._read()
+        except ssl.SSLError:
+            self._transport.abort()
+
+    def pause_writing(self) -> None:
+        if self._inner:
+            self._inner.pause_writing()
+
+    def resume_writing(self) -> None:
+        if self._inner:
+            self._inner.resume_writing()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        inner, self._inner = self._inner, None
+        if inner:
+            inner.connection_lost(exc)
+        elif not self._opened.done():
+            self._opened.set_exception(exc or ConnectionResetError("it closed the connection"))
+            self._opened.exception()  # whoever waited may have given up
+
+    def write(self, data: Any) -> None:
+        self.writelines((data,))
+
+    def writelines(self, list_of_data: Iterable[Any]) -> None:
+        if self._transport.is_closing():
+            return
+        encrypt, take, records = self._tls.write, self._outgoing.read, []
+        for piece in list_of_data:
+            if len(piece) <= _RECORD_BYTES:
+                encrypt(piece)
+                records.append(take())
+                continue
+            view = memoryview(piece)
+            for start in range(0, len(view), _RECORD_BYTES):
+                encrypt(view[start : start + _RECORD_BYTES])
+                records.append(take())
+        self._transport.writelines(records)
+
+    def close(self) -> None:
+        if not self._transport.is_closing():
+            with suppress(ssl.SSLError):  # it would wait for the peer's own farewell
+                self._tls.unwrap()
+            self._transport.write(self._outgoing.read())
+            self._transport.close()
+
+    def abort(self) -> None:
+        self._transport.abort()
+
+    def is_closing(self) -> bool:
+        return self._transport.is_closing()
+
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        self._inner, self._buffered = protocol, isinstance(protocol, asyncio.BufferedProtocol)
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._tls.context if name == "sslcontext" else self._transport.get_extra_info(name, default)
+
+    def get_write_buffer_size(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
+        self._transport.set_write_buffer_limits(high, low)
+
+    def pause_reading(self) -> None:
+        self._transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._transport.resume_reading()
+
+    def _shake_hands(self) -> bool:
+        if self._opened.done():
+            return False
+        try:
+            try:
+                self._tls.do_handshake()
+            finally:
+                self._transport.write(self._outgoing.read())
+            self._check(self._tls)
+        except ssl.SSLWantReadError:
+            return False
+        except OSError as error:
+            self._opened.set_exception(error)
+            self._transport.close()
+            return False
+        self.set_protocol(self._factory())
+        self._inner.connection_made(self)
+        self._opened.set_result(None)
+        return True
+
+    def _read(self) -> None:
+        tls, incoming, is_closing = self._tls, self._incoming, self._transport.is_closing
+        while (incoming.pending or tls.pending()) and not is_closing():
+            try:
+                if self._buffered:
+                    buffer = self._inner.get_buffer(-1)
+                    got: Any = tls.read(len(buffer), buffer)
+                else:
+                    got = tls.read(_RECORD_BYTES)
+            except ssl.SSLWantReadError:
+                return
+            if not got:
+                return self.close()
+            if self._buffered:
+                self._inner.buffer_updated(got)
+            else:
+                self._inner.data_received(got)
