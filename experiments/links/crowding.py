@@ -1,7 +1,7 @@
 """A real gateway's memory under many connections: `python experiments/links/crowding.py WAY COUNT [tls]`.
 
-WAY is `native`, `http` or `socket`, for clients that log in, read a window and then sit idle; or `stalled`, for ones that
-ask for many windows and read none.
+WAY is `native`, `http` or `socket`, for clients that log in, read a window and then sit idle; or `stalled`, for
+ones that ask for many windows and read none.
 """
 
 import asyncio
@@ -54,9 +54,7 @@ async def main(way, count, cluster, tls):
             with suppress(OSError, EOFError):
                 held.append(await visit(way, cluster, web, tls))
             peak = max(peak, gateway.memory_info().rss)
-        print(
-            f"{way}, {len(held)} connections: {before >> 20} MB, then {peak >> 20}: {(peak - before) // count >> 10} kB each"
-        )
+        print(f"{way}, {len(held)} connections: {before >> 20} MB, then {peak >> 20} MB")
 
 
 if __name__ == "__main__":

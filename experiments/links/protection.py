@@ -1,7 +1,8 @@
 """What each way of protecting a link costs under uvloop: `python experiments/links/protection.py`.
 
 Two processes on their own cores. One asks with 200 bytes and the other answers, as an agent does, with 200 bytes or
-500 kB. "sealed" is AES-GCM around each whole message, which is the least that any encryption could cost.
+500 kB. "sealed" is AES-GCM around each whole message, which is the least that any encryption could cost. "tls" is
+uvloop's own, and "our tls" is `livesteer.wire.tls`.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from livesteer.log.certificates import tls_context
 from livesteer.model.cluster import Cluster
+from livesteer.wire.tls import Tls
 
 CLUSTER, KEY = Cluster("run", "secret", [], [], []), AESGCM(bytes(16))
 
@@ -50,7 +52,11 @@ class End(asyncio.BufferedProtocol):
 async def answer(stream, way, size, count):
     data, tls = bytes(size), tls_context(CLUSTER, ["peer"], server=True) if "tls" in way else None
     end = End(way == "sealed", lambda end: end.send(data))
-    await asyncio.get_running_loop().connect_accepted_socket(lambda: end, stream, ssl=tls)
+    accept = asyncio.get_running_loop().connect_accepted_socket
+    if way == "our tls":
+        await (await accept(lambda: Tls(tls, None, id, lambda: end), stream))[1].opened()
+    else:
+        await accept(lambda: end, stream, ssl=tls)
     began = time.process_time()
     await end.lost
     return (time.process_time() - began) / count
@@ -61,7 +67,11 @@ async def ask(stream, way, count):
     end = End(way == "sealed", lambda end: end.transport.abort() if next(left, None) is None else end.send(bytes(200)))
     tls = {"ssl": tls_context(CLUSTER), "server_hostname": "peer"} if "tls" in way else {}
     began = time.perf_counter()
-    await asyncio.get_running_loop().create_connection(lambda: end, sock=stream, **tls)
+    connect = asyncio.get_running_loop().create_connection
+    if way == "our tls":
+        await (await connect(lambda: Tls(*tls.values(), id, lambda: end), sock=stream))[1].opened()
+    else:
+        await connect(lambda: end, sock=stream, **tls)
     handshake_s, began, cpu_s = time.perf_counter() - began, time.perf_counter(), time.process_time()
     end.send(bytes(200))
     await end.lost
@@ -97,7 +107,7 @@ if __name__ == "__main__":
     cores = sorted(os.sched_getaffinity(0))
     print("way        bytes  answerer's CPU  asker's CPU  round trip  handshake (µs, medians of 5)")
     for size, count in ((200, 3000), (500_000, 400)):
-        ways = ("tcp", "sealed", "tls", "unix", "unix 1M")
+        ways = ("tcp", "sealed", "tls", "our tls", "unix", "unix 1M")
         runs = [[measure(way, size, count, cores) for way in ways] for _ in range(5)]
         for way, *results in zip(ways, *runs, strict=True):
             print(f"{way:8}{size:8}", *(f"{sorted(it)[2] * 1e6:12.0f}" for it in zip(*results, strict=True)))

@@ -13,6 +13,7 @@ from contextlib import suppress
 from typing import Any, cast
 
 _RECORD_BYTES = 16 << 10
+_RECORDS_A_WRITE = 8  # so that the peer decrypts some while the rest are encrypted
 _FED_BYTES = 2 * _RECORD_BYTES  # at a time, since OpenSSL keeps the largest buffer that it has needed
 
 
@@ -89,6 +90,9 @@ class Tls(asyncio.Protocol, asyncio.Transport):
             for start in range(0, len(view), _RECORD_BYTES):
                 encrypt(view[start : start + _RECORD_BYTES])
                 records.append(take())
+                if len(records) >= _RECORDS_A_WRITE and not self._transport.is_closing():
+                    self._transport.writelines(records)
+                    records = []
         self._transport.writelines(records)
 
     def close(self) -> None:
