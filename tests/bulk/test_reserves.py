@@ -19,19 +19,19 @@ from livesteer.agent.bulk.reserves import Reserves
 from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import arena, pool
-from livesteer.frames.control import LEAN_UNTIL, NEWEST, RESERVED_SPANS, STEP_S
+from livesteer.frames.control import LEAN_UNTIL, NEWEST, PROVED, RESERVED_SPANS, STEP_S
 from livesteer.frames.reader import FrameLost, RankReader
 from livesteer.frames.writer import FrameWriter
 from livesteer.gateway.gathers import Gathers
 from livesteer.model.view import load_view
 from livesteer.rank.declare import spatial_spec
-from livesteer.rank.objects import Mesh
+from livesteer.rank.objects import Mesh, Points
 from livesteer.rank.publisher import Publisher
 from livesteer.wire import api, bulk
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, readers
 from tests.system.support import wait_for_step
 
-SHAPE = (5 << 20,)
+SHAPE = (1, 5 << 20)
 
 
 class Node:
@@ -44,17 +44,21 @@ class Node:
         self.reader = RankReader(self._path, 0)
         frames = SimpleNamespace(attempt=1, readers=[self.reader])
         self.reserves = Reserves(folder, frames, SimpleNamespace(shared=True, allocated=lambda size: None))
-        self.step = 0
+        self._publisher, self.step = Publisher(self.writer), 0
+        spec = spatial_spec("dust", "points", (0, 0, 1, 1), {"a": livesteer.Field(dtype="u1")}, None)
+        self._points = Points(spec, 0, self._publisher)
+        self._points.set_rows([1], [(0, 0)])
         self.advance(4)
 
     def advance(self, steps):
         for _ in range(steps):
             self.step += 1
-            array = self.writer.pool.lend(SHAPE, np.dtype("u1"))
+            array = self._points["a"] = self._publisher.empty(SHAPE, "u1")
             array[...] = self.step
-            buffer = self.writer.pool.find(array)
-            self.newest = self.writer.pool.refer(buffer, array)
-            self.writer.publish(self.step, None, [buffer])
+            self.writer.ints[PROVED] = self.step - 1
+            self._publisher.publish(self.step, self.step, 0.0, 0, [self._points], True)
+            self._publisher.release(array)
+            self.newest = self.reader.frame(self.step).refs(self._points.key)["a"]
 
     def prepare(self, *refs):
         deadline = time.monotonic() + 60

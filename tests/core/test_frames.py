@@ -1,70 +1,26 @@
 """One rank's frames, read as an agent reads them."""
 
+import errno
+import multiprocessing
 import os
+import subprocess
+import sys
 import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import livesteer
-from livesteer.agent.frames import NodeFrames
 from livesteer.frames import arena, control, pool
 from livesteer.frames.folder import NodeFolder, sweep
-from livesteer.model import budget
-from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Script
-from livesteer.model.view import load_view
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import Opening, Source
-from livesteer.views import reductions
-
-KEY = "water#0"
+from livesteer.frames.reader import FrameLost
+from tests.core.scene import KEY, Scene, field
 
 
-class Scene:
-    """A mesh of six patches on one rank that keeps every step."""
-
-    def __init__(self, shm_dir, ghosts=0):
-        cluster = Cluster("run", "", [], [], [], shm_dir=str(shm_dir))
-        self.steering = livesteer.Steering(Alone(), Opening(Script("run"), None, 1, cluster), Source(None, None), "n")
-        fields = {"level": "m", "bed": livesteer.Field("m", static=True)}
-        self.water = self.steering.mesh("water", domain=(0, 0, 6, 1), cells=(24, 4), fields=fields, ghosts=ghosts)
-        lo = np.stack([np.arange(6) * 4, np.zeros(6, int)], axis=1)
-        self.water.set_layout(np.zeros(6), lo, lo + 4)
-        self.shape = (6, 4 + 2 * ghosts, 4 + 2 * ghosts)
-        self.water["bed"] = self.filled(-1.0)
-        self.frames = NodeFrames(cluster.node_dir("n"))
-        self.step = 0
-
-    def filled(self, value):
-        array = self.steering.empty(self.shape)
-        array[...] = value
-        return array
-
-    def advance(self):
-        self.step += 1
-        old = self.water.arrays.get("level")
-        self.water["level"] = self.filled(self.step)
-        if old is not None:
-            self.steering.release(old)
-        return self.publish()
-
-    def publish(self):
-        self.steering.agree(1.0)
-        self.steering.apply(self.step)
-        self.steering.publish(self.step, self.step / 10)
-        self.frames.scan()
-        return self.frames.frame(1, self.frames.least(control.NEWEST))
-
-
-@pytest.fixture(autouse=True)
-def keep_every_step(monkeypatch):
-    monkeypatch.setattr(budget.Budget, "frame_due", lambda self, news: True)
-
-
-def field(frame, name):
-    return frame.pieces(KEY).parts[0].fields[name]
+def full(*_):
+    raise OSError(errno.ENOSPC, "No space left on device")
 
 
 def test_a_kept_frame_never_changes_and_an_overwritten_one_says_so(tmp_path):
@@ -112,7 +68,7 @@ def test_an_edit_reaches_another_objects_field_in_the_same_memory(tmp_path, lent
     scene = Scene(tmp_path)
     if not lent:
         scene.water["bed"] = scene.water["bed"].copy()
-    wells = scene.steering.points("wells", domain=(0, 0, 6, 1), fields={"bed": livesteer.Field(static=True)})
+    wells = scene.points("wells", bed=livesteer.Field(static=True))
     wells.set_rows(range(6), np.zeros((6, 2)))
     wells["bed"] = scene.water["bed"][:, 0, 0]
     expected = [-1.0] * 6
@@ -131,12 +87,13 @@ def test_buffers_are_reused(tmp_path):
     scene = Scene(tmp_path)
     (path,) = tmp_path.glob("*/rank-1-0")
     for _ in range(20):
+        scene.water.edit("bed", [1])[1] = scene.step
         scene.advance()
     blocks = path.stat().st_blocks
     for _ in range(300):
         scene.water.edit("bed", [1])[1] = scene.step
         scene.advance()
-    assert path.stat().st_blocks <= blocks + 64
+    assert path.stat().st_blocks <= blocks
 
 
 def test_ordinary_arrays_and_lists_are_copied(tmp_path):
@@ -147,39 +104,158 @@ def test_ordinary_arrays_and_lists_are_copied(tmp_path):
     frame = scene.publish()
     level[...] = 0
     assert np.array_equal(field(frame, "level"), before)
-    assert field(frame, "bed").flat.tolist() == np.repeat(np.arange(6.0), 16).tolist()
+    assert field(frame, "bed").flat.tolist() == np.repeat(np.arange(6.0), 32 * 32).tolist()
 
 
-def test_full_shared_memory_costs_frames_but_not_the_run(tmp_path, monkeypatch):
+def test_full_shared_memory_costs_frames_but_not_the_run_nor_its_last_frame(tmp_path, monkeypatch):
     scene = Scene(tmp_path)
-
-    def full(*_):
-        raise OSError(28, "No space left on device")
-
+    scene.advance()
     with monkeypatch.context() as patch:
         patch.setattr(os, "posix_fallocate", full)
-        assert scene.advance() is None
-        assert (scene.water["level"] == 1).all()
+        for _ in range(3 * control.FRAME_RING):
+            assert scene.advance() is None and (scene.water["level"] == scene.step).all()
+        assert "no room" in scene.frames.problem() and (scene.read(1, "level") == 1).all()
+    assert (field(scene.advance(), "level") == scene.step).all() and not scene.frames.problem()
+
+
+def test_a_rank_that_found_shared_memory_full_says_so_and_appears_once_there_is_room(tmp_path, monkeypatch):
+    allocate = os.posix_fallocate
+
+    def full_here(fd, *span):
+        return (full if os.readlink(f"/proc/self/fd/{fd}").startswith(str(tmp_path)) else allocate)(fd, *span)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "posix_fallocate", full_here)
+        scene = Scene(tmp_path)
+        scene.writer.announce(7)
+        assert scene.advance() is None and not scene.frames.readers
+        assert "rank 0 can't use shared memory" in scene.frames.problem() and "No space" in scene.frames.problem()
     assert (field(scene.advance(), "level") == 2).all()
+    assert scene.frames.least(control.APPLIED) == 7 and not scene.frames.problem()
 
 
-def test_writing_to_a_published_array_is_an_error(tmp_path):
-    scene = Scene(tmp_path)
-    scene.advance()
-    with pytest.raises(livesteer.UsageError, match="written to after it was published"):
-        for scene.step in range(2, 6):
-            scene.water["level"][...] += 1
-            scene.publish()
+def test_a_rank_and_its_agent_need_little_address_space(tmp_path):
+    script = f"""
+import pathlib, resource, psutil
+from tests.core.scene import Scene, field
+limit = psutil.Process().memory_info().vms + (128 << 20)
+resource.setrlimit(resource.RLIMIT_AS, (limit, limit))
+scene = Scene(pathlib.Path({str(tmp_path)!r}), cells=300)
+for _ in range(20):
+    assert (field(scene.advance(), "level") == scene.step).all()
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, cwd=Path(__file__).parents[2])
 
 
-def test_a_boundary_inside_a_rollback_is_an_error(tmp_path):
-    scene = Scene(tmp_path)
-    scene.advance()
-    with pytest.raises(livesteer.UsageError, match="rollback"):
+@pytest.mark.parametrize("in_place", [False, True])
+def test_a_forked_child_has_arrays_of_its_own(tmp_path, in_place):
+    scene, context = Scene(tmp_path), multiprocessing.get_context("fork")
+    level = scene.water["level"] = scene.filled(1.0, in_place)
+    bed, overwritten = scene.water["bed"], context.Event()
+
+    def save():
+        assert overwritten.wait(60) and (level == 1).all()
+        bed[...] = scene.filled(5.0)
+
+    child = context.Process(target=save)
+    child.start()
+    level[...], next_lent = 2, scene.filled(3.0)
+    overwritten.set()
+    child.join()
+    assert child.exitcode == 0 and (bed == -1).all() and (next_lent == 3).all()
+
+
+@pytest.mark.parametrize("regular", [True, False])
+def test_a_rank_holds_two_copied_frames_and_the_older_lasts_until_the_newer_is_proved(tmp_path, regular):
+    scene = Scene(tmp_path, cells=128)
+    level = scene.water["level"] = np.zeros(scene.shape)
+    for scene.step in range(1, 30):
+        level[...] = scene.step
+        scene.prove()
+        scene.publish(regular)
+        assert scene.step == 1 or (scene.read(scene.step - 1, "level") == scene.step - 1).all()
+    assert scene.copies == 2 + 1  # and the bed
+
+
+def test_the_last_proved_frame_outlasts_any_number_that_another_rank_missed(tmp_path):
+    scene = Scene(tmp_path, cells=128)
+    level = scene.water["level"] = np.zeros(scene.shape)
+    for scene.step in range(1, 40):
+        level[...] = scene.step
+        scene.writer.ints[control.PROVED] = min(scene.serial, 5)
         scene.publish()
+    assert (scene.read(5, "level") == 5).all() and scene.copies == 3 + 1
 
 
-def test_an_array_that_does_not_fit_the_layout_is_an_error(tmp_path):
+@pytest.mark.parametrize("every", [1, 5])
+def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_one_for_an_edited_static_field(tmp_path, every):
+    scene = Scene(tmp_path, cells=128)
+    for _ in range(60):
+        scene.compute()
+        scene.water.edit("bed", [1])[1] = scene.step
+        if scene.serial:
+            assert (scene.read(scene.serial, "level") == (scene.step - 1) // every * every).all()
+        if not scene.step % every:
+            scene.publish(regular=every == 1)
+    assert scene.copies == 3 + 2
+
+
+def test_buffers_that_lie_idle_lose_their_pages(tmp_path, monkeypatch):
+    scene = Scene(tmp_path, cells=128)
+    for array in [scene.filled(0.0) for _ in range(9)]:
+        scene.publisher.release(array)
+    for minute in range(100):
+        monkeypatch.setattr(pool, "monotonic", lambda minute=minute: time.monotonic() + 60 * minute)
+        assert (field(scene.advance(), "level") == scene.step).all()
+    [path] = tmp_path.glob("*/rank-1-0")
+    assert scene.copies == 3 + 1 and path.stat().st_blocks * 512 < control.CONTROL_BYTES + 5 * 8 * np.prod(scene.shape)
+
+
+@pytest.mark.parametrize(
+    ("name", "lent", "cause"),
+    [("level", True, "after it was published"), ("bed", True, "after it was"), ("bed", False, "is static")],
+)
+@pytest.mark.parametrize("cells", [4, 32])
+def test_a_write_that_was_not_told_of_is_reported_and_later_frames_are_right(tmp_path, name, lent, cause, cells):
+    scene = Scene(tmp_path, ghosts=1, cells=cells)
+    scene.compute()
+    array = scene.water[name] = scene.filled(0.0) if lent else np.zeros(scene.shape)
+    for _ in range(3):
+        scene.publish()
+        array[:, 0] += 1  # ghosts are the solver's
+    assert not scene.frames.problem()
+    for value in range(1, 5):
+        array[...] = value
+        frame = scene.publish()
+        array[...] = -value
+        assert (field(frame, name) == value).all() and frame.intact()
+        assert f"water[{name!r}] on rank 0" in scene.frames.problem() and cause in scene.frames.problem()
+
+
+def test_a_binding_that_goes_wrong_in_mid_run_is_the_clients_error_until_it_is_mended(tmp_path):
+    scene = Scene(tmp_path)
+    scene.advance()
+    scene.water["level"] = np.zeros((6, 5, 5))
+    frame = scene.publish()
+    for look in (lambda: field(frame, "level"), scene.water.live_part):
+        with pytest.raises(livesteer.UsageError, match=r"has patches of shape \(5, 5\)"):
+            look()
+    assert (field(frame, "bed") == -1).all() and "has patches of shape" in scene.frames.problem()
+    assert (field(scene.advance(), "level") == 2).all() and not scene.frames.problem()
+    assert scene.water.live_part().fields["level"] is scene.water["level"]
+
+
+def test_a_header_that_was_overwritten_before_it_was_needed_is_a_lost_frame(tmp_path):
+    scene = Scene(tmp_path)
+    scene.advance()
+    unread = scene.advance()
+    for _ in range(4):
+        scene.advance()
+    with pytest.raises(FrameLost):
+        field(unread, "bed")
+
+
+def test_an_array_that_does_not_fit_the_layout_is_an_error_in_the_first_frame(tmp_path):
     scene = Scene(tmp_path)
     scene.water["level"] = np.zeros((6, 5, 5))
     with pytest.raises(livesteer.UsageError, match="shape"):
@@ -202,41 +278,10 @@ def test_leftovers_are_swept_and_live_folders_are_not(tmp_path):
 def test_large_buffers_are_aligned_and_shared_whether_or_not_huge_pages_are_granted(advice, monkeypatch):
     monkeypatch.setattr(arena, "_MADV_COLLAPSE", advice)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        scene = Scene(folder)
+        scene = Scene(Path(folder), cells=4)
         for rows in (20_000, 36_000, 80_000, 6):
             scene.shape = (rows, 4, 4)
             level = field(scene.advance(), "level")
             assert level.shape == scene.shape and (level == scene.step).all() and not level.flags.writeable
             assert rows == 6 or level.ctypes.data % arena.HUGE_BYTES == 0
             assert rows == 6 or scene.water["level"].ctypes.data % arena.HUGE_BYTES == 0
-
-
-@pytest.mark.parametrize("lent", [True, False])
-def test_a_static_field_is_scanned_again_only_after_it_changes(tmp_path, monkeypatch, lent):
-    scene, scans, measure = Scene(tmp_path), [], reductions._Scan._measure
-    monkeypatch.setattr(reductions._Scan, "_measure", lambda *args: scans.append(scene.step) or measure(*args))
-    if not lent:
-        scene.water["bed"] = scene.water["bed"].copy()
-    view, spec = load_view("livesteer.views.reductions:Sum"), scene.water.spec
-    args = view.plan(spec, {"field": "bed"}, 1).args
-    for step in range(1, 13):
-        if step % 3 == 0:
-            scene.water.edit("bed", [step % 6])[step % 6] = step
-        frame = scene.advance()
-        partial, _ = view.answer(frame.pieces(KEY), args)
-        assert view.finish(spec, [partial], args, True)["plain"] == scene.water["bed"].sum()
-        assert len(frame.reads)
-    assert scans == [1, 3, 6, 9, 12]
-
-
-def test_allocating_a_copys_buffer_is_not_taken_for_what_frames_cost(tmp_path, monkeypatch):
-    scene, commits, commit = Scene(tmp_path), [], arena.Arena.commit
-    for _ in range(5):
-        scene.advance()
-    monkeypatch.setattr(arena.Arena, "commit", lambda *args: commits.append(args) or commit(*args))
-    for module in ("frames.pool", "rank.steering"):
-        monkeypatch.setattr(f"livesteer.{module}.thread_time", lambda: float(len(commits)))
-    scene.water["level"], scene.step = np.zeros((4000, *scene.shape[1:])), scene.step + 1
-    scene.steering._costs.frames_s = 0.0
-    assert field(scene.publish(), "level").shape[0] == 4000
-    assert commits and scene.steering._costs.frames_s == pytest.approx(0)

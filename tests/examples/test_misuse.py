@@ -167,23 +167,6 @@ def keep_stepping(steering, change, steps=10**9):
 
 
 @pytest.mark.parametrize(
-    ("lent", "static", "cause"),
-    [(True, False, "written to after it was published"), (False, True, r"is static, .* call grid.edit\('u'\)")],
-    ids=["lent", "static"],
-)
-def test_a_write_to_a_published_array_needs_edit(cluster, lent, static, cause):
-    steering = livesteer.attach(folder=cluster.folder, node="node0")
-    mesh = steering.mesh("grid", **MESH | {"ghosts": 1, "fields": {"u": Field(static=static)}})
-    mesh.set_layout(0, (0, 0), (8, 4))
-    mesh["u"] = steering.empty((6, 10)) if lent else np.empty((6, 10))
-    mesh["u"].fill(0)
-    keep_stepping(steering, lambda: mesh.edit("u").fill(steering.step), steps=5)
-    keep_stepping(steering, lambda: mesh["u"][:, 0].fill(steering.step), steps=10)  # ghosts are the solver's
-    with pytest.raises(UsageError, match=cause):
-        keep_stepping(steering, lambda: mesh["u"].fill(steering.step))
-
-
-@pytest.mark.parametrize(
     ("array", "cause"), [(np.zeros((8, 4)), r"needs \(4, 8\), .* x last"), (None, "must be bound")]
 )
 def test_an_array_that_does_not_fit_is_refused_when_it_is_published(cluster, array, cause):

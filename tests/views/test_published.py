@@ -1,4 +1,4 @@
-"""Views of published frames, whose headers kernels read, against the same parts in ordinary memory."""
+"""Views of published frames against the same parts in ordinary memory."""
 
 import numpy as np
 import pytest
@@ -96,17 +96,6 @@ def stacked_parts(mesh, ranks):
         parts = mesh.deal(ranks, bounds=True)
         if all(isinstance(part.fields.get("level"), np.ndarray) for part in parts):
             return parts
-
-
-@pytest.mark.parametrize("lent", [True, False])
-@pytest.mark.parametrize("shape", SHAPES[:3], ids=str)
-def test_stacked_fields_are_found_without_decoding_a_header(start, shape, lent):
-    mesh = Mesh(1, **shape)
-    frame = start(mesh.spec, stacked_parts(mesh, 3), lent).publish()
-    for field in ("speed", "kind"):
-        for view, args in questions(mesh, field):
-            ask([frame.pieces(mesh.spec.key)], view, **args)
-    assert [it.shares for it in frame.frames] == [None] * 3
 
 
 @pytest.mark.parametrize("view", ["probe", "line", "window", "max", "sum"])

@@ -12,8 +12,8 @@ from typing import Any
 
 from livesteer.agent.pieces import read_pieces
 from livesteer.frames import control
-from livesteer.frames.control import Ref
-from livesteer.frames.reader import Contents, RankFrame, RankReader, Reads
+from livesteer.frames.head import Ref
+from livesteer.frames.reader import Contents, FrameLost, RankFrame, RankReader, Reads
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import query_key
 from livesteer.model.spec import ObjectSpec
@@ -23,6 +23,7 @@ _REMOVED = (
     "%s has been removed, as systemd's RemoveIPC does at a logout. The present ranks can still be read, but not by "
     "a restarted agent; restart this agent before resuming the run"
 )
+_ABSENT = "rank {} can't use shared memory in {} ({}), so it can't be seen until there is room"
 logger = logging.getLogger(__name__)
 
 
@@ -56,8 +57,8 @@ class NodeFrame:
     def __init__(
         self, serial: int, frames: list[RankFrame], inventory: Inventory, latest: dict[str, Any], reads: Reads
     ) -> None:
-        head = frames[0].head
-        self.mark = tree.Mark(serial, head.step, head.time, head.index)
+        first = frames[0]
+        self.mark = tree.Mark(serial, first.step, first.time, first.index)
         self.frames, self.inventory, self.reads = frames, inventory, reads
         self.ranks, self.keys, self.specs = inventory.ranks, inventory.keys, inventory.specs
         self._pieces: dict[str, Any] = {}
@@ -94,17 +95,17 @@ class NodeFrame:
             (frame.reader, ref)
             for frame in self.frames
             if key in frame.contents.tables
-            for name, refs in frame.share(key).fields.items()
+            for name, ref in frame.refs(key).items()
             if fields is None or name in fields
-            for ref in refs
         ]
 
     def pin(self, key: str, lease_s: float, fields: list[str] | None = None) -> None:
         """Ask the ranks not to reuse these buffers for a while. They may anyway, so still check afterwards."""
         until = monotonic() + lease_s
-        for reader, ref in self.refs(key, fields):
-            if reader.intact([ref]):
-                reader.control.pins[ref.slot] = max(reader.control.pins[ref.slot], until)
+        with contextlib.suppress(FrameLost):
+            for reader, ref in self.refs(key, fields):
+                if reader.holds(ref):
+                    reader.control.pins[ref.slot] = max(reader.control.pins[ref.slot], until)
 
 
 class NodeFrames:
@@ -114,7 +115,7 @@ class NodeFrames:
         self.attempt = 0
         self.readers: list[RankReader] = []
         self.ranks = b""
-        self._folder, self._removed = folder, False
+        self._folder, self._removed, self._absence = folder, False, ""
         self._frames: dict[int, NodeFrame] = {}
         self._latest: dict[str, Any] = {}
         self._routing: dict[str, tuple[list[Any], bytes, int]] = {}
@@ -122,15 +123,19 @@ class NodeFrames:
 
     def scan(self) -> None:
         try:
-            files = [name.split("-") for name in os.listdir(self._folder) if name.startswith("rank-")]
+            files = [name.split("-") for name in os.listdir(self._folder)]
         except FileNotFoundError:
             if not self._removed:
                 logger.warning(_REMOVED, self._folder)
             self._removed = True
             return
-        found = sorted((int(attempt), int(rank)) for _, attempt, rank in files)
+        found = sorted((int(it[1]), int(it[2])) for it in files if it[0] == "rank")
         if found:
             self.outlive(found[-1][0])
+        absent = [it for it in files if it[0] == "absent" and int(it[1]) >= self.attempt]
+        self._absence = (
+            _ABSENT.format(absent[0][2], self._folder.parent, os.strerror(int(absent[0][3]))) if absent else ""
+        )
         known = {reader.rank for reader in self.readers}
         for attempt, rank in found:
             if attempt < self.attempt or rank not in known:
@@ -151,7 +156,7 @@ class NodeFrames:
 
     def problem(self) -> str:
         """What the first rank here with something to tell clients says, or nothing."""
-        return next(filter(None, [reader.problem() for reader in self.readers]), "")
+        return next(filter(None, [reader.problem() for reader in self.readers]), self._absence)
 
     def frame(self, attempt: int, serial: int) -> NodeFrame | None:
         if attempt != self.attempt:

@@ -6,22 +6,23 @@ aligned bytes, so it is never seen half written.
 
 from __future__ import annotations
 
-import mmap
+import os
 import struct
-from typing import Any
 from zlib import crc32
 
 import numpy as np
-from msgspec import Raw, Struct
 
 from livesteer.frames import receipts
+from livesteer.frames.arena import attach_file, private_memory
 
-ARENA_BYTES = 5 << 36  # address space only: pages are allocated buffer by buffer
 SLOTS = 1024
 RESERVES = 4  # for each of RESERVED_SPANS: buffers that lie ready to stand in for pinned ones
 RESERVED_SPANS = tuple(1 << bits for bits in range(22, 36, 2))  # smaller buffers take no time to make
 LASTING_PIN_S = 1.0  # a gather's pin always has this long left, and a quick query's never
-FRAME_RING = 4
+FRAME_RING = 8  # a frame's row is the first from its serial onwards that no kept frame has
+# Serial, step, time, index, flags, the revision of the contents, and the header's slot, generation and size.
+FRAME_ROW = struct.Struct("<qqdqqqqqq")
+REGULAR, FLEETING = 1, 2  # the ranks mean to keep every step; the frame names arrays that the solver will write to
 PROBLEM_BYTES = 1024
 
 # Integer words.
@@ -31,59 +32,37 @@ LEAN_UNTIL = 14
 STEP_S, RESERVED_UNTIL = 15, 16
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum
-_SIZES = [512, FRAME_RING * 5 * 8, SLOTS * 8, SLOTS * 8, receipts.BYTES]
+_SIZES = [512, FRAME_RING * FRAME_ROW.size, SLOTS * 8, SLOTS * 8, receipts.BYTES]
 _SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8, PROBLEM_BYTES]
 CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536
 
 
-class Ref(Struct, frozen=True, array_like=True):
-    """An array in the arena. It is valid while its slot's generation is unchanged."""
-
-    slot: int
-    generation: int
-    offset: int
-    dtype: str
-    shape: tuple[int, ...]
-    strides: tuple[int, ...] | None = None
-
-
-class Share(Struct, array_like=True):
-    """One object's data in a frame. A field is one array, or the flat array and starts of packed patches."""
-
-    fields: dict[str, tuple[Ref, ...]] = {}
-    bounds: dict[str, tuple[Any, Any]] = {}
-    values: dict[str, Any] = {}
-
-
-class Head(Struct, array_like=True):
-    """A frame's header. `shares` is a dict of Share by key, left encoded until a query needs it."""
-
-    step: int
-    time: float
-    index: int
-    regular: bool  # the ranks mean to keep every step
-    fleeting: bool  # it names arrays that the solver will write to again
-    catalogue: Ref  # a list of encoded ObjectSpecs
-    tables: dict[str, tuple[Ref, ...]]
-    shares: Raw
-
-
 class Control:
-    def __init__(self, fd: int) -> None:
-        memory = memoryview(mmap.mmap(fd, CONTROL_BYTES))
+    """With no file it is private, until `move_to` gives it one."""
+
+    def __init__(self, fd: int | None) -> None:
+        memory = self._memory = private_memory(CONTROL_BYTES)
+        if fd is not None:
+            attach_file(memory, fd, 0)
         ends = np.cumsum(_SIZES).tolist()
-        words, frames, generations, pins, rings, offsets, pages, reserves, self._problem = (
+        words, self.ring, generations, pins, rings, offsets, pages, reserves, self._problem = (
             memory[end - size : end] for size, end in zip(_SIZES, ends, strict=True)
         )
         self.ints = words.cast("q")
         self.floats = words.cast("d")
-        self.frames = frames.cast("q")  # per frame: serial, slot, generation, offset, length
+        self.serials = self.ring.cast("q")[:: FRAME_ROW.size // 8]  # 0 while a row is being written
         self.generations = generations.cast("q")
         self.pins = pins.cast("d")  # by slot: keep the buffer until this monotonic time
         self.receipts = receipts.ReceiptRings(rings)
         self.offsets = offsets.cast("q")  # by slot
         self.pages = pages.cast("q")  # by slot: the bytes that have been allocated, by either side; only a hint
         self._reserves = reserves.cast("q")  # slots, plus 1
+
+    def move_to(self, fd: int) -> None:
+        """Raises OSError if there is no room."""
+        os.posix_fallocate(fd, 0, CONTROL_BYTES)
+        os.pwrite(fd, self._memory, 0)
+        attach_file(self._memory, fd, 0)
 
     def reserves(self, span: int) -> list[int]:
         """The slots of the buffers of this span that are in reserve."""

@@ -1,52 +1,43 @@
 """A rank's file, as the agent reads it.
 
-This runs for every rank at every frame, with cold caches. So a header is decoded only as far as it is needed, and
-what it says of the catalogue and the tables is compared, still encoded, with what the last one said.
+This runs for every rank at every frame, with cold caches. So a new frame costs one row of the ring. Its header is
+copied only when a query needs it or the row says that the contents have changed, and arrays are made once for each
+place in a buffer.
 """
 
 from __future__ import annotations
 
 import math
 import os
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import lru_cache
 from operator import call
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from msgspec import Raw, Struct
+from msgspec import Struct
 
-from livesteer.frames import control
+from livesteer.frames import head
 from livesteer.frames.arena import Arena
-from livesteer.frames.control import Control, Ref, Share
+from livesteer.frames.control import FLEETING, FRAME_RING, FRAME_ROW, REGULAR, Control
 from livesteer.frames.fence import fence
+from livesteer.frames.head import INLINE, Block, Form, Head, Ref
+from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Packed, Rows, Storage
-from livesteer.model.view import Abort
 from livesteer.wire import codec
 
-
-class EncodedHead(Struct, array_like=True, gc=False):
-    """A `control.Head`."""
-
-    step: int
-    time: float
-    index: int
-    regular: bool
-    fleeting: bool
-    catalogue: Raw
-    tables: Raw
-    shares: Raw
+_decode_head, _decode_contents = codec.decoder(Head).decode, codec.decoder(head.Contents).decode
+_decode_places = codec.decoder(list[tuple[int, ...]]).decode
+_decode_form = lru_cache(4096)(codec.decoder(Form).decode)
+_TABLES: dict[int, Any] = {4: Layout, 3: Rows}
+_ARRAYS_MAX = 256
+_NO_BOUNDS = (None, None)
 
 
-_decode_head = codec.decoder(EncodedHead).decode
-_decode_shares = codec.decoder(dict[str, Share]).decode
-_decode_tables = codec.decoder(dict[str, tuple[Ref, ...]]).decode
-_decode_ref = codec.decoder(Ref).decode
-_TABLES: dict[int, Any] = {4: Layout, 3: Rows, 0: tuple}
-
-
-class FrameLost(Abort, Exception):
-    """The rank has reused a buffer of this frame."""
+class FrameLost(Exception):
+    """The rank has reused a buffer of this frame, or written to it."""
 
 
 class Contents(Struct, frozen=True, eq=False):
@@ -58,97 +49,156 @@ class Contents(Struct, frozen=True, eq=False):
 
 
 class RankFrame(Struct, eq=False, gc=False):
-    reader: RankReader
-    head: EncodedHead
-    contents: Contents
-    shares: dict[str, Share] | None = None
+    """From `serial` to `size` it is a `control.FRAME_ROW`."""
 
-    def share(self, key: str) -> Share:
-        if self.shares is None:
-            self.shares = _decode_shares(self.head.shares)
-        return self.shares[key]
+    reader: RankReader
+    contents: Contents
+    serial: int
+    step: int
+    time: float
+    index: int
+    flags: int
+    revision: int
+    slot: int
+    generation: int
+    size: int
+    head: Head | None = None
 
     @property
     def regular(self) -> bool:
-        return self.head.regular
+        return bool(self.flags & REGULAR)
 
     @property
     def fleeting(self) -> bool:
-        return self.head.fleeting
+        return bool(self.flags & FLEETING)
+
+    def read_head(self) -> Head:
+        """Raises FrameLost."""
+        if self.head is None:
+            self.head = _decode_head(self.reader.copy(self.slot, self.generation, self.size))
+        return self.head
+
+    def refs(self, key: str) -> dict[str, Ref]:
+        """The object's fields that lie in buffers."""
+        fields = self.read_head().shares[key].fields
+        return {name: ref for name, ref in fields.items() if isinstance(ref, Ref) and ref.slot != INLINE}
+
+    def values(self, key: str) -> dict[str, Any]:
+        values = codec.decode(self.read_head().shares[key].values)
+        if isinstance(values, str):
+            raise UsageError(values)
+        return values
 
 
 class RankReader:
-    """`addresses` is those of its arena and its generations, encoded, for kernels."""
-
     def __init__(self, path: Path, rank: int) -> None:
         self.rank = rank
         fd = os.open(path, os.O_RDWR)
-        try:
-            self.control = Control(fd)
-            self._memory = Arena(fd, writable=False).memory
-        finally:
-            os.close(fd)
-        mapped = (self._memory, self.control.generations)
-        self.addresses = b"".join([codec.encode(np.frombuffer(it, np.uint8, 1).ctypes.data) for it in mapped])
+        weakref.finalize(self, os.close, fd)
+        self.control, self._arena = Control(fd), Arena(fd, writable=False)
         self.ints, self.floats = self.control.ints, self.control.floats
-        self.generations, self._ring = self.control.generations, self.control.frames
-        self._contents, self._catalogue, self._tables = Contents(rank, (), {}), Raw(), Raw()
-        self._copies: dict[str, tuple[tuple[Ref, ...], list[bytes], Any]] = {}
+        self.generations, self._ring, self._serials = self.control.generations, self.control.ring, self.control.serials
+        self._memories: dict[int, memoryview] = {}  # by slot
+        self._arrays: dict[bytes, np.ndarray] = {}  # by form
+        self._bits: dict[bytes, Any] = {}
+        self._contents, self._revision = Contents(rank, (), {}), 0
+        self._catalogue: Block | None = None
+        self._tables: dict[str, tuple[Block, bytes, Any]] = {}
 
     def frame(self, serial: int) -> RankFrame | None:
-        ring, at = self._ring, serial % control.FRAME_RING * 5
-        if ring[at] != serial:
-            return None
+        serials, at = self._serials, serial % FRAME_RING
+        if serials[at] != serial:
+            listed = serials.tolist()
+            if serial not in listed:
+                return None
+            at = listed.index(serial)
         fence()
-        slot, generation, offset, length = ring[at + 1], ring[at + 2], ring[at + 3], ring[at + 4]
+        frame = RankFrame(self, self._contents, *FRAME_ROW.unpack_from(self._ring, at * FRAME_ROW.size))
         fence()
-        if ring[at] != serial:
+        if serials[at] != serial or not serial or self.generations[frame.slot] != frame.generation:
             return None
-        data = self._memory[offset : offset + length].tobytes()
-        fence()
-        if self.generations[slot] != generation:
-            return None
-        head = _decode_head(data)
-        if head.tables != self._tables or head.catalogue != self._catalogue:
+        if frame.revision != self._revision:
             try:
-                self._copy_contents(head)
+                frame.contents = self._copy_contents(_decode_contents(frame.read_head().contents))
             except FrameLost:
                 return None
-        return RankFrame(self, head, self._contents)
+            self._contents, self._revision = frame.contents, frame.revision
+        return frame
 
     def problem(self) -> str:
         """What clients and the run's status must be told about this rank, or nothing."""
         return self.control.read_problem()
 
     def array(self, ref: Ref) -> np.ndarray:
-        return np.ndarray(ref.shape, ref.dtype, self._memory, ref.offset, ref.strides)
+        """Its buffer stays mapped while it lives."""
+        array = self._arrays.get(ref.form)
+        if array is None:
+            form = _decode_form(ref.form)
+            if ref.slot == INLINE:
+                return np.ndarray(form.shape, form.dtype, ref.data)
+            if len(self._arrays) >= _ARRAYS_MAX:
+                self._arrays, self._bits = {}, {}
+            memory = self._memory(ref.slot, form.room)
+            array = self._arrays[ref.form] = np.ndarray(form.shape, form.dtype, memory, form.offset, form.strides)
+        return array
 
     def intact(self, refs: Iterable[Ref]) -> bool:
         """Call `fence` between reading the arrays and this."""
-        return all(self.generations[ref.slot] == ref.generation for ref in refs)
+        return all([self.holds(ref) for ref in refs])
 
-    def _copy(self, ref: Ref) -> bytes:
-        """Of an array that has no gaps."""
-        data = self._memory[ref.offset : ref.offset + math.prod(ref.shape) * int(ref.dtype[-1])].tobytes()
-        fence()
+    def holds(self, ref: Ref) -> bool:
         if self.generations[ref.slot] != ref.generation:
-            raise FrameLost
-        return data
+            return False
+        if not ref.places:
+            return True
+        bits = self._bits.get(ref.form)
+        if bits is None:
+            bits = self._bits[ref.form] = head.bits_of(self.array(ref))
+        return hash(_picker(ref.places)(bits)) == ref.checksum
 
-    def _copy_contents(self, head: EncodedHead) -> None:
+    def copy(self, slot: int, generation: int, size: int) -> bytes:
+        """Raises FrameLost."""
+        if self.generations[slot] == generation:
+            data = self._memory(slot, size)[:size].tobytes()
+            fence()
+            if self.generations[slot] == generation:
+                return data
+        raise FrameLost
+
+    def _memory(self, slot: int, size: int) -> memoryview:
+        memory = self._memories.get(slot)
+        if memory is None or len(memory) < size:
+            memory = self._memories[slot] = self._arena.map(self.control.offsets[slot], size + size // 2 + 1)
+        return memory
+
+    def _copy_contents(self, given: head.Contents) -> Contents:
         """Private copies, so that nothing can change a table between its check and its use."""
-        catalogue, known, copies, tables = self._contents.catalogue, self._copies, {}, {}
-        if head.catalogue != self._catalogue:
-            catalogue, known = tuple(codec.decode(self._copy(_decode_ref(head.catalogue)))), {}
-        for key, refs in _decode_tables(head.tables).items():
-            old_refs, old_columns, table = known.get(key, (None, None, None))
-            columns = old_columns if old_columns and refs == old_refs else list(map(self._copy, refs))
-            if columns != old_columns:
-                pairs = zip(refs, columns, strict=True)
-                table = _TABLES[len(refs)](*[np.ndarray(it.shape, it.dtype, data, 0, it.strides) for it, data in pairs])
-            copies[key], tables[key] = (refs, columns, table), table
-        self._contents, self._copies = Contents(self.rank, catalogue, tables), copies
-        self._catalogue, self._tables = head.catalogue.copy(), head.tables.copy()
+        catalogue, known, copies = self._contents.catalogue, self._tables, {}
+        if (block := given.catalogue) != self._catalogue:
+            catalogue, known = tuple(codec.decode(self.copy(block.slot, block.generation, block.size))), {}
+        tables: dict[str, Any] = dict.fromkeys(given.tables, ())
+        for key, new in given.tables.items():
+            if new:
+                old, old_data, table = known.get(key, (None, b"", None))
+                data = old_data if new == old else self.copy(new.slot, new.generation, new.size)
+                if table is None or data != old_data:
+                    table = _table(new, data)
+                copies[key], tables[key] = (new, data, table), table
+        self._catalogue, self._tables = given.catalogue, copies
+        return Contents(self.rank, catalogue, tables)
+
+
+def _table(block: Block, data: bytes) -> Any:
+    columns, offset = [], 0
+    for dtype, shape in block.columns:
+        columns.append(np.ndarray(shape, dtype, data, offset))
+        offset += math.prod(shape) * columns[-1].itemsize
+    return _TABLES[len(columns)](*columns)
+
+
+@lru_cache(1024)
+def _picker(places: bytes) -> Callable[[Any], Any]:
+    return head.picker(_decode_places(places))
 
 
 class Reads:
@@ -164,7 +214,7 @@ class Reads:
         return len(self._checks)
 
     def add(self, check: Callable[[Any], bool], buffers: Any) -> None:
-        """`check(buffers)` must say whether their generations are still those that the frame names."""
+        """`check(buffers)` must say whether they are still as the frame names them."""
         self._checks.append(check)
         self._buffers.append(buffers)
 
@@ -174,41 +224,52 @@ class Reads:
         return all(map(call, self._checks, self._buffers))
 
 
+def storages(frames: Iterable[RankFrame], key: str, field: str, reads: Reads) -> list[Storage]:
+    """A field in each of these frames. Raises FrameLost, or UsageError if a rank could not publish it."""
+    found: list[Storage] = []
+    for frame in frames:
+        ref, reader = (frame.head or frame.read_head()).shares[key].fields[field], frame.reader
+        if isinstance(ref, str):
+            raise UsageError(ref)
+        if ref.slot != INLINE:
+            if reader.generations[ref.slot] != ref.generation:
+                raise FrameLost
+            reads.add(reader.holds, ref)
+        array = reader.array(ref)
+        found.append(array if ref.starts is None else Packed(array, np.frombuffer(ref.starts, np.int64)))
+    return found
+
+
+def bounds(frames: Iterable[RankFrame], key: str, field: str, side: int) -> list[np.ndarray | None]:
+    """The solver's low (0) or high (1) bounds of a field in each of these frames, by row."""
+    given = [(it.head or it.read_head()).shares[key].bounds.get(field, _NO_BOUNDS)[side] for it in frames]
+    if reason := next((it for it in given if type(it) is str), None):
+        raise UsageError(reason)
+    return [None if data is None else np.frombuffer(data) for data in given]
+
+
+def versions(frames: Iterable[RankFrame], key: str, field: str) -> list[Any]:
+    """Equal for two lists of frames only if the field's values are."""
+    return [frame.read_head().shares[key].fields[field] for frame in frames]
+
+
 class LazyFields(Mapping[str, Storage]):
-    """A part's fields, mapped when first used."""
+    """A part's fields, found when first used."""
 
     def __init__(self, frame: RankFrame, key: str, reads: Reads) -> None:
         self._frame, self._key, self._reads = frame, key, reads
-        self._mapped: dict[str, Storage] = {}
+        self._found: dict[str, Storage] = {}
 
     def __getitem__(self, name: str) -> Storage:
-        if name not in self._mapped:
-            refs, reader = self._frame.share(self._key).fields[name], self._frame.reader
-            self._reads.add(reader.intact, refs)
-            data = reader.array(refs[0])
-            self._mapped[name] = Packed(data, reader.array(refs[1]).copy()) if len(refs) == 2 else data
-        return self._mapped[name]
+        if name not in self._found:
+            [self._found[name]] = storages([self._frame], self._key, name, self._reads)
+        return self._found[name]
 
     def __contains__(self, name: object) -> bool:
-        return name in self._frame.share(self._key).fields
+        return name in self._frame.read_head().shares[self._key].fields
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._frame.share(self._key).fields)
+        return iter(self._frame.read_head().shares[self._key].fields)
 
     def __len__(self) -> int:
-        return len(self._frame.share(self._key).fields)
-
-
-def storages(frames: list[RankFrame], key: str, field: str, reads: Reads) -> list[Storage]:
-    """A field in each of these frames. Its memory stays mapped for as long as the result lives."""
-    return [LazyFields(frame, key, reads)[field] for frame in frames]
-
-
-def bounds(frames: list[RankFrame], key: str, field: str, side: int) -> list[np.ndarray | None]:
-    """The solver's low (0) or high (1) bounds of a field in each of these frames, by row."""
-    return [frame.share(key).bounds.get(field, (None, None))[side] for frame in frames]
-
-
-def versions(frames: list[RankFrame], key: str, field: str) -> list[Any]:
-    """Equal for two lists of frames only if the field's values are."""
-    return [frame.share(key).fields[field] for frame in frames]
+        return len(self._frame.read_head().shares[self._key].fields)

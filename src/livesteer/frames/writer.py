@@ -2,85 +2,92 @@
 
 from __future__ import annotations
 
+import errno
 import logging
 import os
-from collections import deque
+import tempfile
 from pathlib import Path
 
 from livesteer.frames import control, mailbox
-from livesteer.frames.control import Control, Head
+from livesteer.frames.control import FRAME_RING, FRAME_ROW, Control
 from livesteer.frames.fence import fence
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
-from livesteer.frames.pool import Buffer, Pool
-from livesteer.wire import codec
+from livesteer.frames.pool import Pool
 
-FRAMES_KEPT = 2
 _SUPERSEDED = (
     "rank %d is no longer steered: another job has taken the run over, as attempt %d. This job takes no more commands, "
     "and its checkpoints can't be resumed once the other has applied any; end one of the two"
 )
+_HIDDEN = "rank %d can't use shared memory (%s), so clients won't see it until there is room"
 logger = logging.getLogger(__name__)
 
 
 class FrameWriter:
-    """Raises OSError if the node's shared memory can't be used."""
+    """Raises OSError if the node's folder can't be used.
+
+    If shared memory is full, the control block starts in private memory, with a mailbox that nobody writes to. An empty
+    file tells the agent why, and each frame tries again. So `mailbox` may be replaced, once.
+    """
 
     def __init__(self, folder: Path, attempt: int, rank: int, size: int) -> None:
         self.folder = NodeFolder(folder)
-        self._rank, self._warned = rank, False
-        self._path = folder / f"rank-{attempt}-{rank}"
-        self._kept: deque[list[Buffer]] = deque()
-        draft = folder / f"draft-{attempt}-{rank}"
+        self.rank, self._attempt, self._warned = rank, attempt, False
+        self.shared = False
+        self._path = folder / f"draft-{attempt}-{rank}"
         try:
-            self.mailbox = Mailbox(folder, attempt)
-            self._fd = os.open(draft, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
-            os.ftruncate(self._fd, control.ARENA_BYTES)
-            os.posix_fallocate(self._fd, 0, control.CONTROL_BYTES)
-            self.control = Control(self._fd)
-            self.pool = Pool(self._fd, self.control)
+            self.control = Control(None)
+            self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
+            self._error = self._share()
+            if self._error:
+                with tempfile.TemporaryDirectory() as private:
+                    self.mailbox = Mailbox(Path(private), attempt)
         except OSError:
-            draft.unlink(missing_ok=True)
+            self._path.unlink(missing_ok=True)
             self.folder.leave()
             raise
+        self.pool = Pool(self._fd, self.control)
         self.ints, self.floats = self.control.ints, self.control.floats
         self.ints[control.SIZE], self.ints[control.PID] = size, os.getpid()
-        self._draft = draft
 
     def appear(self, have: int, applied: int) -> None:
         """Let the agent find this rank."""
         self.ints[control.HAVE], self.ints[control.APPLIED] = have, applied
-        self._draft.rename(self._path)
-        self.folder.ring(newcomer=True)
+        if self._error:
+            logger.warning(_HIDDEN, self.rank, os.strerror(self._error))
+        self._name_file()
 
-    def publish(self, serial: int, head: Head | None, buffers: list[Buffer]) -> bool:
-        """Keep a frame, taking over one hold on each buffer. With no head, this rank sits the frame out."""
-        if head is not None:
-            try:
-                buffer, ref = self.pool.store_bytes(codec.encode(head))
-            except OSError:
-                return self.publish(serial, None, buffers)
-            buffers.append(buffer)
-            frames, at = self.control.frames, serial % control.FRAME_RING * 5
-            frames[at] = 0
-            fence()
-            frames[at + 1], frames[at + 2], frames[at + 3], frames[at + 4] = (
-                ref.slot,
-                ref.generation,
-                ref.offset,
-                ref.shape[0],
-            )
-            fence()
-            frames[at] = serial
+    def begin(self, serial: int) -> None:
+        """Start a frame, which `publish` or `sit_out` must end."""
+        if not self.shared:
+            stand_in = self.mailbox
+            if not self._share():
+                stand_in.close()
+                self._name_file()
+        self.pool.kept.begin(serial, self.ints[control.PROVED])
+
+    def publish(self, serial: int, row: tuple[int, float, int, int, int], head: bytes, lasting: bool) -> None:
+        """`row` is a FRAME_ROW from the step to the revision. See `Kept.finish` for `lasting`. Raises OSError."""
+        pool, serials, at = self.pool, self.control.serials, serial % FRAME_RING
+        buffer = pool.store(head)
+        buffer.first = buffer.last = serial
+        pool.drop(buffer)
+        while serials[at] in pool.kept.unproved and serials[at] not in (0, serial):
+            at = (at + 1) % FRAME_RING
+        serials[at] = 0
+        fence()
+        FRAME_ROW.pack_into(self.control.ring, at * FRAME_ROW.size, 0, *row, buffer.slot, buffer.generation, len(head))
+        fence()
+        serials[at] = serial
         fence()
         self.ints[control.NEWEST] = serial
-        self._kept.append(buffers)
-        if len(self._kept) > FRAMES_KEPT:
-            for buffer in self._kept.popleft():
-                self.pool.drop(buffer)
-            self.pool.older = self._kept[0]
-        self.pool.trim()
-        return head is not None
+        pool.kept.finish(serial, bool(row[3] & control.REGULAR), lasting)
+        pool.trim()
+
+    def sit_out(self, serial: int) -> None:
+        """This rank has no such frame. Its earlier ones stay."""
+        self.pool.kept.abandon()
+        self.ints[control.NEWEST] = serial
 
     def announce(self, applied: int) -> bool:
         """Show how far commands have applied. False if this job is superseded, and must leave the agent alone."""
@@ -89,7 +96,7 @@ class FrameWriter:
         if not self.mailbox.superseded:
             return True
         if not self._warned:
-            logger.warning(_SUPERSEDED, self._rank, self.mailbox.ints[mailbox.ATTEMPT])
+            logger.warning(_SUPERSEDED, self.rank, self.mailbox.ints[mailbox.ATTEMPT])
         self._warned = True
         return False
 
@@ -99,3 +106,20 @@ class FrameWriter:
         self.mailbox.close()
         os.close(self._fd)
         self.folder.leave()
+
+    def _share(self) -> int:
+        """Move into shared memory. Returns 0, or the number of the error."""
+        try:
+            self.control.move_to(self._fd)
+            self.mailbox = Mailbox(self.folder.path, self._attempt)
+        except OSError as error:
+            return error.errno or errno.ENOSPC
+        self.shared = True
+        return 0
+
+    def _name_file(self) -> None:
+        name = (
+            f"rank-{self._attempt}-{self.rank}" if self.shared else f"absent-{self._attempt}-{self.rank}-{self._error}"
+        )
+        self._path = self._path.rename(self._path.with_name(name))
+        self.folder.ring(newcomer=True)

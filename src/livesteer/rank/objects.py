@@ -3,8 +3,14 @@
 from __future__ import annotations
 
 import inspect
+import math
+import sys
 from collections.abc import Callable, Sequence
 from copy import copy
+from functools import lru_cache
+from itertools import cycle
+from operator import add
+from sys import getrefcount
 from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple
 
 import numpy as np
@@ -17,13 +23,18 @@ from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, Points
 from livesteer.model.region import Region, brief
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
 from livesteer.rank.declare import check_importable, check_layout, declaring
+from livesteer.rank.watch import UNHELD_COUNT, Watch, is_held
 from livesteer.views import describe, stock_views
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
     from livesteer.rank.publisher import Publisher
 
-_SAMPLES = 64
+_SAMPLES = 32
+_DROPPED = (
+    "is bound to an array that the solver has let go of, so it would never change. If the solver makes new arrays, "
+    "bind each one, or a function that returns the current one: {} = lambda: u. Declare a constant as static"
+)
 _SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every frame copies
 
 
@@ -45,6 +56,23 @@ def _as_ids(given: Any) -> np.ndarray:
     if (ids != read).any():
         raise ValueError(f"{read[ids != read][0]} is not")
     return ids.reshape(-1)
+
+
+@lru_cache(256)
+def _spread(shape: tuple[int, ...], ghosts: int) -> list[tuple[int, ...]]:
+    """Indices that are spread evenly, and with no pattern, over an array's interior."""
+    inside = [extent - 2 * ghosts for extent in shape]
+    steps = [math.sqrt(prime) for prime in (2, 3, 5, 7)]
+    return [
+        tuple([ghosts + int((0.5 + turn * step) % 1 * extent) for extent, step in zip(inside, cycle(steps))])
+        for turn in range(_SAMPLES if min(inside) > 0 else 0)
+    ]
+
+
+def _is_same(array: Any, other: Any) -> bool:
+    """Whether both are the same cells of the same memory."""
+    arrays = isinstance(array, np.ndarray) and isinstance(other, np.ndarray)
+    return array is other or (arrays and array.__array_interface__ == other.__array_interface__)
 
 
 class Handler(NamedTuple):
@@ -126,97 +154,204 @@ class Steerable:
 
 
 class Fielded(Steerable):
-    """An object with fields, bound as `object[name] = array`."""
+    """An object with fields, bound as `object[name] = array`, or to a function that returns the array."""
+
+    table: Layout | Rows
 
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
         super().__init__(spec, rank, publisher)
         self.stored = {name: field for name, field in spec.fields.items() if not field.derive}
+        self.static = frozenset(name for name, field in self.stored.items() if field.static)
+        self.dtypes = {name: np.dtype(field.dtype) for name, field in self.stored.items()}
         self.arrays: dict[str, Any] = {}
-        self.unchanged: set[str] = set()  # static fields whose last copy still stands
-        self.bounds: dict[str, tuple[np.ndarray | None, np.ndarray | None]] = {}
+        self.bounds: dict[str, tuple[Any, Any]] = {}
         self.on_edit: Callable[[str, Any], object] | None = None  # is given the arguments of each `edit`
-        self._dtypes = {name: np.dtype(field.dtype) for name, field in self.stored.items()}
-        self._samples: dict[str, tuple[np.ndarray, Any, bytes]] = {}  # of those static fields: array, where, what
+        self.unchanged: set[str] = set()  # static fields that are as the last frame has them
+        self.fitting: dict[str, Any] = {}  # the shape, or a list's length, with which each last fitted this table
+        self.functions: dict[str, Callable[[], Any]] = {}
+        self.watches: dict[str, Watch] = {}  # of arrays that have been bound only once
+        self.dropped: set[str] = set()  # those that the solver has let go of
+        self._failures: dict[str, str] = {}  # of functions
+        self._lone_ndim = spec.dim if spec.kind == "mesh" else -1  # of one patch that is not in a stack
+        self._commanded = False  # a stock command has looked at it during this boundary
         publisher.enrol(self)
 
     def __getitem__(self, field: str) -> Any:
+        if self.watches:
+            self._trust(field)
+        if field in self.functions:
+            self._bind(field, self.functions[field]())
         return self.arrays[field]
 
-    def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray]) -> None:
+    def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray] | Callable[[], Any]) -> None:
+        """A rank with one patch may bind its array as it is. It is then a stack of one, and still not a copy."""
+        usual = type(array) is np.ndarray and array.dtype is self.dtypes.get(field) and array.ndim != self._lone_ndim
+        if usual and field in self.arrays and not (self.functions or self.watches):
+            self.arrays[field] = array
+            self.unchanged.discard(field)
+            return
+        held, first = getrefcount(array) > UNHELD_COUNT, field not in self.arrays
         if field not in self.stored:
             raise UsageError(f"{self.spec.name} stores no field {field!r}; it has {', '.join(self.stored)}")
-        if isinstance(array, np.ndarray):
-            self._check_dtype(field, array)
-        elif not isinstance(array, Sequence) or not all(isinstance(patch, np.ndarray) for patch in array):
-            raise self._misfit(field, "must be a NumPy array or a list of them, so that commands can write to it")
+        if callable(array):
+            self.functions[field] = array
         else:
-            for patch in array:
-                self._check_dtype(field, patch)
-        self.arrays[field] = array
-        self.unchanged.discard(field)
+            watched = first and field not in self.static and isinstance(array, np.ndarray) and Watch.suits(array, held)
+            self._bind(field, array)
+            self.functions.pop(field, None)
+        self._trust(field)
+        self._failures.pop(field, None)
+        if first:
+            for owner in self._publisher.owners.values():
+                owner._excuse_unheld()
+            if not callable(array) and watched:
+                self.watches[field] = Watch(sys._getframe(1))
 
     def edit(self, field: str, rows: Any = None) -> Any:
         """The field's array, made safe to write to. A lent array that has been published is replaced by a copy.
 
         `rows` promises that only those rows will be written, which can spare copying the others.
         """
+        if not self._commanded:
+            self[field]
+        elif field in self.dropped or field in self._failures:
+            self.check(field)
         if self.on_edit:
             self.on_edit(field, rows)
         self._publisher.withdraw(self, field, rows)
         self.unchanged.discard(field)
-        self.touched()
+        self.bounds = {}
         return self.arrays[field]
 
     def touched(self) -> None:
-        self.bounds = {}
+        self.bounds, self._commanded = {}, False
+
+    def part(self) -> Part:
+        self.follow()
+        self._commanded = True
+        return self._part(self.bounds)
 
     def live_part(self) -> Part:
-        if len(self.columns()[0]):
-            for field in self.stored:
-                if field not in self.arrays:
-                    raise self._misfit(field, "must be bound to an array before it is published")
-                if field not in self.unchanged:
-                    self.check(field)
-        return self.part()
+        if self.functions or self.watches:
+            self.follow()
+        arrays, fitting = self.arrays, self.fitting
+        for field in self.stored if len(self.columns()[0]) else ():
+            array: Any = arrays.get(field, ())
+            if (array.shape if isinstance(array, np.ndarray) else len(array)) != fitting.get(field):
+                self.check(field)
+        bounds = {
+            field: tuple([None if it is None else self.checked_bounds(field, it) for it in sides])
+            for field, sides in self.bounds.items()
+        }
+        return self._part(bounds)
 
-    def columns(self) -> list[np.ndarray]:
-        raise NotImplementedError
-
-    def table(self) -> Layout | Rows:
-        raise NotImplementedError
+    def follow(self) -> None:
+        """Catch up with a solver that has moved to other arrays, or notice that it has."""
+        for field, function in self.functions.items():
+            try:
+                self._bind(field, function())
+                self._failures.pop(field, None)
+            except Exception as error:
+                self._failures[field] = f"is bound to a function that failed: {error!r}"
+                self.fitting.pop(field, None)
+                self.unchanged.discard(field)
+        arrays = self.arrays
+        for field, watch in list(self.watches.items()):
+            counts = getrefcount(arrays[field]), getrefcount(arrays[field].base) * (arrays[field].base is not None)
+            if counts == watch.counts:
+                continue
+            if self._is_held(field):
+                watch.passed_boundary()
+            elif watch.blames_solver():
+                self.dropped.add(field)
+                self.fitting.pop(field, None)
+            else:
+                del self.watches[field]
+            watch.counts = counts
 
     def check(self, field: str) -> None:
-        """Raise UsageError unless the field's array, which is about to be published, fits the table."""
-        self._samples.pop(field, None)
+        """Raise UsageError unless the field's array is the solver's, and fits the table."""
+        self.fitting.pop(field, None)
+        if field in self._failures:
+            raise self.misfit(field, self._failures[field])
+        if field not in self.arrays:
+            raise self.misfit(field, "must be bound to an array before it is published")
+        if field in self.dropped:
+            raise self.misfit(field, _DROPPED.format(f"{self.spec.name}[{field!r}]"))
+        array = self.arrays[field]
+        self._check_fit(field, array)
+        self.fitting[field] = array.shape if isinstance(array, np.ndarray) else len(array)
 
-    def check_unchanged(self, field: str) -> None:
-        """Raise UsageError if a few cells show that a static field was written to behind the library's back."""
-        if field not in self._samples:
-            array = self._interior(field)
-            spread = (np.arange(min(_SAMPLES, array.size)) * 0.6180339887 % 1 * array.size).astype(np.int64)
-            where = np.unravel_index(spread, array.shape) if array.size else ()
-            self._samples[field] = (array, where, array[where].tobytes())
-        array, where, before = self._samples[field]
-        if array[where].tobytes() != before:
-            name = self.spec.name
-            raise self._misfit(field, f"is static, and was written to in place; call {name}.edit({field!r}) first")
+    def checked_bounds(self, field: str, bounds: Any) -> np.ndarray:
+        if type(bounds) is np.ndarray and bounds.dtype.kind in "fiub" and bounds.shape[:1] in ((), (bounds.size,)):
+            return bounds if bounds.ndim == 1 and bounds.dtype == np.float64 else bounds.astype(np.float64).reshape(-1)
+        raise UsageError(
+            f"rank {self._rank} must give set_bounds a NumPy array with one number for each row of "
+            f"{self.spec.name}[{field!r}], not {brief(bounds)}"
+        )
 
-    def _interior(self, field: str) -> np.ndarray:
-        """A view of some cells of the field that are not ghosts."""
+    def columns(self) -> list[np.ndarray]:
+        """The table's, each in C order."""
         raise NotImplementedError
+
+    def sample_places(self, array: np.ndarray, whole: bool) -> list[tuple[int, ...]]:
+        """The indices of a few cells that are not ghosts, in a field's whole array or in its `stand_in`."""
+        raise NotImplementedError
+
+    def stand_in(self, field: str) -> np.ndarray:
+        """One patch of a listed field."""
+        raise NotImplementedError
+
+    def misfit(self, field: str, problem: str) -> UsageError:
+        return UsageError(f"{self.spec.name}[{field!r}] on rank {self._rank} {problem}")
+
+    def _part(self, bounds: dict[str, Any]) -> Part:
+        raise NotImplementedError
+
+    def _check_fit(self, field: str, array: Any) -> None:
+        raise NotImplementedError
+
+    def _set_table(self, table: Layout | Rows) -> None:
+        self.table, self.bounds = table, {}
+        self.unchanged.clear()
+        self.fitting.clear()
+
+    def _bind(self, field: str, array: Any) -> None:
+        if isinstance(array, np.ndarray):
+            self._check_dtype(field, array)
+            array = array[None] if array.ndim == self._lone_ndim else array
+        elif not isinstance(array, Sequence) or not all(isinstance(patch, np.ndarray) for patch in array):
+            raise self.misfit(field, "must be a NumPy array or a list of them, so that commands can write to it")
+        else:
+            for patch in array:
+                self._check_dtype(field, patch)
+            self.fitting.pop(field, None)
+        if field not in self.functions or field not in self.unchanged or not _is_same(array, self.arrays.get(field)):
+            self.unchanged.discard(field)
+        self.arrays[field] = array
+
+    def _trust(self, field: str) -> None:
+        """The solver has shown that it knows which array the field is."""
+        self.watches.pop(field, None)
+        self.dropped.discard(field)
+
+    def _excuse_unheld(self) -> None:
+        """A solver that is still binding its fields may use one variable for each in turn."""
+        for field in [field for field, it in self.watches.items() if it.new and not self._is_held(field)]:
+            del self.watches[field]
+
+    def _is_held(self, field: str) -> bool:
+        return is_held(self.arrays, field, [owner.arrays for owner in self._publisher.owners.values()])
 
     def _check_dtype(self, field: str, array: np.ndarray) -> None:
         if hasattr(array, "mask"):
-            raise self._misfit(field, "is a masked array, whose masked cells would count; bind one with NaN in them")
-        if array.dtype != self._dtypes[field]:
-            raise self._misfit(
+            raise self.misfit(field, "is a masked array, whose masked cells would count; bind one with NaN in them")
+        if array.dtype != self.dtypes[field]:
+            raise self.misfit(
                 field,
-                f"holds {array.dtype}, and is declared as {self._dtypes[field]}; "
+                f"holds {array.dtype}, and is declared as {self.dtypes[field]}; "
                 f"declare it as Field(dtype={array.dtype.name!r})",
             )
-
-    def _misfit(self, field: str, problem: str) -> UsageError:
-        return UsageError(f"{self.spec.name}[{field!r}] on rank {self._rank} {problem}")
 
 
 class Mesh(Fielded):
@@ -224,11 +359,6 @@ class Mesh(Fielded):
         super().__init__(spec, rank, publisher)
         self._vetted = False
         self.set_layout([], [], [])
-
-    def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray]) -> None:
-        """A rank with one patch may bind its array as it is. It is then a stack of one, and still not a copy."""
-        alone = isinstance(array, np.ndarray) and array.ndim == self.spec.dim
-        super().__setitem__(field, array[None] if alone else array)  # type: ignore[call-overload]
 
     def set_layout(self, level: Any, lo: Any, hi: Any, row: Any = None) -> None:
         """Say which patches this rank owns now: x first, in cells of each patch's level, `hi` exclusive.
@@ -250,8 +380,7 @@ class Mesh(Fielded):
             self._vetted = True
         self.layout = layout
         self._extent: tuple[int, tuple[int, ...] | None] | None = None
-        self.unchanged.clear()
-        self.bounds = {}
+        self._set_table(layout)
 
     def set_bounds(self, field: str, high: np.ndarray | None = None, low: np.ndarray | None = None) -> None:
         """Hand over bounds of a field, by row, that the solver has anyway. They hold for the next publish only."""
@@ -260,43 +389,48 @@ class Mesh(Fielded):
         self.bounds[field] = (low, high)
 
     def part(self) -> MeshPart:
-        return MeshPart(self._rank, self.layout, self.arrays, self.bounds)
-
-    def table(self) -> Layout:
-        return self.layout
+        return super().part()  # type: ignore[return-value]
 
     def columns(self) -> list[np.ndarray]:
         return [self.layout.level, self.layout.lo, self.layout.hi, self.layout.row]
 
-    def check(self, field: str) -> None:
-        super().check(field)
-        array, layout = self.arrays[field], self.layout
+    def interiors(self, field: str) -> list[np.ndarray]:
+        """Each patch of a listed field, without ghosts."""
+        inside = (slice(self.spec.ghosts, -self.spec.ghosts or None),) * self.spec.dim
+        return [self.arrays[field][row][inside] for row in self.layout.row.tolist()]
+
+    def sample_places(self, array: np.ndarray, whole: bool) -> list[tuple[int, ...]]:
+        cells = _spread(array.shape[whole:], self.spec.ghosts)
+        if not whole:
+            return list(cells)
+        rows = self.layout.row[:: -(-len(self.layout.row) // _SAMPLES)].tolist()
+        return list(map(add, cycle(zip(rows)), cells))
+
+    def stand_in(self, field: str) -> np.ndarray:
+        return self.arrays[field][self.layout.row[len(self.layout.row) // 2]]
+
+    def _part(self, bounds: dict[str, Any]) -> MeshPart:
+        return MeshPart(self._rank, self.layout, self.arrays, bounds)
+
+    def _check_fit(self, field: str, array: Any) -> None:
+        layout, ghosts = self.layout, 2 * self.spec.ghosts
         if not len(layout.row):
             return
         if self._extent is None:
             sizes = layout.hi - layout.lo
-            shape = tuple((sizes[0, ::-1] + 2 * self.spec.ghosts).tolist()) if (sizes == sizes[0]).all() else None
-            self._extent = (int(layout.row.max()) + 1, shape)
+            alike = sizes.tobytes() == sizes[0].tobytes() * len(sizes)
+            shape = tuple([size + ghosts for size in sizes[0].tolist()[::-1]]) if alike else None
+            self._extent = (layout.row.item(layout.row.argmax()) + 1, shape)
         rows, shape = self._extent
         if len(array) < rows:
-            raise self._misfit(field, f"has {len(array)} rows, and the layout needs {rows}")
-        if isinstance(array, np.ndarray) and array.shape[1:] != shape:
+            raise self.misfit(field, f"has {len(array)} rows, and the layout needs {rows}")
+        if not isinstance(array, np.ndarray):
+            shapes = (layout.hi - layout.lo + ghosts)[:, ::-1].tolist()
+            if [list(np.shape(array[row])) for row in layout.row.tolist()] != shapes:
+                raise self.misfit(field, "has a patch whose shape is not its box plus ghosts, with x last")
+        elif array.shape[1:] != shape:
             wanted = f"{shape}, with ghosts and with x last" if shape else "a list, since its patches differ in size"
-            raise self._misfit(field, f"has patches of shape {array.shape[1:]}, and the layout needs {wanted}")
-
-    def interiors(self, field: str) -> list[np.ndarray]:
-        """Each patch of a listed field, without ghosts."""
-        layout, inside = self.layout, self._inside()
-        patches = [self.arrays[field][row][inside] for row in layout.row.tolist()]
-        if [list(patch.shape) for patch in patches] != (layout.hi - layout.lo)[:, ::-1].tolist():
-            raise self._misfit(field, "has a patch whose shape is not its box plus ghosts, with x last")
-        return patches
-
-    def _interior(self, field: str) -> np.ndarray:
-        return self.arrays[field][self.layout.row[len(self.layout.row) // 2]][self._inside()]
-
-    def _inside(self) -> tuple[slice, ...]:
-        return (slice(self.spec.ghosts, -self.spec.ghosts or None),) * self.spec.dim
+            raise self.misfit(field, f"has patches of shape {array.shape[1:]}, and the layout needs {wanted}")
 
 
 class Points(Fielded):
@@ -329,26 +463,23 @@ class Points(Fielded):
                 f"{self.spec.name} needs an id, a position and a ghost flag for each point: {error}"
             ) from error
         self.rows = Rows(ids, positions, ghost)
-        self.unchanged.clear()
+        self._set_table(self.rows)
 
     def part(self) -> PointsPart:
-        return PointsPart(self._rank, self.rows, self.arrays)
-
-    def table(self) -> Rows:
-        return self.rows
+        return super().part()  # type: ignore[return-value]
 
     def columns(self) -> list[np.ndarray]:
         return [self.rows.ids, self.rows.positions, self.rows.ghost]
 
-    def check(self, field: str) -> None:
-        super().check(field)
-        array = self.arrays[field]
-        if not isinstance(array, np.ndarray) or len(array) != len(self.rows.ids):
-            raise self._misfit(field, f"must be an array with a row for each of the {len(self.rows.ids)} points")
+    def sample_places(self, array: np.ndarray, whole: bool) -> list[tuple[int, ...]]:
+        return [place for place in _spread(array.shape, 0) if not self.rows.ghost[place[0]]]
 
-    def _interior(self, field: str) -> np.ndarray:
-        """The owned rows before the first ghost."""
-        return self.arrays[field][: np.argmax(np.append(self.rows.ghost, True))]
+    def _part(self, bounds: dict[str, Any]) -> PointsPart:
+        return PointsPart(self._rank, self.rows, self.arrays)
+
+    def _check_fit(self, field: str, array: Any) -> None:
+        if not isinstance(array, np.ndarray) or array.shape[:1] != self.rows.ids.shape:
+            raise self.misfit(field, f"must be an array with a row for each of the {len(self.rows.ids)} points")
 
 
 class Parameters(Steerable):

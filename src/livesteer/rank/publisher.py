@@ -1,95 +1,83 @@
-"""Turns a rank's objects into a frame: lent arrays by reference, all others by copy, tables only when they change."""
+"""A rank's side of frames: it lends the solver arrays, and keeps the objects of a step."""
 
 from __future__ import annotations
 
 import logging
 from collections.abc import Iterable, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
-from msgspec import Raw
+from msgspec import Raw, msgpack
 
-from livesteer.frames.control import Head, Ref, Share
-from livesteer.frames.pool import Buffer
+from livesteer.frames.control import FLEETING, REGULAR
+from livesteer.frames.head import Block, Contents, Head, Share
+from livesteer.frames.pool import UNTIL_DROPPED, Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
-from livesteer.model.spec import name_in
 from livesteer.rank.editor import Editor
-from livesteer.rank.objects import Fielded, Mesh, Parameters, Steerable
+from livesteer.rank.objects import Fielded, Parameters, Steerable
+from livesteer.rank.showing import NOTHING, Showing
 from livesteer.wire import codec
 
-_SMALL_BYTES = 1 << 16
-_FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 1e-6, 3e9  # with all of a node's ranks copying at once
+_FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 2e-6, 3e9  # the last with all of a node's ranks copying at once
+_encode = msgpack.Encoder().encode
 logger = logging.getLogger(__name__)
 
 
-class Copy(NamedTuple):
-    """A copy that later frames can use again."""
-
-    source: Any
-    buffer: Buffer
-    refs: tuple[Ref, ...]
-
-
 class Publisher:
-    """With no writer there is no shared memory, and nothing to do."""
+    """With no writer there is no shared memory, and little to do."""
 
     def __init__(self, writer: FrameWriter | None) -> None:
-        self._writer = writer
-        self._copies: dict[tuple[str, str], Copy] = {}
-        self._sentinel: tuple[str, str, Buffer, int, np.ndarray, bytes] | None = None
-        self._editor = Editor(writer.pool, self.empty) if writer else None
+        self.owners: dict[str, Fielded] = {}  # by key; fields of several may lie in one array
+        self._writer, self._pool = writer, writer.pool if writer else None
+        self._editor = Editor(writer.pool, self.empty, self.owners) if writer else None
+        self._showings: dict[str, Showing] = {}
+        self._head = Head(NOTHING, {})
+        self._catalogue: Buffer | None = None
+        self._contents = Contents(Block(0, 0, 0), {})
+        self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
+        self._revision = 0
+        self._in_place = False  # the solver has asked for such arrays
         self._problems: dict[str, str] = {}  # by subject
+        self._logged: set[str] = set()
 
     def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
-        if self._writer:
-            pool = self._writer.pool
-            if type(shape) is tuple and (array := pool.lend_unseen(shape, dtype)) is not None:
-                return array
+        if self._pool:
             try:
-                return pool.lend(tuple(np.array(shape, np.int64, ndmin=1).tolist()), np.dtype(dtype))
+                self._in_place |= in_place
+                return self._pool.lend(shape, dtype, in_place)
             except OSError as error:
                 self._lack_room(error)
         return np.empty(shape, dtype)
 
     def release(self, array: np.ndarray) -> None:
-        if self._writer:
-            self._writer.pool.give_back(array)
+        if self._pool:
+            self._pool.give_back(array)
 
     def share(self, array: np.ndarray) -> np.ndarray:
-        return np.array(array)
+        if hasattr(array, "mask"):
+            raise UsageError("a masked array can't be shared; share one with NaN in its masked cells")
+        array = np.asarray(array)
+        if array.flags.fnc:
+            return self.share(array.T).T
+        shared = self.empty(array.shape, array.dtype, in_place=True)
+        shared[...] = array
+        return shared
 
-    def writing(self, arrays: tuple[np.ndarray, ...]) -> None:
-        pass
-
-    def report(self, subject: str, problem: str) -> None:
-        """Tell clients and the run's status of a problem, or with no text that it is over."""
-        if self._problems.get(subject, "") != problem:
-            self._problems[subject] = problem
-            if problem:
-                logger.warning("%s", problem)
-            if self._writer:
-                self._writer.control.write_problem("; ".join(filter(None, self._problems.values())))
-
-    def estimate_s(self, objects: Iterable[Steerable], regular: bool = True) -> float:
-        """About how long keeping a frame of these would take now."""
-        if not self._writer:
-            return 0.0
-        find, cost_s = self._writer.pool.find, _FRAME_S
-        for it in objects:
-            if isinstance(it, Fielded):
-                for field, array in it.arrays.items():
-                    if it.stored[field].static:
-                        continue
-                    if not isinstance(array, np.ndarray):
-                        cost_s += sum([_PATCH_S + patch.nbytes / _BYTES_PER_S for patch in array])
-                    elif not find(array):
-                        cost_s += array.nbytes / _BYTES_PER_S
-        return cost_s
+    def writing(self, arrays: Sequence[np.ndarray]) -> None:
+        if pool := self._pool:
+            buffers = map(pool.find, arrays) if arrays else [it for it in pool.lent.values() if it.in_place]
+            if named := [it for it in buffers if it and it.first]:
+                for showing in self._showings.values():
+                    showing.verify()
+                for buffer in named:
+                    pool.withdraw(buffer)
 
     def enrol(self, owner: Fielded) -> None:
-        if self._editor:
-            self._editor.owners[owner.key] = owner
+        self.forget(owner.key)
+        self.owners[owner.key] = owner
+        if self._pool:
+            self._showings[owner.key] = Showing(owner, self._pool, self.report)
 
     def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
         if self._editor:
@@ -103,18 +91,56 @@ class Publisher:
         return spent_s
 
     def redeclare(self) -> None:
-        self._forget(("", ""))
+        self._declared = True
 
     def forget(self, key: str) -> None:
-        if self._editor:
+        self._declared = True
+        self.owners.pop(key, None)
+        self.report(key, "")
+        if self._editor and (showing := self._showings.pop(key, None)):
             self._editor.forget(key)
-            self._editor.owners.pop(key, None)
-        for name in [name for name in self._copies if name[0] in (key, "")]:
-            self._forget(name)
+            showing.close()
 
     def close(self) -> None:
-        self._writer = self._editor = None
-        self._copies.clear()
+        self._writer = self._pool = self._editor = None
+        self._showings.clear()
+
+    def report(self, subject: str, problem: str) -> None:
+        """Tell clients and the run's status of a problem, or with no text that it is over."""
+        if self._problems.get(subject, "") == problem:
+            return
+        if not problem:
+            del self._problems[subject]
+        else:
+            self._problems[subject] = problem
+            if subject not in self._logged:
+                self._logged.add(subject)
+                logger.warning("%s", problem)
+        if self._writer:
+            self._writer.control.write_problem("; ".join(self._problems.values()))
+
+    def estimate_s(self, objects: Iterable[Steerable], regular: bool = True) -> float:
+        """About how long keeping a frame of these would take now. One that isn't `regular` costs as a lasting one."""
+        if not self._pool:
+            return 0.0
+        cost_s = _FRAME_S
+        for it in objects:
+            if isinstance(it, Fielded):
+                showing = self._showings[it.key]
+                if it.functions:
+                    it.follow()
+                for field, array in it.arrays.items():
+                    buffer = self._pool.find(array) if isinstance(array, np.ndarray) else None
+                    spared = not (buffer.in_place and not regular) if buffer else field in it.static
+                    if spared and field not in showing.distrusted:
+                        continue
+                    if isinstance(array, np.ndarray):
+                        cost_s += array.nbytes / _BYTES_PER_S
+                    else:
+                        cost_s += sum([_PATCH_S + patch.nbytes / _BYTES_PER_S for patch in array])
+                if it.table is not showing.shown_table:  # it is copied twice here, and again by the agent
+                    cost_s += 3 * sum([column.nbytes for column in it.columns()]) / _BYTES_PER_S
+        return cost_s
 
     def publish(
         self,
@@ -131,129 +157,69 @@ class Publisher:
         `regular` is whether the ranks mean to keep every step. Such a frame only names the arrays that are read in
         place, and is lost when the solver next writes to them, unless it is `lasting`. Any other frame copies them.
         """
-        if not self._writer:
+        writer, lasting = self._writer, lasting or not regular
+        if not writer:
             return False
-        self._check_sentinel()
-        buffers: list[Buffer] = []
-        head, objects = None, list(objects)
         try:
-            if ("", "") not in self._copies:
-                buffer, ref = self._writer.pool.store_bytes(codec.encode([codec.encode(it.spec) for it in objects]))
-                self._copies["", ""] = Copy(None, buffer, (ref,))
-            catalogue = self._use(self._copies["", ""], buffers)[0]
-            tables: dict[str, tuple[Ref, ...]] = {}
-            shares = {}
-            for it in objects:
-                if isinstance(it, Fielded):
-                    tables[it.key] = self._table(it, buffers)
-                    shares[it.key] = Share(self._fields(it, serial, buffers), it.bounds)
-                elif isinstance(it, Parameters):
-                    tables[it.key], shares[it.key] = (), Share(values=it.shown())
-            head = Head(step, time, index, regular, False, catalogue, tables, Raw(_encoded(shares)))
-        except OSError as error:
+            writer.begin(serial)
+            flags = self._update(serial, objects, lasting) | REGULAR * regular
+            row = step, time, index, flags, self._revision
+            writer.publish(serial, row, _encode(self._head), lasting and self._in_place)
+        except BaseException as error:
+            writer.sit_out(serial)
+            if not isinstance(error, OSError):
+                raise
             self._lack_room(error)
-        if kept := self._writer.publish(serial, head, buffers):
+            return False
+        if self._problems:
             self.report("room", "")
-        return kept
+        return True
 
-    def _table(self, owner: Fielded, buffers: list[Buffer]) -> tuple[Ref, ...]:
-        name, table = (owner.key, ""), owner.table()
-        if name not in self._copies or self._copies[name].source is not table:
-            self._copy(name, table, owner.columns())
-        return self._use(self._copies[name], buffers)
-
-    def _fields(self, owner: Fielded, serial: int, buffers: list[Buffer]) -> dict[str, tuple[Ref, ...]]:
-        assert self._writer
-        pool, small = self._writer.pool, {}
-        fields: dict[str, tuple[Ref, ...]] = {}
-        if not len(owner.columns()[0]):
-            return {}
-        for turn, (field, declared) in enumerate(owner.stored.items(), serial):
-            array, name = owner.arrays.get(field), (owner.key, field)
-            if array is None:
-                raise UsageError(f"{owner.spec.name}[{field!r}] must be bound to an array before it is published")
-            if field in owner.unchanged:
-                owner.check_unchanged(field)
-                fields[field] = self._use(self._copies[name], buffers)
-                continue
-            owner.check(field)
-            stacked = isinstance(array, np.ndarray)
-            buffer, slight = pool.find(array) if stacked else None, stacked and array.nbytes < _SMALL_BYTES
-            if buffer:
-                if name in self._copies:
-                    self._forget(name)
-                buffer.holds += 1
-                buffer.exposed = True
-                buffers.append(buffer)
-                fields[field] = (pool.refer(buffer, array),)
-                if isinstance(owner, Mesh) and not turn % len(owner.stored):
-                    self._post_sentinel(owner, field, buffer)
-                continue
-            if slight and not declared.static:
-                small[field] = array
-                continue
-            self._copy(name, None, [array] if stacked else _packed(owner, field))
-            fields[field] = self._use(self._copies[name], buffers)
-            if declared.static:
-                owner.unchanged.add(field)
+    def _update(self, serial: int, objects: Iterable[Steerable], lasting: bool) -> int:
+        """Bring the header up to date. Returns FLEETING, or 0."""
+        if self._declared:
+            objects = list(objects)
+            self._store_catalogue(serial, objects)
+        flags, showings = 0, self._showings
+        for it in objects:
+            if showing := showings.get(it.key):
+                showing.update(serial, lasting)
+                if showing.table is not self._contents.tables[it.key]:
+                    self._contents.tables[it.key], self._changed = showing.table, True
+                if showing.fleeting:
+                    flags = FLEETING
             else:
-                self._forget(name)
-        if small:  # these share a buffer, since taking one costs more than filling it
-            buffer, refs = pool.store(list(small.values()))
-            buffers.append(buffer)
-            fields.update(zip(small, zip(refs, strict=True), strict=True))
-        return fields
+                self._head.shares[it.key].values = self._values(it)  # type: ignore[arg-type]
+        if self._changed:
+            self._head.contents, self._changed = Raw(_encode(self._contents)), False
+            self._revision += 1
+        return flags
 
-    def _post_sentinel(self, mesh: Mesh, field: str, buffer: Buffer) -> None:
-        """Remember one line of cells, to catch a solver that writes to what it has published."""
-        ghosts, array = mesh.spec.ghosts, mesh.arrays[field]
-        middle = tuple(extent // 2 for extent in array.shape[1:-1])
-        line = array[(mesh.layout.row[0], *middle, slice(ghosts, -ghosts or None))]
-        self._sentinel = (mesh.spec.name, field, buffer, buffer.generation, line, line.tobytes())
+    def _store_catalogue(self, serial: int, objects: list[Steerable]) -> None:
+        assert self._pool
+        data = codec.encode([codec.encode(it.spec) for it in objects])
+        buffer = self._pool.store(data)
+        buffer.first, buffer.last = serial, UNTIL_DROPPED
+        if self._catalogue:
+            self._pool.drop(self._catalogue)
+        self._catalogue, keys = buffer, [it.key for it in objects]
+        self._contents = Contents(Block(buffer.slot, buffer.generation, len(data)), dict.fromkeys(keys))
+        self._head.shares = {
+            key: self._showings[key].share if key in self._showings else Share({}, {}, NOTHING) for key in keys
+        }
+        self._declared, self._changed = False, True
 
-    def _check_sentinel(self) -> None:
-        if self._sentinel:
-            (name, field, buffer, generation, line, before), self._sentinel = self._sentinel, None
-            if buffer.generation == generation and line.tobytes() != before:
-                raise UsageError(
-                    f"{name}[{field!r}] was written to after it was published; "
-                    f"write to a new array from steering.empty, or call {name}.edit first"
-                )
-
-    def _copy(self, name: tuple[str, str], source: Any, arrays: list[np.ndarray]) -> None:
-        assert self._writer
-        self._forget(name)
-        self._copies[name] = Copy(source, *self._writer.pool.store(arrays))
-
-    def _forget(self, name: tuple[str, str]) -> None:
-        if self._writer and (copy := self._copies.pop(name, None)):
-            self._writer.pool.drop(copy.buffer)
-
-    @staticmethod
-    def _use(copy: Copy, buffers: list[Buffer]) -> tuple[Ref, ...]:
-        copy.buffer.holds += 1
-        copy.buffer.exposed = True
-        buffers.append(copy.buffer)
-        return copy.refs
+    def _values(self, owner: Parameters) -> Raw:
+        try:
+            values, problem = codec.encode(owner.shown()), ""
+        except codec.ENCODE_ERRORS as error:
+            problem = f"the values of {owner.spec.name} must be plain numbers or NumPy arrays: {error}"
+            values = codec.encode(problem)
+        if problem or self._problems:
+            self.report(owner.key, problem)
+        return Raw(values)
 
     def _lack_room(self, error: OSError) -> None:
-        self.report("room", f"shared memory has no room for a step ({error.strerror}); the simulation goes on")
-
-
-def _encoded(shares: dict[str, Share]) -> bytes:
-    try:
-        return codec.encode(shares)
-    except codec.ENCODE_ERRORS as error:
-        if len(shares) > 1:
-            for key in shares:
-                _encoded({key: shares[key]})
-        name = name_in(next(iter(shares)))
-        raise UsageError(f"the bounds or values of {name} must be plain numbers or NumPy arrays: {error}") from error
-
-
-def _packed(mesh: Fielded, field: str) -> list[np.ndarray]:
-    assert isinstance(mesh, Mesh)
-    patches = mesh.interiors(field)
-    starts = np.cumsum([0, *(patch.size for patch in patches)])
-    flat = np.concatenate(patches, axis=None) if patches else np.empty(0, mesh.stored[field].dtype)
-    return [flat, starts[:-1]]
+        assert self._writer
+        where = f"rank {self._writer.rank} in {self._writer.folder.path.parent}"
+        self.report("room", f"shared memory has no room for the arrays of {where} ({error.strerror}); the run goes on")

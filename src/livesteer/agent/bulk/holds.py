@@ -19,7 +19,7 @@ from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrame, NodeFrames
 from livesteer.agent.meter import Meter
 from livesteer.frames import control
-from livesteer.frames.control import Ref
+from livesteer.frames.head import Ref
 from livesteer.frames.reader import FrameLost, RankReader, Reads
 from livesteer.views.gather import LATE_STEPS, Offer, stored_inputs
 from livesteer.wire import tree

@@ -16,7 +16,8 @@ from livesteer.agent.bulk.pacing import Pacer
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control
 from livesteer.frames.arena import HUGE_BYTES, Arena
-from livesteer.frames.control import Ref, span_of
+from livesteer.frames.control import span_of
+from livesteer.frames.head import Ref
 from livesteer.frames.reader import RankReader
 from livesteer.wire.bulk_port import lower_priority
 

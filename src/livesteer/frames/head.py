@@ -1,0 +1,86 @@
+"""What a frame's header says. A rank keeps these from frame to frame, and replaces only what has changed."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from operator import itemgetter
+from typing import Any
+
+import numpy as np
+from msgspec import Raw, Struct, msgpack
+
+INLINE = -1  # the slot of an array that is small enough to be in the header itself
+_UNSIGNED = {size: np.dtype(f"u{size}") for size in (1, 2, 4, 8)}
+
+
+class Form(Struct, array_like=True, gc=False):
+    """Where an array lies in its buffer. Forms recur as buffers take turns, so both sides remember them, encoded."""
+
+    slot: int
+    room: int  # the buffer's bytes
+    offset: int
+    dtype: str
+    shape: tuple[int, ...]
+    strides: tuple[int, ...] | None
+
+
+class Ref(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+    """A field's array. It is valid while its slot's generation is unchanged, and its sampled cells are too."""
+
+    slot: int
+    generation: int
+    form: bytes
+    data: bytes = b""  # of an inline array
+    starts: bytes | None = None  # int64, if the array is patches end to end
+    places: bytes = b""  # if it is read in place: the encoded indices of a few cells
+    checksum: int = 0  # of those
+
+
+class Block(Struct, frozen=True, array_like=True, gc=False):
+    """Bytes at the start of a buffer. Those of a table are its columns, end to end, each with a dtype and a shape."""
+
+    slot: int
+    generation: int
+    size: int
+    columns: tuple[tuple[str, tuple[int, ...]], ...] = ()
+
+
+class Contents(Struct, array_like=True):
+    """What seldom changes: a list of encoded ObjectSpecs, and the tables by key. Parameters have none."""
+
+    catalogue: Block
+    tables: dict[str, Block | None]
+
+
+class Share(Struct, array_like=True, gc=False):
+    """One object's data. Bounds are low and high float64s. In place of anything unusable is the reason, as text."""
+
+    fields: dict[str, Ref | str]
+    bounds: dict[str, tuple[Any, Any]]
+    values: Raw
+
+
+class Head(Struct, array_like=True, gc=False):
+    contents: Raw
+    shares: dict[str, Share]
+
+
+@lru_cache(4096)
+def encode_form(
+    slot: int, room: int, offset: int, dtype: np.dtype, shape: tuple[int, ...], strides: tuple[int, ...] | None
+) -> bytes:
+    return msgpack.encode(Form(slot, room, offset, dtype.str, shape, strides))
+
+
+def bits_of(array: np.ndarray) -> Any:
+    """The array's cells as integers, which compare and hash alike in every process, even where they are NaN."""
+    if array.itemsize not in _UNSIGNED:
+        return np.broadcast_to(np.uint8(0), array.shape)  # long doubles have padding, and views can't read them
+    bits = np.ndarray.view(array, _UNSIGNED[array.itemsize], np.ndarray)
+    return bits.data if bits.flags.aligned else bits
+
+
+def picker(places: Sequence[tuple[int, ...]]) -> Callable[[Any], Any]:
+    """`hash(picker(places)(bits_of(array)))` is a checksum."""
+    return itemgetter(*places) if places else len

@@ -1,0 +1,237 @@
+"""How one mesh or point set appears in frames.
+
+A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
+Static fields and tables are left as they are until they change.
+
+Naming an array, or not copying it again, trusts the solver to say when it writes. A sample of cells checks that. A
+field that fails is copied into every frame from then on, and clients are told why.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from msgspec import Raw, Struct, msgpack
+
+from livesteer.frames import copying
+from livesteer.frames.head import INLINE, Block, Ref, Share, bits_of, encode_form, picker
+from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
+from livesteer.model.errors import UsageError
+from livesteer.rank.objects import Fielded, Mesh
+
+INLINE_BYTES = 1 << 14
+NOTHING = Raw(msgpack.encode(None))
+_LENT_SAMPLE_FRAMES = 8  # a lent array is sampled in each of a run's first so many frames, and then once in so many
+_FLOAT64, _to_bytes = np.dtype(np.float64), np.ndarray.tobytes  # some subclasses refuse their own
+
+
+class Sample(Struct, gc=False):
+    """It holds while its buffer's generation does, or with no buffer, while the field counts as unchanged."""
+
+    array: Any
+    bits: Any
+    pick: Callable[[Any], Any]
+    checksum: int
+    buffer: Buffer | None
+    generation: int
+
+
+class Showing:
+    """`share` and `table` are as of the last `update`. `report` takes a subject and its problem, if any."""
+
+    def __init__(self, owner: Fielded, pool: Pool, report: Callable[[str, str], None]) -> None:
+        self.share, self.table = Share({}, {}, NOTHING), Block(0, 0, 0)
+        self.fleeting = False
+        self.distrusted: set[str] = set()
+        self.shown_table: Any = None
+        self._owner, self._pool, self._report = owner, pool, report
+        self._fields: tuple[str, ...] = ()  # none, if the table is empty
+        self._held: dict[str, Buffer] = {}  # copies of static fields, and under "" that of the table
+        self._samples: dict[str, Sample] = {}
+        self._pickers: dict[tuple[int, ...], tuple[Callable[[Any], Any], bytes]] = {}  # for this table, by shape
+        self._frames = 0
+
+    def update(self, serial: int, lasting: bool) -> None:
+        """Bring it up to date for a frame. Raises OSError if there is no room.
+
+        A field that can't be read raises UsageError in the object's first frame. Later, clients get the error instead.
+        """
+        owner, fields, lent = self._owner, self.share.fields, self._pool.lent
+        if owner.functions or owner.watches:
+            owner.follow()
+        if self._samples:
+            self.verify()
+        if owner.table is not self.shown_table:
+            self._store_table(serial)
+        self.fleeting = False
+        arrays, fitting, unchanged = owner.arrays, owner.fitting, owner.unchanged
+        for field in self._fields:
+            if field in unchanged:
+                continue
+            array: Any = arrays.get(field)
+            if (type(array) is not np.ndarray or array.shape != fitting.get(field)) and not self._check(field):
+                continue
+            buffer = lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
+            if buffer and field not in self.distrusted and not (lasting and buffer.in_place):
+                fields[field] = self._name(field, array, buffer, serial)
+            else:
+                fields[field] = self._copy(field, array, serial)
+        if owner.bounds or self.share.bounds:
+            self.share.bounds = {
+                field: (
+                    low if low is None else self._bytes(field, low),
+                    high if high is None else self._bytes(field, high),
+                )
+                for field, (low, high) in owner.bounds.items()
+            }
+        self._frames += 1
+
+    def verify(self) -> None:
+        """Look for writes that the solver has not told of."""
+        for field, it in list(self._samples.items()):
+            if it.buffer.generation != it.generation if it.buffer else field not in self._owner.unchanged:
+                continue
+            if hash(it.pick(it.bits)) != it.checksum:
+                self._distrust(field, it.buffer)
+            elif it.buffer and not it.buffer.in_place and field not in self._owner.static:
+                del self._samples[field]
+
+    def close(self) -> None:
+        while self._held:
+            self._pool.drop(self._held.popitem()[1])
+        for field in self._owner.stored:
+            self._report(f"{self._owner.key} reads {field}", "")
+            self._report(f"{self._owner.key} writes {field}", "")
+
+    def _check(self, field: str) -> bool:
+        owner, problem = self._owner, ""
+        try:
+            owner.check(field)
+        except UsageError as error:
+            if not self._frames and field not in owner.dropped:
+                raise
+            problem = self.share.fields[field] = str(error)
+        if problem or type(self.share.fields.get(field)) is str:
+            self._report(f"{owner.key} reads {field}", problem)
+        return not problem
+
+    def _name(self, field: str, array: np.ndarray, buffer: Buffer, serial: int) -> Ref:
+        offset = 0 if array is buffer.lent else buffer.offset_of(array)
+        form = encode_form(buffer.slot, buffer.committed, offset, array.dtype, array.shape, array.strides)
+        buffer.first = buffer.first or serial
+        if buffer.last < serial:
+            buffer.last = serial
+        if buffer.in_place:
+            self.fleeting = True
+            return Ref(buffer.slot, buffer.generation, form, b"", None, *self._sample(field, array, buffer))
+        if field in self._owner.static:
+            buffer.last = UNTIL_DROPPED
+            self._settle(field, array, buffer, None)
+        elif serial <= _LENT_SAMPLE_FRAMES or not serial % _LENT_SAMPLE_FRAMES:
+            self._sample(field, array, buffer)
+        return Ref(buffer.slot, buffer.generation, form)
+
+    def _copy(self, field: str, array: Any, serial: int) -> Ref:
+        owner, buffer, starts = self._owner, None, None
+        if not isinstance(array, np.ndarray):
+            assert isinstance(owner, Mesh)
+            patches = owner.interiors(field)
+            ends = np.cumsum([0, *[patch.size for patch in patches]])
+            buffer, copy = self._take((int(ends[-1]),), owner.dtypes[field], None, serial)
+            for patch, start in zip(patches, ends.tolist(), strict=False):
+                copy[start : start + patch.size].reshape(patch.shape)[...] = patch
+            starts = ends[:-1].tobytes()
+        elif array.nbytes > INLINE_BYTES:
+            # Keeping the order of Fortran arrays makes their copy a plain one too.
+            buffer, copy = self._take(array.shape, array.dtype, array.strides if array.flags.fnc else None, serial)
+            copying.copy(copy, array)
+        if buffer:
+            form = encode_form(buffer.slot, buffer.committed, 0, copy.dtype, copy.shape, copy.strides)
+            ref = Ref(buffer.slot, buffer.generation, form, b"", starts)
+        else:
+            ref = Ref(INLINE, 0, encode_form(INLINE, 0, 0, array.dtype, array.shape, None), _to_bytes(array))
+        if field in owner.static and field not in self.distrusted and not self._is_in_place(array):
+            self._settle(field, array, None, buffer)
+        elif buffer:
+            self._pool.drop(buffer)
+        return ref
+
+    def _is_in_place(self, array: Any) -> bool:
+        return isinstance(array, np.ndarray) and bool((buffer := self._pool.find(array)) and buffer.in_place)
+
+    def _take(
+        self, shape: tuple[int, ...], dtype: np.dtype, strides: tuple[int, ...] | None, serial: int
+    ) -> tuple[Buffer, np.ndarray]:
+        buffer = self._pool.take(dtype.itemsize * math.prod(shape) or 1)
+        buffer.first = buffer.last = serial
+        return buffer, np.ndarray(shape, dtype, buffer.memory, 0, strides)
+
+    def _settle(self, field: str, array: Any, named: Buffer | None, copy: Buffer | None) -> None:
+        """A static field stays as it is, in a lent buffer or as a copy, until the solver says otherwise."""
+        self._hold(field, copy)
+        self._sample(field, array, named)
+        self._owner.unchanged.add(field)
+
+    def _hold(self, name: str, buffer: Buffer | None) -> None:
+        if old := self._held.pop(name, None):
+            self._pool.drop(old)
+        if buffer:
+            buffer.last, self._held[name] = UNTIL_DROPPED, buffer
+
+    def _store_table(self, serial: int) -> None:
+        owner = self._owner
+        columns = owner.columns()
+        data = b"".join(columns)  # type: ignore[arg-type]
+        buffer = self._pool.store(data)
+        buffer.first = serial
+        self._hold("", buffer)
+        self.table = Block(
+            buffer.slot, buffer.generation, len(data), tuple([(it.dtype.char, it.shape) for it in columns])
+        )
+        self.shown_table, self._fields = owner.table, tuple(owner.stored) if len(columns[0]) else ()
+        self._pickers.clear()
+        if not self._fields:
+            self.share.fields.clear()
+
+    def _sample(self, field: str, array: Any, buffer: Buffer | None) -> tuple[bytes, int]:
+        """Returns the places, encoded, and their checksum."""
+        stack = array if isinstance(array, np.ndarray) else self._owner.stand_in(field)
+        if stack is not array or not (found := self._pickers.get(stack.shape)):
+            places = self._owner.sample_places(stack, whole=stack is array)
+            found = picker(places), msgpack.encode(places)
+            if stack is array:
+                self._pickers[stack.shape] = found
+        last = self._samples.get(field)
+        bits = last.bits if last and last.array is stack else bits_of(stack)
+        checksum = hash(found[0](bits))
+        self._samples[field] = Sample(stack, bits, found[0], checksum, buffer, buffer.generation if buffer else 0)
+        return found[1], checksum
+
+    def _distrust(self, field: str, buffer: Buffer | None) -> None:
+        owner = self._owner
+        edit = f"{owner.spec.name}.edit({field!r})"
+        if buffer and buffer.in_place:
+            cause = "was written to with no call of steering.writing before"
+        elif buffer:
+            cause = f"was written to after it was published, instead of a new array from steering.empty or {edit}"
+        else:
+            cause = f"is static, and was written to with no call of {edit} before"
+        self.distrusted.add(field)
+        owner.unchanged.discard(field)
+        del self._samples[field]
+        self._hold(field, None)
+        if buffer:
+            self._pool.withdraw(buffer)
+        problem = owner.misfit(field, f"{cause}, so replies may have been wrong; it is now copied into every kept step")
+        self._report(f"{owner.key} writes {field}", str(problem))
+
+    def _bytes(self, field: str, bounds: Any) -> bytes | str:
+        if type(bounds) is not np.ndarray or bounds.dtype is not _FLOAT64 or bounds.ndim != 1:
+            try:
+                bounds = self._owner.checked_bounds(field, bounds)
+            except UsageError as error:
+                return str(error)
+        return bounds.tobytes()

@@ -1,0 +1,74 @@
+"""Notices that a solver has moved on to a new array, and left the library with the only reference to the old one.
+
+An array that nothing else refers to may also be one that the solver never meant to keep: a constant, or one that it
+fetches from the object when it needs it. So an array counts as dropped only if the solver never fetches it, and either
+held it at a boundary, or let go of it after its last binding in a function that is still running.
+"""
+
+from __future__ import annotations
+
+import sys
+from collections import Counter
+from collections.abc import Iterable
+from sys import getrefcount
+from types import FrameType
+from typing import Any
+
+import numpy as np
+
+
+class _Probe:
+    def __setitem__(self, field: str, array: Any) -> None:
+        self.count = getrefcount(array)
+
+
+_probe = _Probe()
+_probe[""] = np.empty(0)
+UNHELD_COUNT = _probe.count  # what `__setitem__` finds for an array that nothing else refers to
+
+
+class Watch:
+    """Of one bound array. It keeps no reference to that, nor to the frame that bound it."""
+
+    def __init__(self, binder: FrameType) -> None:
+        self._binder: tuple[int, Any] | None = (id(binder), binder.f_code)
+        self.counts = (0, 0)  # of references to the array and to its base, when it was last found held
+
+    @staticmethod
+    def suits(array: np.ndarray, held: bool) -> bool:
+        """Whether the solver holds this array's memory, and does so through NumPy. `held` is for the array itself."""
+        if array.base is None:
+            return held
+        return isinstance(array.base, np.ndarray) and array.base.base is None and (held or getrefcount(array.base) > 2)
+
+    @property
+    def new(self) -> bool:
+        """No boundary has looked at it yet."""
+        return self.counts == (0, 0)
+
+    def passed_boundary(self) -> None:
+        self._binder = None
+
+    def blames_solver(self) -> bool:
+        """For an array that is no longer held."""
+        frame: FrameType | None = sys._getframe()
+        while frame and self._binder and (id(frame), frame.f_code) != self._binder:
+            frame = frame.f_back
+        return frame is not None
+
+
+def is_held(arrays: dict[str, Any], field: str, everyones: Iterable[dict[str, Any]]) -> bool:
+    """Whether anything but these bindings refers to the memory of one of them."""
+    root = _root(arrays[field])
+    places = [(it, name) for it in everyones for name in it if isinstance(it[name], np.ndarray)]
+    views = {id(it[name]): (it, name) for it, name in places if it[name].base is root}
+    ours = Counter([id(it[name]) for it, name in places])
+    if any([getrefcount(it[name]) - 1 > ours[view] for view, (it, name) in views.items()]):
+        return True
+    held = [root]
+    del root
+    return getrefcount(held[0]) - 2 > ours[id(held[0])] + len(views)
+
+
+def _root(array: np.ndarray) -> Any:
+    return array if array.base is None else array.base
