@@ -81,7 +81,7 @@ class Rank:
             self.water[name] = self.arrays[name]
         self.water.set_bounds("level", high=self.bounds)
         self.writer.ints[control.PROVED] = serial - 1
-        self.publisher.publish(serial, serial, 0.0, 0, self.objects, not RELEASED)
+        self.publisher.publish(serial, serial, 0.0, 0, self.objects, False)
         for it in self.objects:
             it.touched()
 

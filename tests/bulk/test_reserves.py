@@ -56,7 +56,7 @@ class Node:
             array = self._points["a"] = self._publisher.empty(SHAPE, "u1")
             array[...] = self.step
             self.writer.ints[PROVED] = self.step - 1
-            self._publisher.publish(self.step, self.step, 0.0, 0, [self._points], True)
+            self._publisher.publish(self.step, self.step, 0.0, 0, [self._points], False)
             self._publisher.release(array)
             self.newest = self.reader.frame(self.step).refs(self._points.key)["a"]
 
@@ -242,9 +242,8 @@ async def test_a_frame_that_is_overwritten_is_lost_and_the_simulation_is_not_bla
     node = HeldBack(tmp_path)
     for reader, ref in node.holds._frames.frame(1, 1).refs(node.spec.key, ["age"]):
         node.control.generations[ref.slot] += 1
-        node.writer.pool._memory[ref.offset : ref.offset + reader.array(ref).nbytes] = (
-            b"\x7f" * reader.array(ref).nbytes
-        )
+        [buffer] = [it for free in node.writer.pool._free.values() for it in free if it.slot == ref.slot]
+        np.frombuffer(buffer.memory, "u1", reader.array(ref).nbytes).fill(0x7F)
     with pytest.raises(FrameLost):
         await node.gathers.pin(None, bulk.Pin("water", ["age"]))
     assert not node.holds.by_gather

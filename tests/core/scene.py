@@ -51,14 +51,14 @@ class Scene:
     def prove(self):
         self.writer.ints[control.PROVED] = self.serial
 
-    def advance(self, regular=True):
+    def advance(self):
         self.compute()
-        return self.publish(regular)
+        return self.publish()
 
-    def publish(self, regular=True, lasting=False):
+    def publish(self, lasting=False):
         """The frame, or None if there was no room."""
         self.serial += 1
-        kept = self.publisher.publish(self.serial, self.step, self.step / 10, 0, self.objects, regular, lasting)
+        kept = self.publisher.publish(self.serial, self.step, self.step / 10, 0, self.objects, lasting)
         for it in self.objects:
             it.touched()
         self.frames.scan()

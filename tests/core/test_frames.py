@@ -165,14 +165,14 @@ def test_a_forked_child_has_arrays_of_its_own(tmp_path, in_place):
     assert child.exitcode == 0 and (bed == -1).all() and (next_lent == 3).all()
 
 
-@pytest.mark.parametrize("regular", [True, False])
-def test_a_rank_holds_two_copied_frames_and_the_older_lasts_until_the_newer_is_proved(tmp_path, regular):
+@pytest.mark.parametrize("lasting", [True, False])
+def test_a_rank_holds_two_copied_frames_and_the_older_lasts_until_the_newer_is_proved(tmp_path, lasting):
     scene = Scene(tmp_path, cells=128)
     level = scene.water["level"] = np.zeros(scene.shape)
     for scene.step in range(1, 30):
         level[...] = scene.step
         scene.prove()
-        scene.publish(regular)
+        scene.publish(lasting)
         assert scene.step == 1 or (scene.read(scene.step - 1, "level") == scene.step - 1).all()
     assert scene.copies == 2 + 1  # and the bed
 
@@ -196,7 +196,7 @@ def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_one_for_an_edite
         if scene.serial:
             assert (scene.read(scene.serial, "level") == (scene.step - 1) // every * every).all()
         if not scene.step % every:
-            scene.publish(regular=every == 1)
+            scene.publish(lasting=every > 1)
     assert scene.copies == 3 + 2
 
 

@@ -64,18 +64,17 @@ def test_with_two_arrays_a_frame_lasts_through_the_next_step(tmp_path):
         old, new = new, old
 
 
-@pytest.mark.parametrize("options", [{"lasting": True}, {"regular": False}], ids=str)
-def test_the_last_copied_frame_outlasts_those_that_are_read_in_place(tmp_path, options):
+def test_the_last_copied_frame_outlasts_those_that_are_read_in_place(tmp_path):
     scene, level = shared_scene(tmp_path, cells=128)
     for _ in range(4):
-        assert not update(scene, level, **options).fleeting
+        assert not update(scene, level, lasting=True).fleeting
         lasting = scene.serial
         for _ in range(3 * control.FRAME_RING):
             scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + 128)
             update(scene, level)
         assert (scene.read(lasting, "level") == lasting).all()
     assert scene.copies == 2 + 2
-    estimates = [scene.publisher.estimate_s(scene.objects, regular) for regular in (True, False)]
+    estimates = [scene.publisher.estimate_s(scene.objects, it) for it in (False, True)]
     assert estimates[0] < estimates[1]
 
 

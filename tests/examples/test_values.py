@@ -221,8 +221,6 @@ def test_bounds_that_are_not_one_for_each_row_give_no_wrong_maximum(steered):
         return step_during(work, lambda: grid.set_bounds("u", high))
 
     assert greatest(cells.max((1, 2), keepdims=True).astype(np.float32)) == 31
-    for high in (cells.max(2), [15, 31]):
+    for high in (cells.max(2), [15, 31], np.array([None, None])):
         with pytest.raises(BadRequest, match=r"one number for each row of grid\['u'\]"):
             greatest(high)
-    with pytest.raises(UsageError, match="the bounds or values of grid"):
-        keep_stepping(steering, lambda: grid.set_bounds("u", np.array([None, None])))

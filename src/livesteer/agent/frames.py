@@ -65,11 +65,6 @@ class NodeFrame:
         self._latest = latest
 
     @property
-    def regular(self) -> bool:
-        """Whether the ranks mean to keep every step."""
-        return self.frames[0].regular
-
-    @property
     def fleeting(self) -> bool:
         """Whether some of it is read in place, and will be lost when the solver next writes."""
         return any([frame.fleeting for frame in self.frames])

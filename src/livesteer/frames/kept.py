@@ -1,19 +1,20 @@
 """Which of its frames a rank must leave whole.
 
 A frame is proved once every rank is known to have finished it. The newest proved frame is what a hung or dead run is
-inspected by, so it stays, and so does the newest of all. Frames that name arrays in place don't last, so the same two
-are also kept among those that do. While every step is kept, queries may still be on their way to the frame before the
-newest, and that stays too, until the next one needs its room.
+inspected by, so it stays, and so does the newest of all. Where frames name arrays in place, the same two are also kept
+among the lasting frames, which copy those. Frames that are not lasting come at every step or so, and queries may still
+be on their way to the one before the newest. So that stays too, until the next frame needs its room.
 """
 
 from __future__ import annotations
 
 
 class Kept:
-    """Each attribute is a tuple of serials."""
+    """The tuples are of serials."""
 
     def __init__(self) -> None:
         self.newest = 0
+        self.in_place = False  # the solver has asked for such arrays
         self.unproved: tuple[int, ...] = ()  # what must stay until the newest is proved
         self.proved: tuple[int, ...] = ()  # and from then on
         self.least: tuple[int, ...] = ()  # and from then on, if there would otherwise be a further copy
@@ -28,12 +29,11 @@ class Kept:
             self.unproved = (*self._lasting, *_newest_two(sorted(self.unproved), proved))
         self.unproved = self.proved = (*self.unproved, serial)
 
-    def finish(self, serial: int, regular: bool, lasting: bool) -> None:
-        """`lasting` is only for a rank whose other frames don't last."""
-        if lasting:
+    def finish(self, serial: int, lasting: bool) -> None:
+        if lasting and self.in_place:
             self._lasting += (serial,)
         self.least = (*self._lasting[-1:], serial)
-        self.proved = (*self.least, self.newest) if regular else self.least
+        self.proved = self.least if lasting else (*self.least, self.newest)
         self.newest = serial
 
     def abandon(self) -> None:

@@ -125,6 +125,7 @@ class Pool:
             shape, dtype, size, span = self._weigh(shape, dtype)
         if self._forked:
             return np.empty(shape, dtype)
+        self.kept.in_place |= in_place
         buffer = self.take(size, span)
         buffer.in_place = in_place
         buffer.lent = array = np.ndarray(shape, dtype, buffer.memory)

@@ -21,7 +21,7 @@ from msgspec import Struct
 
 from livesteer.frames import head
 from livesteer.frames.arena import Arena
-from livesteer.frames.control import FLEETING, FRAME_RING, FRAME_ROW, REGULAR, Control
+from livesteer.frames.control import FRAME_RING, FRAME_ROW, Control
 from livesteer.frames.fence import fence
 from livesteer.frames.head import INLINE, Block, Form, Head, Ref
 from livesteer.model.errors import UsageError
@@ -57,20 +57,12 @@ class RankFrame(Struct, eq=False, gc=False):
     step: int
     time: float
     index: int
-    flags: int
+    fleeting: bool  # it names arrays that the solver will write to again
     revision: int
     slot: int
     generation: int
     size: int
     head: Head | None = None
-
-    @property
-    def regular(self) -> bool:
-        return bool(self.flags & REGULAR)
-
-    @property
-    def fleeting(self) -> bool:
-        return bool(self.flags & FLEETING)
 
     def read_head(self) -> Head:
         """Raises FrameLost."""

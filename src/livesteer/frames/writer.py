@@ -66,8 +66,8 @@ class FrameWriter:
                 self._name_file()
         self.pool.kept.begin(serial, self.ints[control.PROVED])
 
-    def publish(self, serial: int, row: tuple[int, float, int, int, int], head: bytes, lasting: bool) -> None:
-        """`row` is a FRAME_ROW from the step to the revision. See `Kept.finish` for `lasting`. Raises OSError."""
+    def publish(self, serial: int, row: tuple[int, float, int, bool, int], head: bytes, lasting: bool) -> None:
+        """`row` is a FRAME_ROW from the step to the revision. Raises OSError."""
         pool, serials, at = self.pool, self.control.serials, serial % FRAME_RING
         buffer = pool.store(head)
         buffer.first = buffer.last = serial
@@ -81,7 +81,7 @@ class FrameWriter:
         serials[at] = serial
         fence()
         self.ints[control.NEWEST] = serial
-        pool.kept.finish(serial, bool(row[3] & control.REGULAR), lasting)
+        pool.kept.finish(serial, lasting)
         pool.trim()
 
     def sit_out(self, serial: int) -> None:

@@ -193,7 +193,7 @@ class Boundary:
         pool = self._writer.pool if self._writer else None
         started, allocating_s, lasting = thread_time(), pool.allocating_s if pool else 0.0, kind is Frame.LASTING
         voter.published += 1
-        kept = publisher.publish(voter.published, int(step), time, self._ledger.applied, objects, True, lasting)
+        kept = publisher.publish(voter.published, int(step), time, self._ledger.applied, objects, lasting)
         self._shown, self._frame = self._commands.changes, Frame.NONE
         self._grant.note_frame(kind)
         if not self._node:
@@ -202,7 +202,7 @@ class Boundary:
         spent_s = thread_time() - started + publisher.take_editing_s()
         frame_s, lasting_s = spent_s - (pool.allocating_s - allocating_s if pool else 0.0), 0.0
         if lasting or voter.published <= _FIRST_FRAMES:
-            fresh_s, copied_s = publisher.estimate_s(objects), publisher.estimate_s(objects, regular=False)
+            fresh_s, copied_s = publisher.estimate_s(objects), publisher.estimate_s(objects, lasting=True)
             early = voter.published <= _FIRST_FRAMES
             frame_s, lasting_s = (fresh_s, copied_s) if early else (frame_s * fresh_s / (copied_s or 1.0), spent_s)
         costs.note_frame(self._node, frame_s, lasting_s * lasting)
@@ -210,7 +210,7 @@ class Boundary:
 
     def _join_node(self) -> None:
         writer, comm = self._writer, self._comm
-        if writer and getattr(writer, "shared", True):
+        if writer and writer.shared:
             try:
                 self._node = self._voter.node = Node(writer, self._attempt, comm.rank, comm.size, self._gateways)
             except OSError:

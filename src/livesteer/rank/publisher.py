@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 from msgspec import Raw, msgpack
 
-from livesteer.frames.control import FLEETING, REGULAR
 from livesteer.frames.head import Block, Contents, Head, Share
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer
 from livesteer.frames.writer import FrameWriter
@@ -37,14 +36,12 @@ class Publisher:
         self._contents = Contents(Block(0, 0, 0), {})
         self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
         self._revision = 0
-        self._in_place = False  # the solver has asked for such arrays
         self._problems: dict[str, str] = {}  # by subject
         self._logged: set[str] = set()
 
     def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
         if self._pool:
             try:
-                self._in_place |= in_place
                 return self._pool.lend(shape, dtype, in_place)
             except OSError as error:
                 self._lack_room(error)
@@ -119,8 +116,8 @@ class Publisher:
         if self._writer:
             self._writer.control.write_problem("; ".join(self._problems.values()))
 
-    def estimate_s(self, objects: Iterable[Steerable], regular: bool = True) -> float:
-        """About how long keeping a frame of these would take now. One that isn't `regular` costs as a lasting one."""
+    def estimate_s(self, objects: Iterable[Steerable], lasting: bool = False) -> float:
+        """About how long keeping a frame of these would take now."""
         if not self._pool:
             return 0.0
         cost_s = _FRAME_S
@@ -131,7 +128,7 @@ class Publisher:
                     it.follow()
                 for field, array in it.arrays.items():
                     buffer = self._pool.find(array) if isinstance(array, np.ndarray) else None
-                    spared = not (buffer.in_place and not regular) if buffer else field in it.static
+                    spared = not (buffer.in_place and lasting) if buffer else field in it.static
                     if spared and field not in showing.distrusted:
                         continue
                     if isinstance(array, np.ndarray):
@@ -143,28 +140,20 @@ class Publisher:
         return cost_s
 
     def publish(
-        self,
-        serial: int,
-        step: int,
-        time: float,
-        index: int,
-        objects: Iterable[Steerable],
-        regular: bool,
-        lasting: bool = False,
+        self, serial: int, step: int, time: float, index: int, objects: Iterable[Steerable], lasting: bool
     ) -> bool:
         """Keep a frame, and say whether there was room for it.
 
-        `regular` is whether the ranks mean to keep every step. Such a frame only names the arrays that are read in
-        place, and is lost when the solver next writes to them, unless it is `lasting`. Any other frame copies them.
+        A `lasting` frame copies the arrays that are read in place. Any other only names them, and is lost when the
+        solver next writes to them.
         """
-        writer, lasting = self._writer, lasting or not regular
+        writer = self._writer
         if not writer:
             return False
         try:
             writer.begin(serial)
-            flags = self._update(serial, objects, lasting) | REGULAR * regular
-            row = step, time, index, flags, self._revision
-            writer.publish(serial, row, _encode(self._head), lasting and self._in_place)
+            fleeting = self._update(serial, objects, lasting)
+            writer.publish(serial, (step, time, index, fleeting, self._revision), _encode(self._head), lasting)
         except BaseException as error:
             writer.sit_out(serial)
             if not isinstance(error, OSError):
@@ -175,25 +164,24 @@ class Publisher:
             self.report("room", "")
         return True
 
-    def _update(self, serial: int, objects: Iterable[Steerable], lasting: bool) -> int:
-        """Bring the header up to date. Returns FLEETING, or 0."""
+    def _update(self, serial: int, objects: Iterable[Steerable], lasting: bool) -> bool:
+        """Bring the header up to date, and say whether it names any array in place."""
         if self._declared:
             objects = list(objects)
             self._store_catalogue(serial, objects)
-        flags, showings = 0, self._showings
+        fleeting, showings = False, self._showings
         for it in objects:
             if showing := showings.get(it.key):
                 showing.update(serial, lasting)
                 if showing.table is not self._contents.tables[it.key]:
                     self._contents.tables[it.key], self._changed = showing.table, True
-                if showing.fleeting:
-                    flags = FLEETING
+                fleeting |= showing.fleeting
             else:
                 self._head.shares[it.key].values = self._values(it)  # type: ignore[arg-type]
         if self._changed:
             self._head.contents, self._changed = Raw(_encode(self._contents)), False
             self._revision += 1
-        return flags
+        return fleeting
 
     def _store_catalogue(self, serial: int, objects: list[Steerable]) -> None:
         assert self._pool
