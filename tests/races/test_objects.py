@@ -171,3 +171,26 @@ class ReactsAlone(Toy):
 def test_a_reaction_on_some_ranks_only_is_refused(boot):
     # A reaction ends the step's batch. If it did so only where it is known, the next command would apply at two steps.
     assert "react" in usage_error(boot(toy=ReactsAlone))
+
+
+class Periodic(Toy):
+    """Rank 0 owns two points. Rank 1 has periodic images of both, one on the high edge, and a plain ghost of one."""
+
+    def declare(self):
+        super().declare()
+        if self.rank < 2:
+            self.dots = self.steering.points("dots", domain=(0, 0, 1, 1), fields={"u": "m"})
+            xs = [0.0, 0.3] if self.rank == 0 else [1.0, 1.3, 0.3]
+            self.dots.set_rows([-(2**62), 5, 5][: len(xs)], [(x, 0.5) for x in xs], ghost=[self.rank == 1] * len(xs))
+            self.dots["u"] = np.zeros(len(xs))
+
+
+@pytest.mark.parametrize("few", [0, 4096])
+def test_a_ghost_is_written_exactly_when_its_owner_on_another_rank_is(boot, monkeypatch, few):
+    monkeypatch.setattr("livesteer.rank.ghosts._FEW_GHOSTS", few)
+    world = boot(toy=Periodic)
+    user = world.user("ann").ready()
+    writes = [(1, (0, 0, 0.3, 1)), (10, (0.3, 0, 0.4, 1)), (100, (0.9, 0, 2, 1))]
+    found = [steer(user, "dots", "add", field="u", value=value, region=box) for value, box in writes]
+    assert [(it.status, it.pieces) for it in found] == [("applied", 1), ("applied", 1), ("missed", 0)]
+    assert [rank.dots["u"].tolist() for rank in world.job.ranks[:2]] == [[1, 10], [1, 10, 10]]

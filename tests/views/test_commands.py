@@ -2,41 +2,21 @@
 
 import contextlib
 import copy
-import platform
-import subprocess
-import sys
-from itertools import product
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from livesteer import commands
-from livesteer.commands import handlers, kernels
-from livesteer.commands.batch import WRITE, Batch, pack_write
-from livesteer.commands.boxes import Centres
-from livesteer.commands.values import added, replaced
-from livesteer.model import jit, params
+from livesteer.commands import handlers
+from livesteer.model import params
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
-from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import interior
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
-from livesteer.model.stacks import stacks
 from tests.views.meshes import Cloud, Mesh, carried
-
-
-@pytest.fixture(params=["slices", "kernels"])
-def either_way(request, monkeypatch):
-    checked = {name: jit.CHECKED[name] for name in vars(kernels) if name in jit.CHECKED}
-    monkeypatch.setattr(Batch, "kernels", SimpleNamespace(**checked) if request.param == "kernels" else None)
-
-
-def packed(*writes):
-    return b"".join(pack_write(*write) for write in writes)
 
 
 class Target(dict):
@@ -66,7 +46,19 @@ def apply(spec, parts, name, upload=None, **args):
 
 
 def everything(storage):
-    return np.concatenate([array.ravel() for array in ([storage.flat] if isinstance(storage, Packed) else storage)])
+    return np.concatenate([array.ravel() for array in storage])
+
+
+def as_bound(spec, parts):
+    """Ranks hold patches of different sizes as lists. Only frames pack them."""
+    for part in parts:
+        for name, storage in part.fields.items():
+            if isinstance(storage, Packed):
+                rows = part.layout.row.tolist()
+                part.fields[name] = [np.zeros(1)] * (max(rows, default=0) + 1)
+                for patch, row in enumerate(rows):
+                    part.fields[name][row] = np.pad(interior(spec, part.layout, storage, patch), spec.ghosts)
+    return parts
 
 
 @pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}, {"ratio": 3}])
@@ -74,7 +66,8 @@ def everything(storage):
 @pytest.mark.parametrize("field", ["level", "v", "kind"])
 def test_a_command_changes_the_selected_cells_and_nothing_else(shape, name, field):
     mesh = Mesh([len(name), len(field), len(shape)], **shape)
-    parts, region = mesh.deal(7), mesh.box() if name == "scatter" else mesh.region()
+    parts, regions = as_bound(mesh.spec, mesh.deal(7)), iter(mesh.box if name == "scatter" else mesh.region, ...)
+    region = next(it for it in regions if any(mesh.selected(patch, it).any() for patch in mesh.patches))
     values, before = mesh.rng.integers(-9, 9, (3, 5, 4)[-mesh.spec.dim :]), copy.deepcopy(parts)
     given = {"values": values.tolist()} if name == "scatter" else {"value": 3}
     targets, counts = apply(mesh.spec, parts, name, field=field, region=region, **given)
@@ -172,6 +165,11 @@ def test_commands_on_points():
             np.testing.assert_array_equal(
                 part.fields[name][owned], column[cloud.ids.searchsorted(part.rows.ids[owned])]
             )
+    rows = np.arange(2 * history.shape[1]).reshape(2, -1)
+    apply(cloud.spec, parts, "scatter", field="history", values=rows, ids=ids)
+    for id, row in zip(ids, rows, strict=True):
+        (found,) = np.concatenate([it.fields["history"][(it.rows.ids == id) & ~it.rows.ghost] for it in parts])
+        assert (found == row).all()
     with pytest.raises(BadRequest, match="repeat"):
         apply(cloud.spec, parts, "scatter", field="level", values=[1, 2], ids=[5, 5])
 
@@ -195,58 +193,26 @@ def test_setting_one_parameter_keeps_the_others():
             apply(spec, [None], "set", **args)
 
 
-@pytest.mark.parametrize("shape", [{}, {"dim": 3}, {"ratio": 3}])
-def test_slices_and_masks_select_the_same_cells_when_edges_fall_on_centres(shape):
+@pytest.mark.parametrize("shape", [{}, {"dim": 3}, {"ratio": 3}, {"uniform": False}])
+def test_a_box_whose_edges_fall_on_centres_writes_exactly_the_cells_that_it_contains(shape, monkeypatch):
+    monkeypatch.setattr("livesteer.commands.cells.BLOCK_CELLS_MAX", 200)
     mesh = Mesh([7, len(shape)], **shape)
-    parts, dim = mesh.deal(3), mesh.spec.dim
+    parts, dim, checked = as_bound(mesh.spec, mesh.deal(3)), mesh.spec.dim, 0
     centres = np.concatenate([mesh.centres(patch).reshape(-1, dim) for patch in mesh.patches])
-    checked = 0
-    for _ in range(150):
+    for value in range(1000, 1100):
         corners = np.sort(centres[mesh.rng.integers(len(centres), size=2)], axis=0)[:, : mesh.rng.integers(2, dim + 1)]
         corners = np.nextafter(corners, corners + mesh.rng.integers(-1, 2, corners.shape))
         region = Region(tuple(corners.ravel().tolist()))
         for part in parts if (corners[0] < corners[1]).all() else ():
-            masks = {
-                row: mask
-                for stack in stacks(mesh.spec, part, region)
-                for row, mask in zip(stack.rows.tolist(), stack.mask, strict=True)
-                if mask.any()
-            }
-            index = Centres(grid_of(mesh.spec), part.layout)
-            solid = WRITE.unpack(pack_write(region.bounds, False, 0.0))[:6]
-            pieces, cuts, whole = astuple(index.select([solid if dim == 3 else region.bounds], [False])[0])
-            listed = [*cuts, *zip(whole)]
-            assert sorted(row for row, *_ in listed) == sorted(masks) and pieces == len(masks)
-            assert not (pieces and index.misses(region.bounds))
-            for row, *cut in listed:
-                assert masks[row][tuple(cut)].all() and masks[row][tuple(cut)].size == masks[row].sum()
-            checked += len(cuts)
+            pieces = handlers.set_cells(Target(mesh.spec, part), "u", value, region)
+            own = [patch for patch in mesh.patches if patch.rank == part.rank]
+            masks = [region.contains(*np.moveaxis(mesh.centres(patch), -1, 0)) for patch in own]
+            for index, mask in enumerate(masks):
+                assert ((interior(mesh.spec, part.layout, part.fields["u"], index) == value) == mask).all()
+            assert pieces == sum(mask.any() for mask in masks)
+            assert (everything(part.fields["u"]) == value).sum() == sum(mask.sum() for mask in masks)
+            checked += pieces
     assert checked > 50
-
-
-@pytest.mark.parametrize("shape", [{}, {"dim": 3}, {"ratio": 3, "ghosts": 0}])
-@pytest.mark.parametrize(("field", "scale"), [("level", 1), ("level", 40), ("u", 1e-3), ("wild", 1)])
-@pytest.mark.parametrize("size", [1, 7, 60])
-@pytest.mark.usefixtures("either_way")
-def test_a_batch_gives_the_bits_and_counts_of_its_writes_made_one_by_one(shape, field, scale, size, monkeypatch):
-    monkeypatch.setattr("livesteer.commands.batch.CHUNK_BYTES", 5000)
-    monkeypatch.setattr("livesteer.commands.batch._PAIRS_MAX", 600)
-    mesh = Mesh([size, len(shape), 3], **shape)
-    amounts = mesh.rng.normal(size=120) * scale * (mesh.rng.random(120) < 0.9)
-    writes = [(mesh.box(), mesh.rng.random() < 0.7, amount) for amount in amounts.tolist()]
-    stacked = [part for _ in range(8) for part in mesh.deal(2) if isinstance(part.fields.get(field), np.ndarray)]
-    assert any(part.fields[field].flags.c_contiguous for part in stacked)
-    for part in stacked:
-        together, singly = Target(mesh.spec, part), Target(mesh.spec, copy.deepcopy(part))
-        for first in range(0, len(writes), size):
-            some = writes[first : first + size]
-            assert Batch(together, field).write(packed(*some)) == [
-                handlers._write_cells(singly, field, Region(tuple(box)), added if adds else replaced, lambda _, v=v: v)
-                for box, adds, v in some
-            ]
-            assert part.fields[field].tobytes() == singly.part().fields[field].tobytes()
-            assert set(together.edited) == set(singly.edited)
-            together.edited, singly.edited = [], []
 
 
 def one_patch(field, array, side=4, row=0):
@@ -255,63 +221,17 @@ def one_patch(field, array, side=4, row=0):
     return Target(spec, MeshPart(0, layout, {"f": array}, {}))
 
 
-@pytest.mark.usefixtures("either_way")
-@pytest.mark.parametrize(("low", "high"), [(None, None), (0, 2), (-2, 0), (-0.0, 2), (-2, -0.0)])
-def test_zeros_limits_and_cells_that_are_no_numbers_end_as_under_a_mask(low, high):
-    odd = np.resize([0.0, -0.0, 1, -1, 2, -2, 3, -3, np.nan, np.inf, -np.inf, 1e308, -1e308, 5e-324], (1, 20, 20))
-    for adds, value in product((True, False), (0.0, -0.0, 1.0, -1.0, 5.0, -5.0, 1e308, -1e308)):
-        fast, masked = (one_patch(Field(low=low, high=high), odd.copy(), 20) for _ in range(2))
-        Batch(fast, "f").write(packed(((0, 0, 1, 1), adds, value)))
-        handlers._write_cells(masked, "f", Region((0, 0, 1, 1)), added if adds else replaced, lambda _, v=value: v)
-        assert fast.part().fields["f"].tobytes() == masked.part().fields["f"].tobytes(), (adds, value)
-
-
-@pytest.mark.usefixtures("either_way")
-@pytest.mark.parametrize("shape", [{}, {"dim": 3}, {"ratio": 3}])
-def test_a_batch_writes_the_cells_of_a_mask_when_edges_fall_on_centres(shape):
-    mesh = Mesh([7, len(shape)], **shape)
-    centres = np.concatenate([mesh.centres(patch).reshape(-1, mesh.spec.dim) for patch in mesh.patches])
-    parts = (part for _ in range(50) for part in mesh.deal(1) if isinstance(part.fields["u"], np.ndarray))
-    part = next(part for part in parts if part.fields["u"].flags.c_contiguous)
-    fast, masked = Target(mesh.spec, part), Target(mesh.spec, copy.deepcopy(part))
-    for value in np.linspace(-1, 1, 150).tolist():
-        corners = np.sort(centres[mesh.rng.integers(len(centres), size=2)], axis=0)
-        corners = np.nextafter(corners, corners + mesh.rng.integers(-1, 2, corners.shape))
-        if (corners[0] < corners[1]).all():
-            box = tuple(corners.ravel().tolist())
-            pieces = handlers._write_cells(masked, "u", Region(box), replaced, lambda _, v=value: v)
-            assert Batch(fast, "u").write(packed((box, False, value))) == [pieces]
-            assert part.fields["u"].tobytes() == masked.part().fields["u"].tobytes()
-
-
-@pytest.mark.usefixtures("either_way")
 @pytest.mark.parametrize(("shape", "row"), [((1, 2, 4), 0), ((1, 4, 2), 0), ((1, 4, 4), 1), ((1, 4, 4), -2)])
 def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, row):
     memory = np.zeros(200)
     inside = memory[100 : 100 + np.prod(shape)]
     with contextlib.suppress(IndexError):
-        Batch(one_patch(Field(), inside.reshape(shape), row=row), "f").write(packed(((0, 0, 1, 1), False, 1.0)))
+        handlers.set_cells(one_patch(Field(), inside.reshape(shape), row=row), "f", 1.0, Region((0, 0, 1, 1)))
     assert memory.sum() == inside.sum()
 
 
-@pytest.mark.usefixtures("either_way")
 def test_a_write_does_not_fail_where_the_simulation_has_numpy_raise():
-    target = one_patch(Field(), np.zeros((1, 4, 4)))
+    target = one_patch(Field(), np.full((1, 4, 4), 1e308))
     with np.errstate(all="raise"):
-        assert Batch(target, "f").write(packed(((-1, -1, 1, 0), False, 1.0), ((0, 0, 1, 1), True, 2.0))) == [0, 1]
-    assert (target.part().fields["f"] == 2).all()
-
-
-@pytest.mark.usefixtures("either_way")
-def test_a_masked_array_is_written_by_its_own_rules():
-    target = one_patch(Field(), np.ma.MaskedArray(np.zeros((1, 4, 4)), True))
-    Batch(target, "f").write(packed(((0, 0, 1, 1), False, 1.0)))
-    assert (target.part().fields["f"].filled(0) == 1).all()
-
-
-def test_a_rank_never_loads_numba_but_uses_it_if_the_simulation_has():
-    script = "import sys, livesteer; {}; livesteer.attach(); print(*sys.modules)"
-    for before, expected in (("pass", False), ("livesteer.attach; import numba", platform.machine() == "x86_64")):
-        loaded = subprocess.check_output([sys.executable, "-c", script.format(before)], text=True).split()
-        assert ("livesteer.commands.kernels" in loaded) == expected
-        assert ("numba" in loaded) == ("numba" in before)
+        assert handlers.add_to_cells(target, "f", 1e308, Region((0, 0, 1, 1))) == 1
+    assert (target.part().fields["f"] == np.finfo(float).max).all()

@@ -149,8 +149,8 @@ def _new_values(spec: ObjectSpec, declared: dict[str, Param], args: dict[str, An
 def _check_scatter(spec: ObjectSpec, args: dict[str, Any], uploaded: dict[str, tuple[int, ...]]) -> None:
     shape = uploaded.get("values") or args["values"].shape
     if spec.kind == "points":
-        if shape != (ids := uploaded.get("ids") or args["ids"].shape):
-            raise BadRequest(f"values must have one number for each of the {ids[0]} ids, not shape {shape}")
+        if shape[:1] != (ids := uploaded.get("ids") or args["ids"].shape):
+            raise BadRequest(f"values must have a number or a row for each of the {ids[0]} ids, not shape {shape}")
         if "ids" in args and len(np.unique(args["ids"])) < shape[0]:
             raise BadRequest("ids must not repeat")
     elif len(shape) != spec.dim or min(shape) < 1:

@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Callable
 from functools import cache
 from typing import Any, Protocol
 
 import numpy as np
 
 from livesteer.model.spec import Field, ObjectSpec
+
+Change = Callable[[Field, np.ndarray, Any, Any], None]  # of cells in place, by a command's values, where a mask is true
 
 
 class Target(Protocol):
@@ -36,25 +39,32 @@ def limits(field: Field, dtype: np.dtype) -> tuple[Any, Any]:
     return low, high
 
 
-def replaced(field: Field, old: np.ndarray, values: Any) -> np.ndarray:
-    # An uploaded array may not have been checked, and by now it is too late to refuse it.
-    values, (low, high) = np.asarray(values), limits(field, old.dtype)
-    if values.dtype.kind != "f" and old.dtype.kind in "iu":
+def put(field: Field, cells: np.ndarray, value: float, where: Any) -> None:
+    np.copyto(cells, value, "unsafe", where)
+
+
+@np.errstate(all="ignore")
+def put_unchecked(field: Field, cells: np.ndarray, values: np.ndarray, where: Any) -> None:
+    """An uploaded array may not have been checked, and by now it is too late to refuse it."""
+    low, high = limits(field, cells.dtype)
+    if values.dtype.kind != "f" and cells.dtype.kind in "iu":
         own_low, own_high = limits(Field(), values.dtype)
-        return np.clip(values, max(low, own_low), min(high, own_high)).astype(old.dtype)
-    if old.dtype.kind != "f" and float(high) > high:
+        np.copyto(cells, np.clip(values, max(low, own_low), min(high, own_high)), "unsafe", where)
+        return
+    if cells.dtype.kind != "f" and float(high) > high:
         high = math.nextafter(high, 0)
-    return np.where(np.isfinite(values), np.clip(values.astype(np.float64), low, high).astype(old.dtype), old)
+    np.copyto(cells, np.clip(values.astype(np.float64), low, high), "unsafe", np.isfinite(values) & where)
 
 
-def added(field: Field, old: np.ndarray, value: float) -> np.ndarray:
+@np.errstate(all="ignore")
+def add(field: Field, cells: np.ndarray, value: float, where: Any) -> None:
     """A sum stops at the field's limit, and a value that is already past it is left alone."""
-    low, high = limits(field, old.dtype)
-    if old.dtype.kind == "f":
-        new: np.ndarray = old.astype(np.float64) + value
-    elif old.dtype.itemsize < 8:
-        new = old.astype(np.int64) + int(max(-(2.0**40), min(value, 2.0**40)))
+    low, high = limits(field, cells.dtype)
+    if cells.dtype.kind == "f":
+        new: np.ndarray = np.add(cells, value, dtype=np.float64)
+    elif cells.dtype.itemsize < 8:
+        new = cells.astype(np.int64) + int(max(-(2.0**40), min(value, 2.0**40)))
     else:
-        new = old.astype(object) + int(value)
-    new = np.maximum(old, np.minimum(new, high)) if value > 0 else np.minimum(old, np.maximum(new, low))
-    return new.astype(old.dtype)
+        new = cells.astype(object) + int(value)
+    stop, keep, limit = (np.minimum, np.maximum, high) if value > 0 else (np.maximum, np.minimum, low)
+    keep(cells, stop(new, limit, out=new), out=cells, where=where, casting="unsafe")

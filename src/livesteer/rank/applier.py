@@ -10,12 +10,15 @@ import numpy as np
 
 from livesteer.model import params
 from livesteer.model.entries import Blob, Command, Fate
+from livesteer.model.region import Region
 from livesteer.model.spec import name_in
 from livesteer.rank.comm import Communicator
 from livesteer.rank.fates import read_vote, vote_for
-from livesteer.rank.objects import Steerable
+from livesteer.rank.ghosts import follow_owners
+from livesteer.rank.objects import Points, Steerable
 
 _ERROR_CHARS_MAX = 1000
+_POINTS_WRITE = {"field", "value", "region", "ids"}
 logger = logging.getLogger(__name__)
 Arrays = Mapping[Blob, np.ndarray]
 
@@ -98,10 +101,11 @@ class Applier:
 
     def _handle(self, command: Command, arrays: Arrays) -> tuple[Fate, int, str]:
         target = self.targets.get(command.key)
+        found = self._find_ghosts(target, command) if command.stock and command.args.get("region") else {}
         if target is None:
             return "deleted", 0, ""
         try:
-            arguments = self._arguments(target, command, arrays)
+            arguments = self._arguments(target, command, arrays) | found
             pieces = target.handlers[command.name].apply(target, **arguments)
         except Exception as failure:
             logger.exception("the handler of %s.%s raised", target.spec.name, command.name)
@@ -112,6 +116,14 @@ class Applier:
         elif command.stock or any(it.type == "region" for it in target.spec.commands[command.name].params.values()):
             return "missed", 0, ""
         return "applied", pieces or 0, ""
+
+    def _find_ghosts(self, target: Steerable | None, command: Command) -> dict[str, Any]:
+        """Collective, for a stock write to the points in a region. Only those have exactly these arguments."""
+        if command.args.keys() != _POINTS_WRITE or not isinstance(command.args["region"], list | dict):
+            return {}
+        table, domain = (target.rows, target.spec.domain) if isinstance(target, Points) else (None, ())
+        ghosts = follow_owners(self._comm, table, domain, Region.from_wire(command.args["region"]))
+        return {"ghosts": ghosts} if table else {}
 
     def _arguments(self, target: Steerable, command: Command, arrays: Arrays) -> dict[str, Any]:
         arguments = params.bind(target.spec, target.spec.commands[command.name].params, command.args)
