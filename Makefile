@@ -8,9 +8,9 @@ WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? 2 : cores < 36 ? cores 
 
 export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 
-.PHONY: demo test test-install lint tools warm clean
+.PHONY: demo test test-install lint native tools warm clean
 
-demo: $(VENV)/.base
+demo: $(VENV)/.base native
 	exec $(VENV)/bin/livesteer demo $(DEMO)
 
 test: $(VENV)/.dev tools warm
@@ -29,10 +29,13 @@ test-install: $(VENV)/.dev
 tools:
 	.ci/install-tools
 
-# Compile the kernels once, rather than in every test worker at the same time.
-warm: $(VENV)/.dev
-	$(VENV)/bin/python -c "from livesteer import views; views.warm()" & views=$$!; \
-	$(VENV)/bin/saltmarsh --ranks 1 --patches 64 --steps 8 --witness --no-steering && wait $$views
+# Installing compiles the kernels. This does it again if their sources have changed.
+native: | $(VENV)/bin/pip
+	@$(VENV)/bin/python native/build.py
+
+# Compile Saltmarsh's solver once, rather than in every test worker at the same time.
+warm: $(VENV)/.dev native
+	$(VENV)/bin/saltmarsh --ranks 1 --patches 64 --steps 8 --witness --no-steering
 
 $(VENV)/bin/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Livesteer needs Python 3.11 or later: make PYTHON=python3.11")'
@@ -47,4 +50,4 @@ $(VENV)/.dev: pyproject.toml | $(VENV)/bin/pip
 	touch $@ $(VENV)/.base
 
 clean:
-	rm -rf $(VENV) .tools build dist
+	rm -rf $(VENV) .tools build dist src/livesteer/*.so

@@ -19,6 +19,7 @@ from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field
 from livesteer.model.view import load_view
+from livesteer.views import batch
 
 OPTIONS = saltmarsh.Options(ranks=1, patches=64, patch_size=8, steps=7, witness=True, steering=False, seed=5)
 BOX = (0.001, 0.002, 11999.997, 7999.996)
@@ -46,10 +47,10 @@ def answer(spec, part, step, question):
         args = {"field": question.field, "at": box[:2]}
     elif kind == "layout":
         args = {"region": box, "limit": shape[0]}
-    view = load_view(spec.views[kind].path)
-    plan = view.plan(spec, args, 1)
-    partial, _ = view.answer(make_pieces(spec, [part], step, 0.0), plan.args)
-    return compact(kind, SimpleNamespace(**view.finish(spec, [] if partial is None else [partial], plan.args, True)))
+    path, pieces = spec.views[kind].path, make_pieces(spec, [part], step, 0.0)
+    plan = load_view(path).plan(spec, args, 1)
+    found = batch.split([batch.answer(batch.pack(1, spec.key, path, plan), lambda key: pieces)])
+    return compact(kind, SimpleNamespace(**batch.finish(spec, path, plan, found[1], True)))
 
 
 class Run:

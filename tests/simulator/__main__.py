@@ -10,7 +10,6 @@ from collections import Counter, defaultdict
 
 import click
 
-from livesteer import views
 from tests.simulator.trial import Result, run_trial
 
 
@@ -32,7 +31,6 @@ def main(seeds: int, first: int, jobs: int, tell: int | None) -> None:
         result = run_trial(tell)
         click.echo("\n".join([*result.story, result.detail or "ok"]))
         raise SystemExit(bool(result.kind))
-    views.warm()
     _quietly(first)  # so that the workers inherit every import
     gc.freeze()
     began, marks, counts, failures = time.monotonic(), Counter(), Counter(), defaultdict(list)

@@ -71,7 +71,7 @@ def test_the_demo_restarts_the_dead_and_leaves_the_stopped(tmp_path):
         wait_for_step(run)
         for name, process in first.items():
             loaded_numba = "llvmlite" in Path(f"/proc/{process['pid']}/maps").read_text()
-            assert loaded_numba == (process["role"] in ("agent", "rank")), name
+            assert loaded_numba == (process["role"] == "rank"), name  # Saltmarsh's own solver
 
         os.kill(first["station1"]["pid"], signal.SIGSTOP)
         for name in ("gateway0", "station0", "agent1"):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,7 +13,7 @@ from livesteer.model.pieces import make_pieces
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import Again, load_view
-from livesteer.views import stock_views
+from livesteer.views import batch, stock_views
 from livesteer.wire import codec
 
 HUGE = 1e30
@@ -42,10 +43,12 @@ class Patch:
 
 
 class Mesh:
-    def __init__(self, seed, dim=2, nested=False, uniform=True, ratio=2, levels=4, ghosts=2):
+    def __init__(self, seed, dim=2, nested=False, uniform=True, ratio=2, levels=4, ghosts=2, side=None):
         self.rng = rng = np.random.default_rng(seed)
-        size, roots = (4 if dim == 2 else 2) * ratio, rng.integers(1, 4, dim)
-        levels = levels if dim == 2 and ratio == 2 else 3
+        levels = 2 if side else levels if dim == 2 and ratio == 2 else 3
+        ratios = ratio if isinstance(ratio, tuple) else (ratio,) * (levels - 1)
+        size, roots = side or (4 if dim == 2 else 2) * math.lcm(*ratios), rng.integers(1, 3 if side else 4, dim)
+        self.refinement = np.cumprod([1, *ratios])
         low = rng.uniform(-50, 50, dim)
         domain = (*low.tolist(), *(low + rng.uniform(10, 100, dim)).tolist())
         cells = tuple((roots * size).tolist())
@@ -54,6 +57,7 @@ class Mesh:
         todo = [(0, np.array(at) * size) for at in np.ndindex(*roots)]
         while todo:
             level, lo = todo.pop()
+            ratio = ratios[min(level, levels - 2)]
             children = [(level + 1, lo * ratio + np.array(at) * size) for at in np.ndindex(*[ratio] * dim)]
             if level + 1 < levels and rng.random() < 2 / len(children) + 0.1:
                 todo += [child for child in children if not nested or rng.random() < 0.7]
@@ -76,7 +80,7 @@ class Mesh:
         return Patch(level, lo, hi, fields)
 
     def spacing(self, level):
-        return (self.high - self.low) / (np.array(self.spec.cells) * self.spec.ratio**level)
+        return (self.high - self.low) / (np.array(self.spec.cells) * self.refinement[level])
 
     def centres(self, patch):
         """(..., dim), shaped like the patch's cells."""
@@ -112,13 +116,13 @@ class Mesh:
     def sample(self, field, points, ranks=None):
         """Values at (..., dim) points, and whether each is missing."""
         spec = self.spec
-        count = np.array(spec.cells) * spec.ratio ** (spec.levels - 1)
+        count = np.array(spec.cells) * self.refinement[-1]
         finest = np.minimum(np.floor((points - self.low) * (count / (self.high - self.low))), count - 1).astype(int)
         inside = ((self.low <= points) & (points <= self.high)).all(-1)
         values, missing = np.full(inside.shape, np.nan), np.ones(inside.shape, bool)
         for patch in sorted(self.patches, key=lambda patch: patch.level):
             if ranks is None or patch.rank in ranks:
-                cell = finest // spec.ratio ** (spec.levels - 1 - patch.level)
+                cell = finest // (self.refinement[-1] // self.refinement[patch.level])
                 here = inside & ((patch.lo <= cell) & (cell < patch.hi)).all(-1)
                 values[here], missing[here] = patch[field][tuple((cell[here] - patch.lo).T[::-1])], False
         return values, missing
@@ -206,35 +210,38 @@ def carried(value):
     return codec.decode(codec.encode(value))
 
 
-def ask(nodes, view_name, silent=(), rounds=None, **args):
-    """Run a query as the tree would, merging in a random order. Also checks the plan's cover and its area proof.
+def ask(nodes, view_name, silent=(), rounds=None, later=(), covers_known=True, **args):
+    """Run a query as the tree would, joining in a random order. Also checks the plan's cover and its area proof.
 
-    `silent[n]` is the set of nodes that miss round n. Each round's encoded partial answers are added to `rounds`.
+    `silent[n]` is the set of nodes that miss round n, and `later[n]` the nodes as they are in round n + 1 and after.
+    Each round's partial answers are added to `rounds`.
     """
     spec, rng = nodes[0].spec, np.random.default_rng(len(nodes))
-    view = load_view(view_name if ":" in view_name else stock_views(spec.kind)[view_name].path)
-    result = Again(view.plan(spec, carried(args), len(nodes)))
-    for number in range(4):
-        plan, partials, area = result.plan, [], 0
-        missing = silent[number] if number < len(silent) else ()
+    path = view_name if ":" in view_name else stock_views(spec.kind)[view_name].path
+    result = Again(load_view(path).plan(spec, carried(args), len(nodes)))
+    for number in range(6):
+        plan, answers, hidden = result.plan, [], 0
+        question, missing = batch.pack(5, spec.key, path, plan), silent[number] if number < len(silent) else ()
+        nodes = later[number - 1] if 0 < number <= len(later) else nodes
         for node, pieces in enumerate(nodes):
-            if node not in missing:
-                partial, accounted = view.answer(pieces, carried(plan.args))
-                if plan.cover is not None and not plan.cover & pieces.cover():
-                    assert (partial, accounted) == (None, 0), "the cover ruled out a node that had something"
-                partials += [] if partial is None else [carried(partial)]
-                area += accounted
-        if plan.needed is not None and spec.kind == "mesh" and not missing:
-            assert area == plan.needed
+            if node in missing:
+                hidden |= pieces.cover()
+                continue
+            answers.append(batch.answer(question, {spec.key: pieces}.get))
+            own = batch.split(answers[-1:])[5]
+            if plan.cover is not None and not own.error and not plan.cover & pieces.cover():
+                assert (own.partials, own.area) == ([], 0), "the cover ruled out a node that had something"
         if rounds is not None:
-            rounds.append([codec.encode(partial) for partial in partials])
-        while len(partials) > 1 and rng.random() < 0.8:
-            partials = [partials[index] for index in rng.permutation(len(partials))]
-            count = rng.integers(1, len(partials) + 1)
-            partials[:count] = [carried(view.merge(partials[:count], carried(plan.args)))]
-        result = view.finish(
-            spec, partials, plan.args, not missing or (plan.needed is not None and area >= plan.needed)
-        )
+            rounds.append(batch.split(answers)[5].partials if answers else [])
+        while len(answers) > 1 and rng.random() < 0.8:
+            answers = [answers[index] for index in rng.permutation(len(answers))]
+            some = answers[: rng.integers(1, len(answers) + 1)]
+            answers[: len(some)] = [batch.join(some) if rng.random() < 0.5 else batch.merge(some, question)]
+        found = batch.split(answers).get(5)
+        proved = found is not None and plan.needed is not None and found.area >= plan.needed
+        result = batch.finish(spec, path, plan, found, proved or not missing, hidden if covers_known else None)
+        if plan.needed is not None and spec.kind == "mesh" and not missing and not isinstance(result, Again):
+            assert found.area == plan.needed
         if not isinstance(result, Again):
             return carried(result)
     raise AssertionError("the view kept asking again")

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from livesteer.model.errors import BadRequest
 from livesteer.model.spec import Field
 from tests.views.meshes import Mesh, ask, on_nodes
 
@@ -60,5 +61,5 @@ def test_a_maximum_follows_what_the_function_reads(monkeypatch):
 
 def test_a_maximum_raises_what_the_function_does():
     _, spec, parts = deal(refusing_overflow)
-    with pytest.raises(FloatingPointError):
+    with pytest.raises(BadRequest, match="FloatingPointError"):
         ask(on_nodes(spec, parts, 2), "max", field="derived")

@@ -1,20 +1,20 @@
 """Mesh views when nodes are silent or many, tables are wrong, or the simulation brings its own view."""
 
-import runpy
 from pathlib import Path
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from livesteer.model.errors import UsageError
+from livesteer.model.errors import BadRequest
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec
-from livesteer.views import reductions
 from livesteer.views.window import unpack
 from tests.views.meshes import Mesh, ask, on_nodes
 from tests.views.test_mesh_views import same_samples, window_points
+
+READ = []  # how many cells each call of `counted` was given
 
 
 def plain(cells, size, ranks, levels=1):
@@ -25,7 +25,7 @@ def plain(cells, size, ranks, levels=1):
     parts = []
     for rank, mine in enumerate(np.array_split(np.arange(len(lo)), ranks)):
         layout = Layout(np.zeros_like(mine), lo[mine], lo[mine] + size, np.arange(len(mine)))
-        parts.append(MeshPart(rank, layout, {"level": values[mine]}))
+        parts.append(MeshPart(rank, layout, {"level": values[mine]}, {}))
     return spec, parts
 
 
@@ -63,32 +63,16 @@ def test_centres_on_a_regions_edge_count_on_its_low_side_only():
         assert (result["count"], result["value"]) == (8, 0 + 1 + 2 + 3 + 8 + 9 + 10 + 11)
 
 
-def test_a_layout_of_many_nodes_ships_few_patches():
-    spec, parts = plain(512, 2, 256)
-    rounds = []
-    result = ask(on_nodes(spec, parts, 256), "layout", rounds=rounds, limit=1000)
-    assert result["total"] == 65536
-    assert result["value"]["lo"].tolist() == [[2 * (n % 256), 2 * (n // 256)] for n in range(1000)]
-    assert sum(len(partial) for partials in rounds for partial in partials) < 65536 * 56 / 12
-
-
-def test_a_layout_starts_over_if_a_node_misses_its_first_round():
-    spec, parts = plain(512, 2, 256)
-    nodes = on_nodes(spec, parts, 256)
-    late = ask(nodes, "layout", silent=[{0, 1}], limit=1000)
-    np.testing.assert_equal(late, ask(nodes, "layout", limit=1000))
-
-
-@pytest.mark.parametrize("limit", [33, 1000, 20_000])
-def test_a_layouts_second_round_needs_only_the_nodes_that_have_rows_for_it(limit):
+@pytest.mark.parametrize("limit", [1, 33, 1000, 20_000])
+@pytest.mark.parametrize("nodes", [1, 128])
+def test_a_layout_takes_one_round_and_a_few_bytes_for_a_patch(limit, nodes):
     spec, parts = plain(256, 2, 128)
-    nodes, rounds = on_nodes(spec, parts, 128), []
-    region, holding = [0, 100, 256, 256], min(78, -(-limit // 128))
-    result = ask(nodes, "layout", rounds=rounds, region=region, limit=limit)
+    rounds = []
+    result = ask(on_nodes(spec, parts, nodes), "layout", rounds=rounds, region=[0, 100, 256, 256], limit=limit)
     assert result["total"] == 78 * 128
     assert result["value"]["lo"].tolist() == [[n % 128 * 2, 100 + n // 128 * 2] for n in range(min(limit, 78 * 128))]
-    assert len(rounds) == 1 + (limit < 20_000)
-    assert holding <= len(rounds[-1]) <= 2 * holding
+    [partials] = rounds
+    assert sum(map(len, partials)) < 3 * min(nodes * limit, 78 * 128) + 50 * nodes
 
 
 def test_a_maximum_goes_on_to_patches_whose_bounds_are_not_the_highest():
@@ -101,13 +85,6 @@ def test_a_maximum_goes_on_to_patches_whose_bounds_are_not_the_highest():
     for _ in range(2):  # the second time from what the first has remembered
         result = ask([pieces], "max", field="level")
         assert (result["value"], result["position"], result["nonfinite"]) == (1e5, [80.5, 60.5], 1)
-
-
-def test_a_node_that_misses_the_outline_does_not_uncover_coarse_cells():
-    mesh, rounds = Mesh(3, nested=True), []
-    nodes = on_nodes(mesh.spec, mesh.deal(3), 3)
-    assert ask(nodes, "max", silent=[{0}], rounds=rounds, field="level")["value"] == mesh.cells("level", None)[0].max()
-    assert len(rounds) == 4
 
 
 def test_sums_are_the_same_bit_for_bit_for_any_placement():
@@ -127,14 +104,32 @@ def test_a_sum_that_overflows_says_so():
     assert ask(nodes, "max", field="level")["value"] == 1e308
 
 
-def test_a_maximum_reads_only_patches_that_could_win(monkeypatch):
+def counted(level):
+    READ.append(level.size)
+    return level
+
+
+def with_counted(spec):
+    READ.clear()
+    return replace(spec, fields=spec.fields | {"counted": Field(derive=f"{__name__}:counted", inputs=("level",))})
+
+
+def test_a_maximum_reads_only_patches_that_could_win():
     spec, [part] = plain(128, 4, 1)
-    read, measure = [], reductions._Scan._measure
-    monkeypatch.setattr(reductions._Scan, "_measure", lambda scan, chosen: read.extend(chosen) or measure(scan, chosen))
+    spec = with_counted(spec)
     for values, position in [(part.fields["level"], [127.5, 127.5]), (part.fields["level"] * 0, [0.5, 0.5])]:
-        bounded = replace(part, fields={"level": values}, bounds={"level": (None, values.max((1, 2)))})
-        assert ask(on_nodes(spec, [bounded], 1), "max", field="level")["position"] == position
-    assert len(read) <= 6
+        bounded = replace(part, fields={"level": values}, bounds={"counted": (None, values.max((1, 2)))})
+        assert ask(on_nodes(spec, [bounded], 1), "max", field="counted")["position"] == position
+    assert 0 < sum(READ) <= 6 * 16
+
+
+@pytest.mark.parametrize("size", [4, 512])
+def test_with_no_bounds_a_steps_maxima_share_one_scan(size):
+    spec, parts = plain(512, size, 1)
+    nodes = on_nodes(with_counted(spec), parts, 1)
+    for end in (512, 511, 400, 512):
+        assert ask(nodes, "max", field="counted", region=[1, 1, end, end] if READ else None)["value"] == 513 * (end - 1)
+    assert 512**2 <= sum(READ) < 1.2 * 512**2
 
 
 def test_a_table_outlives_its_step_but_summaries_do_not():
@@ -150,11 +145,11 @@ def test_a_table_outlives_its_step_but_summaries_do_not():
 @pytest.mark.parametrize(
     ("columns", "storage", "cause"),
     [
-        ({}, np.zeros((3, 4, 4)), "4 or more rows"),
+        ({}, np.zeros((3, 4, 4)), "has 3 rows"),
         ({}, np.zeros((4, 4, 3)), "does not fit"),
         ({}, np.zeros((4, 4, 4), ">f8"), "native"),
         ({}, [np.zeros((4, 4))] * 3, "lists 3 arrays"),
-        ({}, [np.zeros((4, 3))] * 4, "array 0 has shape"),
+        ({}, [np.zeros((4, 3))] * 4, "row 0 has 3 cells along x"),
         ({}, Packed(np.zeros(63), np.arange(4) * 16), "outside its packed array"),
         ({"row": np.array([0, 1, 2, -1])}, None, "negative row"),
         ({"level": np.array([0, 0, 0, 1])}, None, "level outside"),
@@ -165,19 +160,48 @@ def test_a_table_outlives_its_step_but_summaries_do_not():
 def test_a_table_that_does_not_fit_its_arrays_is_never_read(columns, storage, cause):
     spec, [part] = plain(8, 4, 1)
     part = MeshPart(0, replace(part.layout, **columns), part.fields if storage is None else {"level": storage})
-    with pytest.raises(UsageError, match=cause):
+    with pytest.raises(BadRequest, match=cause):
         ask(on_nodes(spec, [part], 1), "max", field="level")
 
 
-@pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}])
+@pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}, {"nested": True}, {"nested": True, "dim": 3}])
 def test_the_manuals_own_view(shape, monkeypatch, tmp_path):
     manual = (Path(__file__).parents[2] / "docs/views.md").read_text("utf-8")
     example = manual.split("```python")[1].split("```")[0]
-    (tmp_path / "example.py").write_text(example.replace('"bed"', '"speed"'))
-    view = runpy.run_path(str(tmp_path / "example.py"))["WetArea"]()
-    monkeypatch.setattr("tests.views.meshes.load_view", lambda path: view)
+    (tmp_path / "manuals_view.py").write_text(example.replace('"bed"', '"speed"'))
+    monkeypatch.syspath_prepend(tmp_path)
     mesh = Mesh(2, **shape)
     nodes = on_nodes(mesh.spec, mesh.deal(5), 2)
     for region in (None, mesh.box(), mesh.polygon()):
         (level, areas, _), speed = mesh.cells("level", region), mesh.cells("speed", region)[0]
-        assert ask(nodes, "own:WetArea", region=region)["value"] == pytest.approx(areas[level - speed > 0.01].sum())
+        expected = areas[level - speed > 0.01].sum()
+        assert ask(nodes, "manuals_view:WetArea", region=region)["value"] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(("dtype", "base"), [("int64", -(2**57)), ("uint64", 2**57)])
+@pytest.mark.parametrize("bounded", [False, True])
+def test_large_integers_stay_exact(dtype, base, bounded):
+    spec, parts = plain(8, 2, 2)
+    spec, expected = replace(spec, fields={"level": Field(dtype=dtype)}), np.arange(64, dtype=dtype) + base
+    for part in parts:
+        level = part.fields["level"] = part.fields["level"].astype(dtype) + base
+        part.bounds.update({"level": (level.min((1, 2)), level.max((1, 2)))} if bounded else {})
+    nodes = on_nodes(spec, parts, 2)
+    for view, value in (("max", base + 63), ("min", base)):
+        assert ask(nodes, view, field="level")["value"] == value
+    assert ask(nodes, "probe", field="level", at=[3.5, 0.5])["value"] == base + 3
+    assert ask(nodes, "sum", field="level", region=[0, 0, 3, 1])["plain"] == 3 * base + 3
+    assert ask(nodes, "area", where=f"level > {base + 60}")["count"] == 3
+    assert ask(nodes, "window", field="level", shape=[8, 8])["value"].ravel().tolist() == expected.tolist()
+    line = ask(nodes, "line", field="level", start=[0.5, 0.5], end=[8.5, 0.5], samples=9)
+    assert (line["value"].tolist(), line["mask"].tolist()) == ([*expected[:8].tolist(), 0], [False] * 8 + [True])
+
+
+@pytest.mark.parametrize(
+    ("length", "unit", "expected"),
+    [("m", "m", "m3"), ("m", "m/s", "(m/s) * m2"), ("km", "m", "m * km2"), ("m", "", "m2"), ("", "m", "m * area")],
+)
+def test_a_sum_has_the_unit_of_an_integral(length, unit, expected):
+    spec, parts = plain(8, 4, 1)
+    nodes = on_nodes(replace(spec, unit=length, fields={"level": Field(unit)}), parts, 1)
+    assert [ask(nodes, view, field="level")["unit"] for view in ("sum", "mean")] == [expected, unit]

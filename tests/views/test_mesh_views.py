@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from livesteer.model.region import Region
-from livesteer.views import reductions
 from tests.views.meshes import FIELDS, Mesh, ask, on_nodes
 
 SHAPES = {
@@ -12,6 +11,8 @@ SHAPES = {
     "no ghosts": {"ghosts": 0},
     "uneven": {"uniform": False, "levels": 3},
     "ratio 3": {"ratio": 3},
+    "ratios by level": {"ratio": (4, 2)},
+    "nested ratios by level": {"ratio": (2, 3), "nested": True},
     "nested": {"nested": True},
     "nested uneven": {"nested": True, "uniform": False, "levels": 3},
     "3-D": {"dim": 3},
@@ -108,14 +109,11 @@ def test_reductions(world):
             check_reductions(mesh, nodes, field, mesh.region())
 
 
-@pytest.mark.parametrize("shape", ["tiled", "nested", "3-D nested"])
-@pytest.mark.parametrize("cells_max", [5, 40])
-def test_large_patches_are_read_in_slabs(shape, cells_max, monkeypatch):
-    monkeypatch.setattr(reductions, "JOB_CELLS_MAX", cells_max)
-    monkeypatch.setattr(reductions, "CHUNK_CELLS", 100)
-    mesh = Mesh(1, **SHAPES[shape])
+@pytest.mark.parametrize("shape", ["tiled", "nested", "3-D", "3-D nested"])
+def test_large_patches_are_read_in_tiles(shape):
+    mesh = Mesh(1, **SHAPES[shape], side=22 if "3-D" in shape else 150)
     nodes = on_nodes(mesh.spec, mesh.deal(2, bounds=True), 1)
-    for field, region in [("wild", None), ("kind", mesh.polygon()), ("level", None), ("wild", mesh.box())]:
+    for field, region in [("wild", None), ("kind", mesh.polygon()), ("speed", None), ("wild", mesh.box())]:
         check_reductions(mesh, nodes, field, region)
 
 
@@ -129,3 +127,43 @@ def test_layout(world):
         assert result["total"] == len(expected)
         for column, values in result["value"].items():
             assert values.tolist() == [np.asarray(getattr(patch, column)).tolist() for patch in expected[:limit]]
+
+
+def test_polyline(world):
+    mesh, nodes = world
+    for samples in (2, 9, 700):
+        vertices = np.reshape([mesh.box(), mesh.box(), mesh.box()], (6, -1))[[0, 1, 1, 2, 3, 4, 5, 5]]
+        reached = np.append(0, np.linalg.norm(np.diff(vertices, axis=0), axis=1).cumsum())
+        distance = np.linspace(0, reached[-1], samples)
+        points = np.column_stack([np.interp(distance, reached, axis) for axis in vertices.T])
+        start, *via, end = vertices.tolist()
+        result = ask(nodes, "line", field="speed", start=start, via=via, end=end, samples=samples)
+        same_samples(result, *mesh.sample("speed", points))
+        np.testing.assert_allclose([result["length"], *result["distance"]], [reached[-1], *distance])
+
+
+def test_windows_are_exact_unless_32_bits_are_asked_for(world):
+    _, nodes = world
+    for field in FIELDS:
+        exact, short = (ask(nodes, "window", field=field, shape=[30, 50], dtype=it) for it in ("exact", "float32"))
+        assert (exact["value"].dtype, short["value"].dtype) == ("float64", "float32")
+        np.testing.assert_array_equal(short["value"], exact["value"].astype("float32"))
+
+
+def test_conditions(world):
+    mesh, nodes = world
+    for _ in range(3):
+        region = mesh.region()
+        (u, areas, centres), (speed, kind, wild) = (
+            mesh.cells("u", region),
+            (mesh.cells(name, region)[0] for name in ("speed", "kind", "wild")),
+        )
+        met = (speed >= 1.5) & (kind != 0)
+        args = {"region": region, "where": "speed>=1.5 and  kind != 0"}
+        area, least = ask(nodes, "area", **args), ask(nodes, "min", field="u", **args)
+        assert (area["value"], area["count"]) == (pytest.approx(areas[met].sum()), met.sum())
+        assert ask(nodes, "sum", field="u", **args)["value"] == pytest.approx(u[met] @ areas[met], abs=1e-9)
+        assert least["position"] == (centres[met][u[met].argmin()].tolist() if met.any() else None)
+        assert ask(nodes, "area", region=region)["value"] == pytest.approx(areas.sum())
+        unsure = ask(nodes, "area", region=region, where="wild < 0")
+        assert (unsure["count"], unsure["nonfinite"]) == ((wild < 0).sum(), np.isnan(wild).sum())

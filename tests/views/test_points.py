@@ -74,7 +74,6 @@ def test_values_by_id(world):
     result = ask(nodes, "values", field="history", ids=[*cloud.ids[[9, 2]].tolist(), 1 << 40])
     assert result["ids"].tolist() == cloud.ids[[2, 9]].tolist()
     assert result["value"].tolist() == cloud.columns["history"][[2, 9]].tolist()
-    assert ask(nodes, "max", field="history")["value"] == cloud.columns["history"].max()
     with pytest.raises(BadRequest, match="whole numbers"):
         ask(nodes, "values", field="level", ids=[1.5])
     with pytest.raises(BadRequest, match="no field 'depth'"):
@@ -82,7 +81,7 @@ def test_values_by_id(world):
 
 
 def test_a_reply_that_would_be_too_large_is_refused(monkeypatch):
-    monkeypatch.setattr("livesteer.views.points.REPLY_BYTES_MAX", 10_000)
+    monkeypatch.setattr("livesteer.views.listing.REPLY_BYTES_MAX", 10_000)
     cloud = Cloud(3000)
     with pytest.raises(BadRequest, match="lower the limit"):
         ask(on_nodes(cloud.spec, cloud.deal(2), 2), "values", field="history")
@@ -92,3 +91,51 @@ def test_any_one_node_answers_for_parameters():
     spec = ObjectSpec("breach", "parameters", params={"inflow": Param(1.0, "m3/s")})
     nodes = on_nodes(spec, [ParametersPart(rank, {"inflow": 5.0}) for rank in range(4)], 2)
     assert ask(nodes, "values", silent=[{0}]) == {"value": {"inflow": 5.0}, "units": {"inflow": "m3/s"}}
+
+
+def test_a_vectors_components_are_never_pooled(world):
+    cloud, nodes = world
+    for component, column in enumerate(cloud.columns["history"].T):
+        assert ask(nodes, "max", field="history", component=component)["value"] == column.max()
+        assert ask(nodes, "mean", field="history", component=component)["value"] == column.mean()
+    for args, cause in [
+        ({"field": "history"}, "has 3 components.*component=0"),
+        ({"field": "history", "component": 3}, "must be below 3"),
+        ({"field": "level", "where": "history > 1"}, "where can't test it"),
+    ]:
+        with pytest.raises(BadRequest, match=cause):
+            ask(nodes, "sum", **args)
+
+
+def test_a_condition_narrows_a_reduction_and_its_nans_are_counted(world):
+    cloud, nodes = world
+    level, first = cloud.columns["level"], cloud.columns["history"][:, 0]
+    result = ask(nodes, "sum", field="history", component=0, where="level >= 2 and squared != 9")
+    assert result["value"] == first[(level >= 2) & (level != 3)].sum()
+    assert result["nonfinite"] == np.isnan(level).sum() > 0
+
+
+@pytest.mark.parametrize(("dtype", "base"), [("int64", -(2**57)), ("uint64", 2**57)])
+def test_large_integers_stay_exact(dtype, base):
+    cloud = Cloud(50)
+    values = [base + 2 * number + 1 for number in cloud.rng.permutation(50).tolist()]
+    cloud.columns["tag"] = np.array(values, dtype)
+    nodes = on_nodes(replace(cloud.spec, fields=cloud.spec.fields | {"tag": Field(dtype=dtype)}), cloud.deal(4), 2)
+    for view, expected in (("max", max(values)), ("min", min(values)), ("sum", sum(values))):
+        assert ask(nodes, view, field="tag")["value"] == expected
+    assert ask(nodes, "sum", field="tag", where=f"tag == {values[7]}")["count"] == 1
+
+
+def test_a_list_is_of_the_last_rounds_step_though_points_have_gone():
+    before, after, rounds = Cloud(3000), Cloud(3000), []
+    after.ids = after.ids + 200_000
+    nodes, later = (on_nodes(it.spec, it.deal(60), 60) for it in (before, after))
+    result = ask(nodes, "layout", limit=40, later=[later], rounds=rounds)
+    assert (result["value"]["id"].tolist(), len(rounds)) == (after.ids[:40].tolist(), 3)
+
+
+def test_stock_views_never_sort_all_the_points(world):
+    _, nodes = world
+    ask(nodes, "max", field="squared", region=REGIONS[3])
+    ask(nodes, "rows", limit=40)
+    assert not any("_index" in vars(pieces) for pieces in nodes)

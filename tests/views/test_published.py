@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from msgspec import Raw
 
 from livesteer.agent.answers import Answerer
 from livesteer.agent.frames import NodeFrames
@@ -12,8 +11,8 @@ from livesteer.model.stacks import interior
 from livesteer.model.view import load_view
 from livesteer.rank import objects
 from livesteer.rank.publisher import Publisher
-from livesteer.views import stock_views
-from livesteer.wire import codec, tree
+from livesteer.views import batch, stock_views
+from livesteer.wire import tree
 from tests.views.meshes import FIELDS, Mesh, ask, on_nodes
 
 SHAPES = [{}, {"ghosts": 0}, {"dim": 3}, {"nested": True}, {"uniform": False, "levels": 3}]
@@ -88,7 +87,7 @@ def test_published_frames_give_the_same_answers(start, shape, seed, lent):
     for field in FIELDS:
         for view, args in questions(mesh, field):
             np.testing.assert_equal(ask([published], view, **args), ask([plain], view, **args))
-        np.testing.assert_array_equal(published.bounds(field, 1), plain.bounds(field, 1))
+        np.testing.assert_equal(published.bounds(field, 1), plain.bounds(field, 1))
 
 
 def stacked_parts(mesh, ranks):
@@ -104,14 +103,12 @@ def test_an_answer_is_withdrawn_if_one_ranks_buffers_were_reused(start, view):
     node = start(mesh.spec, stacked_parts(mesh, 3), True)
     node.publish()
     answerer, path = Answerer("node", node.frames), stock_views("mesh")[view].path
-    args = load_view(path).plan(mesh.spec, dict(questions(mesh, "speed"))[view], 1).args
-    question = tree.Ask(1, 1, 1, mesh.spec.key, path, Raw(codec.encode(args)), None, None, 1.0)
-    answerer.answer(question)
-    [part] = answerer.take_parts()
-    assert part.partials and not part.lost
-    answerer.answer(question)
+    plan = load_view(path).plan(mesh.spec, dict(questions(mesh, "speed"))[view], 1)
+    [key] = node.frames.frame(1, 1).keys
+    asked = tree.Batch(1, 1, batch.pack(1, key, path, plan))
+    [answers] = answerer.answer(asked)
+    assert batch.split(answers.records)[1].partials
     node.parts, node.publishers, node.writers = node.parts[-1:], node.publishers[-1:], node.writers[-1:]
     for _ in range(4):
         node.publish()
-    [part] = answerer.take_parts()
-    assert part.lost and not (part.partials or part.ranks or part.area)
+    assert answerer.answer(asked) == [answerer.refuse(asked)]

@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import json
-import subprocess
-import sys
 from typing import Annotated, Literal
 
 import numpy as np
@@ -111,6 +109,17 @@ ZIGZAG = [[index, index % 2] for index in range(2000)] + [[2000, -1], [0, -1]]
         ("line", {"start": [0, 0], "end": [1, 1], "samples": 1}, "at least 2"),
         ("line", {"start": [0, 0], "end": [1, 1], "samples": 2.5}, "whole number"),
         ("line", {"start": [0, 0], "end": [1, 1], "samples": 10**9}, "at most 65536"),
+        ("line", {"start": [0, 0], "end": [1, 1], "via": [[1, 2, 3]]}, "2 numbers each"),
+        ("line", {"start": [0, 0], "end": [1, 1], "via": [[1, 1e200]]}, "finite numbers within"),
+        ("line", {"start": [0, 0], "end": [1, 1], "via": [[1, 2]] * 4097}, "4096 points"),
+        ("max", {"where": "level"}, "compare a field with a finite number"),
+        ("max", {"where": "level = 1"}, "compare a field"),
+        ("max", {"where": "level > 0,5"}, "compare a field"),
+        ("max", {"where": "level > nan"}, "compare a field"),
+        ("max", {"where": "level > 1 or level < 0"}, "compare a field"),
+        ("max", {"where": "depth > 1"}, "no field 'depth' for where"),
+        ("max", {"where": " and ".join(["level > 1"] * 9)}, "8 conditions"),
+        ("window", {"dtype": "float16"}, "choices are exact, float32"),
         ("window", {"shape": [0, 5]}, "at least one row"),
         ("window", {"shape": [10**4, 10**4]}, "over the limit of 2097152"),
         ("window", {"shape": [1, 10**5]}, "on a side"),
@@ -183,19 +192,3 @@ def test_a_long_line_asks_few_nodes():
     args = {"field": "level", "start": [0, 0], "end": [8, 4], "samples": 800}
     spec = ObjectSpec("water", "mesh", 0, SPEC.domain, (4096, 4096), fields=SPEC.fields)
     assert load_view(stock_views("mesh")["line"].path).plan(spec, args, 1000).cover.bit_count() < 4096 // 12
-
-
-def test_only_answering_loads_numba():
-    script = """
-import sys
-from livesteer import commands, views
-from livesteer.model.spec import Field, ObjectSpec
-from livesteer.model.view import load_view
-spec = ObjectSpec("water", "mesh", 0, (0, 0, 1, 1), (4, 4), fields={"level": Field()})
-views.stock_views("points")
-for name in ("window", "max", "sum"):
-    view = load_view(views.stock_views("mesh")[name].path)
-    view.finish(spec, [], view.plan(spec, {"field": "level"}, 1).args, False)
-sys.exit("numba" in sys.modules)
-"""
-    subprocess.run([sys.executable, "-c", script], check=True, timeout=120)

@@ -9,7 +9,7 @@ import numpy as np
 
 from livesteer.frames import reader
 from livesteer.frames.reader import LazyFields, RankFrame, Reads
-from livesteer.model.parts import MeshPart, ParametersPart, PointsPart
+from livesteer.model.parts import MeshPart, ParametersPart, PointsPart, Storage
 from livesteer.model.pieces import MeshPieces, Pieces, make_pieces
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import tree
@@ -32,20 +32,13 @@ class PublishedMesh(MeshPieces):
     @cached_property
     def parts(self) -> list[MeshPart]:  # type: ignore[override]
         fields: list[Any] = [LazyFields(frame, self._key, self._reads) for frame in self._frames]
-        return list(map(MeshPart, self.owners, self._layouts, fields))
+        return list(map(MeshPart, self.owners, self.layouts, fields))
 
-    def bounds(self, field: str, side: int) -> np.ndarray:
-        given = reader.bounds(self._frames, self._key, field, side)
-        counts = [0 if by_row is None else by_row.size for by_row in given]
-        return np.concatenate([counts, *[it for it in given if it is not None]], axis=None, dtype=np.float64)
+    def storages(self, field: str) -> list[Storage]:
+        return reader.storages(self._frames, self._key, field, self._reads)
 
-    def _find_addresses(self, field: str) -> np.ndarray:
-        storages = self.memo[field] = reader.storages(self._frames, self._key, field, self._reads)
-        return self.table.addresses(field, storages)
-
-    def _stored_version(self, field: str) -> Any:
-        self.addresses(field)  # so that the frame is confirmed as if it had been read
-        return reader.versions(self._frames, self._key, field)
+    def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
+        return reader.bounds(self._frames, self._key, field, side)
 
 
 def read_pieces(spec: ObjectSpec, frames: list[RankFrame], reads: Reads, mark: tree.Mark, previous: Any) -> Pieces:

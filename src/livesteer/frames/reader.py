@@ -240,11 +240,6 @@ def bounds(frames: Iterable[RankFrame], key: str, field: str, side: int) -> list
     return [None if data is None else np.frombuffer(data) for data in given]
 
 
-def versions(frames: Iterable[RankFrame], key: str, field: str) -> list[Any]:
-    """Equal for two lists of frames only if the field's values are."""
-    return [frame.read_head().shares[key].fields[field] for frame in frames]
-
-
 class LazyFields(Mapping[str, Storage]):
     """A part's fields, found when first used."""
 

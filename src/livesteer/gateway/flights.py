@@ -192,14 +192,14 @@ class Flights:
                 return self._start_again(flight)
         self._finished_sent_at = max(self._finished_sent_at, tally.sent_at)
         self._learn(flight, tally)
-        results = _results(flight, tally, whole=True)
+        results = self._results(flight, tally, whole=True)
         if Again in map(type, results):
             return self._next_round(flight, tally, results)
         self._reply(tally, [flight, *self._land(flight)], results, 0, flight)
 
     def _finish_in_part(self, flight: Flight, tally: Tally, now: float) -> None:
         if tally.mark and now < flight.deadline and flight.rounds < _ROUNDS_MAX and self._picture.heard:
-            results = _results(flight, tally, whole=False)
+            results = self._results(flight, tally, whole=False)
             if Again in map(type, results):  # what has come is only a first round, and answers nothing yet
                 if not flight.stock:
                     flight.absent |= self._picture.everyone & ~(tally.answered | tally.skipped)
@@ -218,7 +218,7 @@ class Flights:
                 raise Unavailable(CUT_OFF)
             if not tally.mark:
                 raise Unavailable(picture.why_no_step())
-            results = [{"value": None} if type(it) is Again else it for it in _results(flight, tally, whole=False)]
+            results = [{"value": None} if type(it) is Again else it for it in self._results(flight, tally, whole=False)]
         except VIEW_ERRORS as error:
             for it in to:
                 self._owner.fail(it, error)
@@ -274,6 +274,14 @@ class Flights:
         for it in (flight, *self._land(flight)):
             self._owner.readmit(it)
 
+    def _results(self, flight: Flight, tally: Tally, whole: bool) -> list[Any]:
+        picture, results = self._picture, []
+        lacking = 0 if whole else picture.everyone & ~(tally.answered | tally.skipped)
+        for it in flight.items:
+            silent = picture.cover_of(lacking, it.key, tally.serial) if lacking else None
+            results.append(batches.finish(it.spec, it.path, it.plan, tally.answers[it.number], whole, silent))
+        return results
+
     def _learn(self, flight: Flight, tally: Tally) -> None:
         for item in flight.items:
             if not flight.rounds and (answer := tally.answers[item.number]):
@@ -299,7 +307,3 @@ def _is_proved(flight: Flight, tally: Tally) -> bool:
         if not answer or needed is None or answer.area < needed:
             return False
     return True
-
-
-def _results(flight: Flight, tally: Tally, whole: bool) -> list[Any]:
-    return [batches.finish(it.spec, it.path, it.plan, tally.answers[it.number], whole) for it in flight.items]

@@ -211,6 +211,16 @@ class Picture:
             gaps.append(api.Gap(None, bits.members(missing), "no agent has reported these ranks"))
         return gaps
 
+    def cover_of(self, ranks: int, key: str, serial: int) -> int | None:
+        """Where these ranks' pieces may be, if their nodes reported this frame. Patches move, so no other will do."""
+        tiles = 0
+        for member in self.members:
+            if own := bits.unpack(member.ranks) & ranks:
+                if key not in member.covers.get(serial, ()):
+                    return None
+                ranks, tiles = ranks & ~own, tiles | bits.unpack(member.covers[serial][key])
+        return None if ranks else tiles
+
     def _take_step(self, step: int, time: float, funds: Funds, now: float) -> None:
         if funds.ballot > self.funds.ballot:
             self.funds = funds

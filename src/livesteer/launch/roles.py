@@ -1,6 +1,6 @@
 """Running one steering role in this process, until SIGTERM or SIGINT.
 
-Each role's modules are imported only when it runs, so that stations and gateways never load Numba.
+Each role's modules are imported only when it runs, so that it starts quickly and stays small.
 """
 
 from __future__ import annotations
@@ -11,11 +11,8 @@ import os
 import signal
 import socket
 import ssl
-import subprocess
-import sys
 from collections.abc import Coroutine
 from contextlib import AsyncExitStack
-from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import Any
@@ -82,24 +79,8 @@ def preload(kind: str) -> None:
         for objects in ("mesh", "points", "parameters"):
             import_module("livesteer.views").stock_views(objects)
     if kind == "agent":
-        _load_kernels()
         import_module("numpy.ma")  # which NumPy would import during the first query
     system.settle()
-
-
-def _load_kernels() -> None:
-    """Compiling them leaves over 100 MB behind, so the first time on a machine a child does it."""
-    from livesteer import views
-    from livesteer.model.jit import NotCompiled, only_from_cache
-
-    try:
-        with only_from_cache():
-            views.warm()
-    except NotCompiled:
-        command = [sys.executable, "-c", "from livesteer import views; views.warm()"]
-        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        subprocess.run(command, env=environment, preexec_fn=partial(system.die_with, os.getpid()), check=False)
-        views.warm()  # which compiles whatever the child could not
 
 
 def run(role: Role) -> None:

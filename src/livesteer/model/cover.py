@@ -10,6 +10,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from livesteer import _native
+from livesteer.model.parts import Rows
 from livesteer.model.spec import ObjectSpec
 
 SIDE = 64
@@ -23,19 +25,23 @@ def rectangle(column0: int, row0: int, column1: int, row1: int) -> int:
     return ((stripe << column1 + 1) - (stripe << column0)) << SIDE * row0
 
 
-def of_tiles(columns: np.ndarray, rows: np.ndarray) -> int:
-    tiles = np.zeros(SIDE * SIDE, bool)
-    tiles[rows * SIDE + columns] = True
-    return int.from_bytes(np.packbits(tiles, bitorder="little").tobytes(), "little")
+def of_points(spec: ObjectSpec, rows: Rows) -> int:
+    """The tiles that hold a rank's own points. One outside the domain counts in the nearest tile."""
+    corners = spec.domain[:2], spec.domain[spec.dim : spec.dim + 2]
+    return int.from_bytes(_native.cover_points(rows.ids, rows.positions, ~rows.ghost, *corners), "little")
 
 
-def of_positions(spec: ObjectSpec, positions: np.ndarray) -> int:
-    """The tiles that hold (n, dim) positions. One outside the domain counts in the nearest tile."""
-    return of_tiles(*_tiles(spec, positions).T)
+def to_bytes(tiles: int) -> bytes:
+    return tiles.to_bytes(SIDE * SIDE // 8, "little")
+
+
+def to_array(tiles: int) -> np.ndarray:
+    """True for each tile, by row and column."""
+    return np.unpackbits(np.frombuffer(to_bytes(tiles), np.uint8), bitorder="little").reshape(SIDE, SIDE).view(bool)
 
 
 def of_box(spec: ObjectSpec, box: Sequence[float]) -> int:
-    """The tiles in which `of_positions` can put a position inside the box."""
+    """The tiles in which `of_points` can put a position inside the box."""
     dim = len(box) // 2
     return rectangle(*_tiles(spec, np.array([box[:2], box[dim : dim + 2]])).ravel().tolist())
 
@@ -49,8 +55,7 @@ def bounds(spec: ObjectSpec, bits: int) -> tuple[float, ...] | None:
     """A box around the tiles, or None when there are none or the object has no domain."""
     if not bits or not spec.domain:
         return None
-    data = np.frombuffer(bits.to_bytes(SIDE * SIDE // 8, "little"), np.uint8)
-    rows, columns = np.unpackbits(data, bitorder="little").reshape(SIDE, SIDE).nonzero()
+    rows, columns = to_array(bits).nonzero()
     box = list(spec.domain)
     for axis, tiles in enumerate((columns, rows)):
         low, high = spec.domain[axis], spec.domain[axis + spec.dim]

@@ -8,10 +8,11 @@ from __future__ import annotations
 
 import math
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 
+from livesteer import _native
 from livesteer.model import cover
 from livesteer.model.spec import ObjectSpec
 
@@ -38,8 +39,18 @@ class Grid:
         self.axes = np.ones((SPACING + levels, 3))
         self.axes[ORIGIN] = 0
         self.axes[:, :dim] = [self.low, self.high, self.density, self.counts, *self.spacing]
+        self.cells = (0, 0, 0, *self.counts, *(1,) * (3 - dim))  # the whole domain, as a box of finest cells
         self.area = math.prod(self.counts)
         self.areas_fit = self.area < 1 << 62
+
+    @cached_property
+    def native(self) -> object:
+        """As kernels take it."""
+        flat = 3 - self.dim
+        spacing = [(*it, *(1.0,) * flat) for it in self.spacing.tolist()]
+        corners = (*self.low, *(0.0,) * flat), (*self.high, *(1.0,) * flat)
+        levels = tuple(zip(self.scales.tolist(), spacing, strict=True))
+        return _native.grid(self.dim, *corners, (*self.density, *(1.0,) * flat), self.cells[3:], levels)
 
     def index(self, axis: int, position: float) -> int:
         """The finest cell at a position: -1 below the domain, and the count above it."""
@@ -95,8 +106,8 @@ class Grid:
         return [low + (cell[axis] + 0.5) * spacing[axis] for axis, low in enumerate(self.low)]
 
 
-_grid = lru_cache(256)(Grid)
+make_grid = lru_cache(256)(Grid)
 
 
 def grid_of(spec: ObjectSpec) -> Grid:
-    return _grid(spec.domain, spec.cells, spec.levels, spec.ratio)
+    return make_grid(spec.domain, spec.cells, spec.levels, spec.ratio)

@@ -13,7 +13,7 @@ import numpy as np
 from numba import njit, types
 from numba.core import event
 
-from livesteer.model import cover, grid, region, table
+from livesteer.model import cover, grid, region
 
 _TYPES = {
     "bool": types.boolean,
@@ -40,11 +40,9 @@ FloatTable = np.ndarray
 def _fingerprint() -> str:
     """Numba notices changes only in a function's own file, and kernels take in code and constants from others."""
     here = Path(__file__)
-    paths = [here, here.with_name("table_kernel.py"), *sorted(here.parent.parent.glob("views/kernels/*.py"))]
+    paths = [here]
     sources = [path.read_bytes() for path in paths]
-    constants = [
-        item for module in (cover, grid, region, table) for item in vars(module).items() if type(item[1]) is int
-    ]
+    constants = [item for module in (cover, grid, region) for item in vars(module).items() if type(item[1]) is int]
     return blake2b(b"".join(sources) + repr(constants).encode(), digest_size=4).hexdigest()
 
 

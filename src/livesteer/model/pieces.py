@@ -8,19 +8,20 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from copy import copy
+from functools import cached_property, partial, reduce
 from typing import Any
 
 import numpy as np
 
+from livesteer import _native
 from livesteer.model import cover
 from livesteer.model.errors import UsageError
-from livesteer.model.grid import grid_of
-from livesteer.model.parts import Layout, MeshPart, Packed, ParametersPart, Part, PointsPart, Rows
+from livesteer.model.grid import Grid, grid_of
+from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows, Storage
 from livesteer.model.region import Region
-from livesteer.model.spec import ObjectSpec
-from livesteer.model.stacks import Stack, interior, read_field, stacks
-from livesteer.model.table import Table
+from livesteer.model.spec import Field, ObjectSpec
+from livesteer.model.stacks import Stack, derive, interior, read_field, stacks
 
 __all__ = ["MeshPieces", "ParametersPieces", "Pieces", "PointsPieces", "interior", "make_pieces"]
 
@@ -36,8 +37,14 @@ def _stored(spec: ObjectSpec, part: MeshPart | PointsPart, field: str) -> Any:
         raise UsageError(f"rank {part.rank} has not published {spec.name}.{field}") from None
 
 
+def _derive_buffers(field: Field, *inputs: bytearray) -> np.ndarray:
+    return derive(field, list(map(np.frombuffer, inputs)))
+
+
 class MeshPieces:
-    """`owners` are the ranks of the parts, and `memo` is for work that queries of this step share."""
+    """`owners` are the ranks of the parts. Kernels use `table`, `derived`, `memo`, `storages` and `bounds`."""
+
+    finer = b""  # for a simulation's own view of nested levels: the outline of the patches that cover others
 
     def __init__(self, spec: ObjectSpec, parts: list[MeshPart], step: int, time: float, previous: Any) -> None:
         self.parts = parts = [part for part in parts if len(part.layout.level)]
@@ -46,75 +53,67 @@ class MeshPieces:
     def _lay_out(
         self, spec: ObjectSpec, layouts: list[Layout], owners: list[int], step: int, time: float, previous: Any
     ) -> None:
-        self.spec, self.step, self.time, self._layouts, self.owners = spec, step, time, layouts, owners
-        self.memo: dict[Any, Any] = {}
-        self._addresses: dict[str, np.ndarray] = {}
-        table: Table | None = vars(previous).get("table") if isinstance(previous, MeshPieces) else None
-        if table and (table.layouts, table.owners) == (layouts, owners) and table.spec.key == spec.key:
-            self.table, self.grid, self.count = table, table.grid, table.starts[-1]
+        self.spec, self.step, self.time, self.layouts, self.owners = spec, step, time, layouts, owners
+        self.memo: dict[Any, Any] = {}  # for work that the questions of this step share
+        self._table: object = None
+        self.grid: Grid
+        self.derived: dict[str, Any]  # for each field, None or its function of buffers and the names of its inputs
+        if isinstance(previous, MeshPieces) and previous.spec is spec:
+            self.grid, self.derived = previous.grid, previous.derived
+            if previous.layouts == layouts and previous.owners == owners:
+                self._table = previous._table
         else:
-            self.grid, self.count = grid_of(spec), sum([len(layout.level) for layout in layouts])
-
-    @cached_property
-    def table(self) -> Table:
-        return Table(self.spec, self._layouts, self.owners)
+            self.grid = grid_of(spec)
+            self.derived = {
+                name: (partial(_derive_buffers, field), field.inputs) if field.derive else None
+                for name, field in spec.fields.items()
+            }
 
     @property
-    def ranks(self) -> np.ndarray:
-        return self.table.ranks
+    def count(self) -> int:
+        return sum([len(layout.level) for layout in self.layouts])
+
+    @property
+    def table(self) -> object:
+        """A private, checked copy of the layouts."""
+        if self._table is None:
+            spec = self.spec
+            self._table = _native.table(spec.name, self.grid.native, spec.ghosts, self.count, self.layouts, self.owners)
+        return self._table
 
     def cover(self) -> int:
-        return self.table.cover if self.count else 0
+        return int.from_bytes(_native.cover(self.table), "little")
 
     def stacks(self, region: Region | None = None) -> Iterator[Stack]:
         """The patches that have a cell in the region, in stacks of one rank, level and shape."""
         for part in self.parts:
-            yield from (stack for stack in stacks(self.spec, part, region) if region is None or stack.mask.any())
+            yield from (it for it in stacks(self.spec, part, region, self.finer) if region is None or it.mask.any())
 
-    def addresses(self, field: str) -> np.ndarray:
-        """A stored field, as kernels take it."""
-        where = self._addresses.get(field)
-        if where is None:
-            where = self._addresses[field] = self._find_addresses(field)
-        return where
+    def check(self, field: str) -> None:
+        """Raises UsageError unless a stored field's arrays fit the layouts."""
+        _native.check(self, field)
 
-    def versions(self, field: str) -> Any:
-        """What stays equal from step to step while a static field does. None if that can't be told."""
-        declared = self.spec.fields[field]
-        if declared.derive is None:
-            return self._stored_version(field) if declared.static else None
-        found = list(map(self.versions, declared.inputs))
-        return None if None in found else found
+    def storages(self, field: str) -> list[Storage]:
+        """Each part's arrays of a stored field."""
+        return [_stored(self.spec, part, field) for part in self.parts]
 
-    def bounds(self, field: str, side: int) -> np.ndarray:
-        """The solver's low (0) or high (1) bounds: how many each part gave, and then all of them, by part and row."""
-        given = [part.bounds.get(field, (None, None))[side] for part in self.parts]
-        counts = [0 if by_row is None else by_row.size for by_row in given]
-        return np.concatenate([counts, *[it for it in given if it is not None]], axis=None, dtype=np.float64)
-
-    def _find_addresses(self, field: str) -> np.ndarray:
-        storages = [_stored(self.spec, part, field) for part in self.parts]
-        storages = [storage if isinstance(storage, (np.ndarray, Packed)) else list(storage) for storage in storages]
-        self.memo[field] = storages  # keeps them alive
-        return self.table.addresses(field, storages)
-
-    def _stored_version(self, field: str) -> Any:
-        return None
+    def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
+        """Each part's low (0) or high (1) bounds, by row, if the solver gave any."""
+        return [part.bounds.get(field, (None, None))[side] for part in self.parts]
 
 
 class _Index:
-    """The rows that a node owns, by id."""
+    """Some rows of each table, by id."""
 
-    def __init__(self, spec: ObjectSpec, tables: list[Rows]) -> None:
+    def __init__(self, spec: ObjectSpec, tables: list[Rows], chosen: list[np.ndarray]) -> None:
         self.spec, self.tables = spec, tables
-        owned = [np.flatnonzero(~table.ghost) for table in tables]
-        pairs = list(zip(tables, owned, strict=True))
+        pairs = list(zip(tables, chosen, strict=True))
         ids = np.concatenate([np.empty(0, np.int64), *(table.ids[rows] for table, rows in pairs)])
         positions = np.concatenate([np.empty((0, spec.dim)), *(table.positions[rows] for table, rows in pairs)])
-        order = np.argsort(ids, kind="stable")
+        order = np.argsort(ids)
         self.ids, self.positions = ids[order], positions[order]
-        self.part = np.repeat(np.arange(len(tables)), [len(rows) for rows in owned])[order]
-        self.row = np.concatenate([np.empty(0, np.int64), *owned])[order]
+        self.part = np.repeat(np.arange(len(tables)), [len(rows) for rows in chosen])[order]
+        self.row = np.concatenate([np.empty(0, np.int64), *chosen])[order]
 
 
 class PointsPieces:
@@ -130,7 +129,17 @@ class PointsPieces:
 
     @cached_property
     def _index(self) -> _Index:
-        return _Index(self.spec, self._tables)
+        return _Index(self.spec, self._tables, [np.flatnonzero(~table.ghost) for table in self._tables])
+
+    def only(self, chosen: list[np.ndarray]) -> PointsPieces:
+        """Some rows of each part. Sorting millions of points takes long, and the stock views need only a few."""
+        pieces = copy(self)
+        pieces._index = _Index(self.spec, self._tables, chosen)
+        return pieces
+
+    def column(self, part: PointsPart, field: str) -> np.ndarray:
+        """A field of one part, in its own order and with its ghosts. A stored one is not copied."""
+        return read_field(self.spec, field, partial(_stored, self.spec, part))
 
     @property
     def count(self) -> int:
@@ -150,8 +159,7 @@ class PointsPieces:
 
     def cover(self) -> int:
         """Like `count`, this is wanted after every change, queries or not, so it does without the index."""
-        owned = [table.positions[~table.ghost] for table in self._tables]
-        return cover.of_positions(self.spec, np.concatenate(owned)) if owned else 0
+        return reduce(operator.or_, [cover.of_points(self.spec, table) for table in self._tables], 0)
 
     def select(self, region: Region | None = None, ids: Any = None) -> np.ndarray:
         """The numbers of the rows that are in the region and have one of the ids."""

@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer import _native
 from livesteer.model.errors import UsageError
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout, MeshPart, Packed, Storage
@@ -26,18 +27,25 @@ with np.errstate(all="ignore"):
 _CONTEXT_IS_QUIET = np.lib.NumpyVersion(np.__version__) >= "2.0.0"
 
 
-def _quietly(function: Callable[..., Any], *inputs: np.ndarray) -> Any:
-    """With cold caches, entering `errstate` costs as much as a small function does."""
+def quietly(function: Callable[..., Any], *inputs: Any) -> Any:
+    """Call it with NumPy's errors ignored. With cold caches, `errstate` costs as much as a small function does."""
     if _CONTEXT_IS_QUIET:
         return _QUIET.copy().run(function, *inputs)
     with np.errstate(all="ignore"):
         return function(*inputs)
 
 
+def _evaluate(function: Callable[..., Any], inputs: Sequence[np.ndarray]) -> np.ndarray:
+    values = function(*[np.asarray(it, np.float64) for it in inputs])
+    if type(values) is not np.ndarray and np.ma.isMaskedArray(values):
+        values = np.ma.filled(values.astype(np.float64), np.nan)
+    return np.asarray(values, np.float64, order="C")
+
+
 def derive(field: Field, inputs: Sequence[np.ndarray]) -> np.ndarray:
     """A derived field's values. Dry cells give 0/0, which views report and NumPy need not."""
     function: Callable[..., Any] = _resolve(field.derive)
-    values = np.asarray(_quietly(function, *[np.asarray(it, np.float64) for it in inputs]), np.float64, order="C")
+    values = quietly(_evaluate, function, inputs)
     if values.shape != inputs[0].shape:
         raise UsageError(f"{field.derive} must be elementwise, but made shape {values.shape} from {inputs[0].shape}")
     return values
@@ -67,7 +75,10 @@ def _inside(spec: ObjectSpec, shape: Sequence[int]) -> tuple[slice, ...]:
 class Stack:
     """Some patches of one rank, level and shape. `stack[field]` is their interiors, as (patches, [z,] y, x)."""
 
-    def __init__(self, spec: ObjectSpec, part: MeshPart, patches: np.ndarray, region: Region | None) -> None:
+    def __init__(
+        self, spec: ObjectSpec, part: MeshPart, patches: np.ndarray, region: Region | None, finer: bytes = b""
+    ) -> None:
+        """`finer` is the outline of the patches that cover others, on any node."""
         layout = part.layout
         self.rank = part.rank
         self.level = int(layout.level[patches[0]])
@@ -76,7 +87,7 @@ class Stack:
         self.shape = (len(patches), *(layout.hi[patches[0]] - self.lo[0]).tolist()[::-1])
         self.spacing = tuple(grid_of(spec).spacing[self.level].tolist())  # a cell's size, x first
         self.cell_area = math.prod(self.spacing)  # a volume in 3-D
-        self._spec, self._part, self._patches, self._region = spec, part, patches, region
+        self._spec, self._part, self._patches, self._region, self._finer = spec, part, patches, region, finer
 
     @cached_property
     def centres(self) -> tuple[np.ndarray, ...]:
@@ -90,9 +101,13 @@ class Stack:
 
     @cached_property
     def mask(self) -> np.ndarray:
-        """True for the cells that the region selects."""
+        """True for the cells that the region selects, unless a finer patch covers them."""
         region = self._region
-        return np.ones(self.shape, bool) if region is None or self._held_by(region) else region.contains(*self.centres)
+        mask = np.ones(self.shape, bool) if region is None or self._held_by(region) else region.contains(*self.centres)
+        if self._finer:
+            mask = np.ascontiguousarray(mask)
+            _native.uncover(grid_of(self._spec).native, self.level, self.lo, self._finer, mask)
+        return mask
 
     def _held_by(self, region: Region) -> bool:
         """Whether the region is a box that holds every centre."""
@@ -127,7 +142,7 @@ class Stack:
             interior(self._spec, self._part.layout, storage, patch)[...] = cells
 
 
-def stacks(spec: ObjectSpec, part: MeshPart, region: Region | None = None) -> Iterator[Stack]:
+def stacks(spec: ObjectSpec, part: MeshPart, region: Region | None = None, finer: bytes = b"") -> Iterator[Stack]:
     """The patches near a region. Some may have no cell in it, as their masks say."""
     layout = part.layout
     near = np.arange(len(layout.level)) if region is None else _near(spec, layout, region)
@@ -140,7 +155,7 @@ def stacks(spec: ObjectSpec, part: MeshPart, region: Region | None = None) -> It
     for first, end in pairwise(edges):
         most = max(1, STACK_CELLS_MAX // math.prod(kinds[first, :-1].tolist()))
         for start in range(first, end, most):
-            yield Stack(spec, part, near[start : min(start + most, end)], region)
+            yield Stack(spec, part, near[start : min(start + most, end)], region, finer)
 
 
 def _near(spec: ObjectSpec, layout: Layout, region: Region) -> np.ndarray:

@@ -2,16 +2,20 @@
 
 from __future__ import annotations
 
+from copy import copy
 from functools import cache
 from pkgutil import resolve_name
 from typing import Any, ClassVar
 
 from msgspec import Struct
 
+from livesteer.model import outlines
+from livesteer.model.outlines import is_nested
 from livesteer.model.params import bind, check
 from livesteer.model.spec import ObjectSpec, Param
 
 VIEW_ERRORS = (Exception, SystemExit)  # a view is the simulation's own code, and must not end the role that runs it
+_GUESS = "guess of the finer levels"  # no parameter has such a name
 
 
 class Abort(BaseException):
@@ -32,6 +36,9 @@ class Again(Struct, frozen=True):
     """Returned by `finish` to ask all nodes once more, with other arguments."""
 
     plan: Plan
+
+
+Result = dict[str, Any] | Again
 
 
 class View:
@@ -61,11 +68,58 @@ class View:
         """Combine one or more partial answers into one. Order and grouping are arbitrary."""
         raise NotImplementedError
 
-    def finish(
-        self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool
-    ) -> dict[str, Any] | Again:
+    def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> Result:
         """Make the reply from any number of partial answers: a dict with `value`, and whatever else helps."""
         return {"value": self.merge(partials, args) if partials else None}
+
+    def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
+        """As `finish`, for views that must know `silent`: the cover of the nodes that have not answered."""
+        return self.finish(spec, partials, args, whole)
+
+
+class _Uncovered(View):
+    """Gives a simulation's own view masks without the cells that finer levels cover: see `outlines`.
+
+    On a nested mesh a partial answer is the node's outline, and the view's own partial answer once there is a guess.
+    """
+
+    def __init__(self, view: View) -> None:
+        self.params, self.__doc__, self._view = view.params, view.__doc__, view  # type: ignore[misc]
+
+    def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        plan = self._view.plan(spec, args, nodes)
+        return _guessing(plan, None) if is_nested(spec) else plan
+
+    def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
+        if _GUESS not in args:
+            return self._view.answer(pieces, args)
+        partial = None
+        if guess := args[_GUESS]:
+            pieces = copy(pieces)
+            pieces.finer = guess["covering"]
+            partial, _ = self._view.answer(pieces, args["own"])
+        return [outlines.of_layouts(pieces.grid, pieces.layouts), partial], 0
+
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        if _GUESS not in args:
+            return self._view.merge(partials, args)
+        own = [partial for _, partial in partials if partial is not None]
+        return [b"".join([outline for outline, _ in partials]), self._view.merge(own, args["own"]) if own else None]
+
+    def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
+        if _GUESS not in args:
+            return self._view.finish(spec, partials, args, whole)
+        if guess := outlines.revise(spec, args[_GUESS], [outline for outline, _ in partials], silent):
+            return Again(_guessing(Plan(args["own"]), guess))
+        result = self._view.finish(
+            spec, [partial for _, partial in partials if partial is not None], args["own"], whole
+        )
+        return Again(_guessing(result.plan, args[_GUESS])) if isinstance(result, Again) else result
+
+
+def _guessing(plan: Plan, guess: outlines.Guess | None) -> Plan:
+    args = {"own": plan.args, _GUESS: guess}
+    return Plan(args, None, None, plan.cost_s, plan.reply_bytes)
 
 
 @cache
@@ -74,7 +128,7 @@ def load_view(path: str) -> View:
     view = resolve_name(path)()
     if not isinstance(view, View):
         raise TypeError(f"{path} is not a subclass of livesteer.View")
-    return view
+    return view if type(view).evaluate is View.evaluate else _Uncovered(view)
 
 
 def blame(what: str, error: BaseException) -> str:

@@ -78,5 +78,7 @@ class Lane:
                 answers = batch.answer(questions, pieces_of) if questions else b""
                 if not node.outbox.put((gateway, after + 1, last, first, through, step, time, index), answers):
                     node.outbox.put((gateway, after + 1, last, 1, 0, step, time, index), b"")
+        for it in pieces.values():
+            it.parts = []  # the next step needs only its tables, and the solver's arrays must be free to go
         self._pieces = {key: it for key, it in (self._pieces | pieces).items() if key in objects}
         self._answered, self.due = self._now, self._now != self._chosen

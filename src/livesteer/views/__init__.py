@@ -1,8 +1,4 @@
-"""The stock views.
-
-Only `answer` touches the compiled kernels, which it imports on first use. So ranks, stations and gateways never
-load Numba: they only declare, plan, merge and finish.
-"""
+"""The stock views."""
 
 from __future__ import annotations
 
@@ -12,9 +8,7 @@ from functools import cache
 from livesteer.model.errors import UsageError
 from livesteer.model.params import typed
 from livesteer.model.spec import Kind, ViewSpec
-from livesteer.model.table import load_builder
 from livesteer.model.view import load_view
-from livesteer.views import common
 
 _STOCK = {
     "mesh": {
@@ -25,16 +19,17 @@ _STOCK = {
         "min": "reductions:Min",
         "sum": "reductions:Sum",
         "mean": "reductions:Mean",
-        "layout": "listing:Layout",
+        "layout": "layouts:Layout",
+        "area": "reductions:Area",
     },
     "points": {
-        "rows": "points:Rows",
-        "values": "points:Values",
+        "rows": "listing:Rows",
+        "values": "listing:Values",
         "max": "points:Max",
         "min": "points:Min",
         "sum": "points:Sum",
         "mean": "points:Mean",
-        "layout": "points:Layout",
+        "layout": "listing:Layout",
     },
     "parameters": {"values": "parameters:Values"},
 }
@@ -52,10 +47,4 @@ def describe(path: str) -> ViewSpec:
     except (ImportError, AttributeError, TypeError, ValueError) as error:
         raise UsageError(f"cannot load the view {path!r}: {error}; name it as 'package.module:Class'") from error
     params = {name: typed(param) for name, param in view.params.items()}
-    return ViewSpec(path, params, inspect.cleandoc(type(view).__doc__ or ""))
-
-
-def warm() -> None:
-    """Load the kernels, compiling them the first time on a machine, so that no query waits for that."""
-    load_builder()
-    common.load_kernels()
+    return ViewSpec(path, params, inspect.cleandoc(view.__doc__ or ""))

@@ -19,27 +19,27 @@ that it needs, checks that its guesses still hold, and the reply is made from th
 from __future__ import annotations
 
 import logging
-import struct
 from collections.abc import Callable, Iterator, Sequence
-from time import perf_counter
-from typing import Any
+from typing import Any, overload
 
 from msgspec import Raw, Struct
 
+from livesteer import _native
+from livesteer.model import cover
 from livesteer.model.errors import BadRequest
 from livesteer.model.pieces import Pieces
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import VIEW_ERRORS, Abort, Again, Plan, blame, load_view
+from livesteer.model.stacks import quietly
+from livesteer.model.view import VIEW_ERRORS, Abort, Again, Plan, Result, blame, load_view
+from livesteer.views.common import PartsView
+from livesteer.views.formats import ERROR, IN_PYTHON, NOTHING, PARTS, QUESTION, RECORD, VALUE, Buffer
 from livesteer.wire import codec
 
 __all__ = ["Abort", "Answer", "answer", "finish", "join", "keys", "merge", "numbers", "pack", "record", "split"]
 
 PARTIAL_BYTES_MAX = 24 << 20
 
-Buffer = bytes | bytearray | memoryview
-_QUESTION = struct.Struct("<IqHH")  # length, number, and the lengths of the key and the path
-_RECORD = struct.Struct("<IqqfB")  # length, number, area, cost, and what follows
-_NOTHING, _ERROR, _PARTIAL = range(3)
+PiecesOf = Callable[[str], Pieces | None]
 logger = logging.getLogger(__name__)
 
 
@@ -61,9 +61,10 @@ class Answer(Struct, gc=False):
 
 def pack(number: int, key: str, path: str, plan: Plan) -> bytes:
     """One question: about the object with this key, for the view at this import path. `number` fits in an int64."""
-    key_bytes, path_bytes, args = key.encode(), path.encode(), codec.encode(plan.args)
-    size = _QUESTION.size + len(key_bytes) + len(path_bytes) + len(args)
-    return b"".join((_QUESTION.pack(size, number, len(key_bytes), len(path_bytes)), key_bytes, path_bytes, args))
+    view, name = load_view(path), key.encode()
+    kernel = view.kernel if isinstance(view, PartsView) else IN_PYTHON
+    body = codec.encode((path, plan.args)) if kernel == IN_PYTHON else plan.args["question"]
+    return b"".join((QUESTION.pack(QUESTION.size + len(name) + len(body), number, len(name), kernel), name, body))
 
 
 def numbers(questions: Buffer) -> list[int]:
@@ -71,107 +72,125 @@ def numbers(questions: Buffer) -> list[int]:
 
 
 def keys(questions: Buffer) -> set[str]:
-    return {key for _, key, *_ in _questions(questions)}
+    return {str(key, "utf-8") for _, key, *_ in _questions(questions)}
 
 
-def answer(questions: Buffer, pieces_of: Callable[[str], Pieces | None]) -> bytes:
+@overload
+def answer(questions: Buffer, pieces_of: PiecesOf) -> bytes: ...
+@overload
+def answer(questions: Buffer, pieces_of: PiecesOf, into: memoryview) -> bytes | int: ...
+def answer(questions: Buffer, pieces_of: PiecesOf, into: memoryview | None = None) -> bytes | int:
     """Answer every question. `pieces_of` is called once for each key, and gives None if the object isn't here.
 
-    Whatever a view or `pieces_of` raises becomes that question's error, unless it is an `Abort`.
+    Whatever a view or `pieces_of` raises becomes that question's error, unless it is an `Abort`. The caller's
+    floating-point traps and flags are set aside meanwhile. If the answers fit in `into` they are written there, and
+    only their size is returned.
     """
-    records: list[bytes] = []
-    known: dict[str, Pieces | None] = {}
-    for number, key, path, args in _questions(questions):
-        began = perf_counter()
-        try:
-            if key not in known:
-                known[key] = pieces_of(key)
-            if (pieces := known[key]) is not None:
-                partial, area = load_view(path).answer(pieces, codec.decode(args))
-                records.append(record(number, partial, area, cost_s=perf_counter() - began))
-        except Abort:
-            raise
-        except VIEW_ERRORS as error:
-            logger.debug("a view raised", exc_info=True)
-            records.append(record(number, None, error=blame("the view raised", error), cost_s=perf_counter() - began))
-    return b"".join(records)
+    return _native.answer(questions, pieces_of, _in_python, _failed, PARTIAL_BYTES_MAX, into)
 
 
 def record(number: int, partial: Any, area: int = 0, error: str = "", cost_s: float = 0.0) -> bytes:
     """One record. A partial answer of None says only that the object is here."""
+    body = b"" if error or partial is None else _encoded(partial)
+    if len(body) > PARTIAL_BYTES_MAX:
+        error = f"the view's answer of {len(body)} bytes is over the limit of {PARTIAL_BYTES_MAX}"
     if error:
-        return _record(number, 0, cost_s, _ERROR, error.encode(errors="replace"))
-    if partial is None:
-        return _record(number, area, cost_s, _NOTHING, b"")
-    data = partial if type(partial) is Raw else codec.encode(partial)
-    if len(data) > PARTIAL_BYTES_MAX:
-        problem = f"the view's answer of {len(data)} bytes is over the limit of {PARTIAL_BYTES_MAX}"
-        return record(number, None, error=problem, cost_s=cost_s)
-    return _record(number, area, cost_s, _PARTIAL, data)
+        return _record(number, 0, cost_s, ERROR, error.encode(errors="replace"))
+    return _record(number, area, cost_s, VALUE if len(body) else NOTHING, body)
 
 
 def join(answers: Sequence[Buffer]) -> bytes:
     """The answers of several ranks as one buffer, which does not refer to theirs."""
-    return b"".join([piece for number, found in split(answers).items() for piece in _records(number, found)])
+    return _native.join(answers)
 
 
 def merge(answers: Sequence[Buffer], questions: Buffer) -> bytes:
-    """As `join`, and the partial answers of a simulation's own views are combined by their `merge`."""
-    found, records = split(answers), []
-    for number, _, path, args in _questions(questions):
-        it = found.get(number)
-        if it is None or it.error or len(it.partials) < 2:
-            continue
-        try:
-            if not (view := load_view(path)).in_ranks:
-                partial = view.merge(list(map(codec.decode, it.partials)), codec.decode(args))
-                records.append(record(number, partial, it.area, cost_s=it.cost_s))
-                del found[number]
-        except VIEW_ERRORS as error:
-            it.error = blame("the view raised while merging", error)
-    return b"".join(records + [piece for number, it in found.items() for piece in _records(number, it)])
+    """As `join`, and partial answers that only their view understands are combined by its `merge`."""
+    joined = _native.join(answers)
+    asked = [(number, body) for number, _, kernel, body in _questions(questions) if kernel == IN_PYTHON]
+    found, merged = split([joined]) if asked else {}, {}
+    for number, body in asked:
+        if (it := found.get(number)) and len(it.partials) > 1:
+            try:
+                path, args = codec.decode(body)
+                partial = load_view(path).merge(list(map(codec.decode, it.partials)), args)
+                merged[number] = record(number, partial, it.area, cost_s=it.cost_s)
+            except VIEW_ERRORS as error:
+                merged[number] = record(number, None, error=blame("the view raised while merging", error))
+    if not merged:
+        return joined
+    return b"".join([*merged.values(), *(it for head, it in _records(joined) if head[1] not in merged)])
 
 
 def split(answers: Sequence[Buffer]) -> dict[int, Answer]:
     """What has come for each question, by number. Nothing is copied, so the buffers must not change afterwards."""
     found: dict[int, Answer] = {}
-    for data in map(memoryview, answers):
-        at = 0
-        while at < len(data):
-            size, number, area, cost_s, kind = _RECORD.unpack_from(data, at)
-            body, at = data[at + _RECORD.size : at + size], at + max(size, _RECORD.size)
-            error = str(body, "utf-8") if kind == _ERROR else ""
-            it = Answer(area, error, cost_s, len(body), [body] if kind == _PARTIAL else [])
+    for data in answers:
+        for (_, number, area, cost_s, holds), whole in _records(data):
+            body = whole[RECORD.size :]
+            error = str(body, "utf-8") if holds == ERROR else ""
+            it = Answer(area, error, cost_s, len(body), [body] if holds > ERROR else [])
             if found.setdefault(number, it) is not it:
                 found[number].add(it)
     return found
 
 
-def finish(spec: ObjectSpec, path: str, plan: Plan, answer: Answer | None, whole: bool) -> dict[str, Any] | Again:
-    """The reply's result, or the plan of another round. Raises a node's error as BadRequest, or the view's own."""
+def finish(
+    spec: ObjectSpec, path: str, plan: Plan, answer: Answer | None, whole: bool, silent: int | None = None
+) -> Result:
+    """The reply's result, or the plan of another round. Raises a node's error as BadRequest, or the view's own.
+
+    If the answer isn't whole, `silent` is the cover of the nodes that are missing from it, or None if that is unknown.
+    """
     if answer and answer.error:
         raise BadRequest(answer.error)
-    partials = list(map(codec.decode, answer.partials)) if answer else []
-    result = load_view(path).finish(spec, partials, plan.args, whole)
+    view, partials = load_view(path), answer.partials if answer else []
+    if not isinstance(view, PartsView):
+        partials = list(map(codec.decode, partials))
+    result = view.conclude(spec, partials, plan.args, 0 if whole else cover.ALL if silent is None else silent, whole)
     if not isinstance(result, dict | Again):
         raise BadRequest(f"the view's finish must return a dict with 'value', not {type(result).__name__}")
     return result
 
 
-def _questions(questions: Buffer) -> Iterator[tuple[int, str, str, memoryview]]:
+def _in_python(pieces: Pieces, body: bytes) -> tuple[int, int, Any]:
+    path, args = codec.decode(body)
+    view = load_view(path)
+    partial, area = quietly(view.answer, pieces, args)
+    if partial is None:
+        return NOTHING, area, b""
+    return (PARTS, area, partial) if isinstance(view, PartsView) else (VALUE, area, _encoded(partial))
+
+
+def _failed(error: BaseException) -> tuple[int, int, bytes]:
+    if isinstance(error, Abort) or not isinstance(error, VIEW_ERRORS):
+        raise error
+    logger.debug("a view raised", exc_info=error)
+    text = str(error)[:500] if isinstance(error, BadRequest) else ""
+    return ERROR, 0, (text or blame("the view raised", error)).encode(errors="replace")
+
+
+def _encoded(partial: Any) -> Any:
+    return partial if type(partial) is Raw else codec.encode(partial)
+
+
+def _questions(questions: Buffer) -> Iterator[tuple[int, memoryview, int, memoryview]]:
+    """Each one's number, key, kernel and body."""
     data, at = memoryview(questions), 0
     while at < len(data):
-        size, number, key_size, path_size = _QUESTION.unpack_from(data, at)
-        body, at = data[at + _QUESTION.size : at + size], at + max(size, _QUESTION.size)
-        end = key_size + path_size
-        yield number, str(body[:key_size], "utf-8"), str(body[key_size:end], "utf-8"), body[end:]
+        size, number, key_size, kernel = QUESTION.unpack_from(data, at)
+        rest, at = data[at + QUESTION.size : at + size], at + max(size, QUESTION.size)
+        yield number, rest[:key_size], kernel, rest[key_size:]
 
 
-def _record(number: int, area: int, cost_s: float, kind: int, body: Any) -> bytes:
-    return b"".join((_RECORD.pack(_RECORD.size + len(body), number, area, cost_s, kind), body))
+def _records(answers: Buffer) -> Iterator[tuple[tuple[Any, ...], memoryview]]:
+    """Each one's head, and all its bytes."""
+    data, at = memoryview(answers), 0
+    while at < len(data):
+        head = RECORD.unpack_from(data, at)
+        yield head, data[at : at + head[0]]
+        at += max(head[0], RECORD.size)
 
 
-def _records(number: int, found: Answer) -> list[bytes]:
-    if found.error or not found.partials:
-        return [record(number, None, found.area, found.error, found.cost_s)]
-    return [_record(number, 0 if n else found.area, found.cost_s, _PARTIAL, it) for n, it in enumerate(found.partials)]
+def _record(number: int, area: int, cost_s: float, holds: int, body: Any) -> bytes:
+    return b"".join((RECORD.pack(RECORD.size + len(body), number, area, cost_s, holds), body))

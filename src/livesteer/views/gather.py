@@ -11,7 +11,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.params import check, offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan, View
-from livesteer.views.common import FIELD, REGION, plan_region
+from livesteer.views.common import FIELD, REGION, cover_of
 from livesteer.wire import bulk, tree
 
 PIN, KEEP = "livesteer.views.gather:PinView", "livesteer.views.gather:KeepView"
@@ -56,6 +56,5 @@ class PinView(KeepView):
         checked = args | check(spec, self.params, {"region": args["region"]})
         if spec.kind == "points":
             return Plan(checked, cost_s=_PIN_S)
-        plan = plan_region(spec, checked, nodes, _PIN_S)
         # Covers describe the newest step, so they say nothing about who holds an earlier one.
-        return Plan(plan.args, None if args["join"] else plan.cover, None, plan.cost_s)
+        return Plan(checked, None if args["join"] else cover_of(spec, checked["region"]), None, _PIN_S)

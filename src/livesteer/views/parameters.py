@@ -7,24 +7,23 @@ from typing import Any
 from livesteer.model.params import check
 from livesteer.model.pieces import ParametersPieces
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import Plan, View
-from livesteer.views.common import QUERY_S
+from livesteer.model.view import Plan, Result
+from livesteer.views import formats
+from livesteer.views.common import QUERY_S, PartsView
+from livesteer.wire import codec
 
 
-class Values(View):
+class Values(PartsView):
     """The parameters' values."""
-
-    in_ranks = True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         # Every rank holds the same values, so the answer of any one node is whole.
-        return Plan(check(spec, self.params, args), None, 1, QUERY_S)
+        return Plan(check(spec, self.params, args), None, 1, 4 * QUERY_S)
 
     def answer(self, pieces: ParametersPieces, args: dict[str, Any]) -> tuple[Any, int]:
-        return (dict(pieces.values), 1) if pieces.count else (None, 0)
+        return (formats.part(formats.SAME, codec.encode(dict(pieces.values))), 1) if pieces.count else (None, 0)
 
-    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
-        return partials[0]
-
-    def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> dict[str, Any]:
-        return {"value": partials[0] if partials else {}, "units": {name: p.unit for name, p in spec.params.items()}}
+    def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
+        part = next(formats.parts(partials, formats.SAME), None)
+        value = {} if part is None else codec.decode(part[formats.PART.size :])
+        return {"value": value, "units": {name: param.unit for name, param in spec.params.items()}}

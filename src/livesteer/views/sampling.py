@@ -1,46 +1,64 @@
-"""Probes and lines. Each sample is the finest cell that holds a point."""
+"""Probes and lines, and what lines share with windows. Each sample is the finest cell that holds a point."""
 
 from __future__ import annotations
 
 import math
-from bisect import bisect_left
+from itertools import accumulate, pairwise
 from typing import Any, ClassVar
 
 import numpy as np
 
+from livesteer import _native
 from livesteer.model import cover
+from livesteer.model.coordinates import coordinates
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import Grid, grid_of
+from livesteer.model.outlines import is_nested, refuse_overlap
 from livesteer.model.params import check
-from livesteer.model.pieces import MeshPieces
-from livesteer.model.spec import Field, ObjectSpec, Param
-from livesteer.model.stacks import derive
-from livesteer.model.view import Plan, View
-from livesteer.views.common import FIELD, QUERY_S, SAMPLE_S, load_kernels, sample
+from livesteer.model.spec import ObjectSpec, Param
+from livesteer.model.view import Plan, Result
+from livesteer.views import formats
+from livesteer.views.common import FIELD, QUERY_S, SAMPLE_S, SMALL_REPLY_BYTES, PartsView, nesting
 
 LINE_SAMPLES_MAX = 1 << 16
+VIA_MAX = 4096
 
 _POINT = Param(type="point", required=True)
-_SAMPLE = np.dtype([("index", "<i4"), ("level", "<i4"), ("value", "<f8")])
 
 
-def _derive_probe(field: Field, inputs: list[tuple[int, int, float]]) -> Any:
-    level, part, _ = inputs[0]
-    return level, part, level < 0 or derive(field, [np.array(found[2:]) for found in inputs]).item()
+def check_tiling(spec: ObjectSpec, partials: list[Any], needed: int) -> None:
+    """Patches that tile hold each sample once, and the proof that an answer is whole rests on that."""
+    if not is_nested(spec):
+        held = [formats.SAMPLES_HEAD.unpack_from(part)[0] for part in formats.parts(partials, formats.SAMPLES)]
+        if sum(held) > needed:
+            refuse_overlap(spec)
 
 
-def _derive_line(field: Field, inputs: list[bytes]) -> bytes:
-    records = np.frombuffer(inputs[0], _SAMPLE).copy()
-    if len(records):
-        records["value"] = derive(field, [np.frombuffer(found, _SAMPLE)["value"].copy() for found in inputs])
-    return records.tobytes()
+def doubts(spec: ObjectSpec, silent: int) -> bytes:
+    """The cover in which a sample may lack its finest cell."""
+    return cover.to_bytes(silent) if silent and is_nested(spec) else b""
 
 
-class Probe(View):
+def picture(
+    grid: Grid, question: bytes, partials: list[Any], doubted: bytes, shape: tuple[int, ...], kind: int
+) -> tuple[np.ndarray, np.ndarray | None]:
+    """The samples' values, and which are missing if any are."""
+    values, levels = np.empty(shape, formats.DTYPES[kind]), np.empty(shape, np.uint8)
+    return values, levels == 0 if _native.paint(grid.native, question, partials, doubted, values, levels) else None
+
+
+def masked(values: np.ndarray, missing: np.ndarray | None) -> dict[str, Any]:
+    if missing is None:
+        return {"value": values}
+    np.putmask(values, missing, np.nan if values.dtype.kind == "f" else 0)
+    return {"value": values, "mask": missing}
+
+
+class Probe(PartsView):
     """The value at a point."""
 
     params: ClassVar = {"field": FIELD, "at": _POINT}
-    in_ranks = True
+    kernel = formats.PROBE
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid, cell = check(spec, self.params, args), grid_of(spec), [0, 0, 0]
@@ -48,67 +66,28 @@ class Probe(View):
             cell[axis] = grid.index(axis, position)
             if not 0 <= cell[axis] < grid.counts[axis]:
                 raise BadRequest(f"the point {args['at']} is outside the domain of {spec.name}, {list(spec.domain)}")
-        x, y, z = cell
-        tiles = grid.cover((x, y, z, x + 1, y + 1, z + 1))
-        return Plan({"field": args["field"], "cell": cell}, tiles, None if spec.nested else 1, QUERY_S, 512)
+        (x, y, z), field = cell, args["field"]
+        reach = args["reach"] = (x, y, z, x + 1, y + 1, z + 1)
+        args["question"] = formats.question(reach, field=field, kind=formats.kind_of(spec.fields[field]))
+        return Plan(args, grid.cover(reach), None if is_nested(spec) else 1, QUERY_S, SMALL_REPLY_BYTES)
 
-    def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
-        if not pieces.count:
-            return None, 0
-        level, part, value = sample(pieces, args["field"], load_kernels().probe, args["cell"], _derive_probe)
-        return (None, 0) if level < 0 else ([level, pieces.owners[part], value], 1)
-
-    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
-        return max(partials)
-
-    def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> dict[str, Any]:
-        unit = spec.fields[args["field"]].unit
-        if not partials:
-            return {"value": math.nan, "mask": True, "level": None, "rank": None, "position": None, "unit": unit}
-        level, rank, value = max(partials)
-        grid = grid_of(spec)
+    def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
+        check_tiling(spec, partials, 1)
+        field, grid, level = spec.fields[args["field"]], grid_of(spec), -1
+        for part in formats.parts(partials, formats.SAMPLES):
+            *_, owner, width, own_level = formats.SAMPLES_HEAD.unpack_from(part)
+            if own_level > level:
+                level, rank, data = own_level, owner, part[-width:]
+        if level < 0 or (level < spec.levels - 1 and is_nested(spec) and silent & grid.cover(args["reach"])):
+            return {"value": math.nan, "mask": True, "level": None, "rank": None, "position": None, "unit": field.unit}
+        value = np.frombuffer(data, formats.DTYPES[formats.kind_of(field)]).item()
         scale = grid.scales.item(level)
-        position = grid.centre(level, [index // scale for index in args["cell"]])
-        return {"value": value, "level": level, "rank": rank, "position": position, "unit": unit}
+        position = grid.centre(level, [index // scale for index in args["reach"][:3]])
+        value = int(value) if formats.is_whole(field) else value
+        return {"value": value, "level": level, "rank": rank, "position": position, "unit": field.unit}
 
 
-class _Path:
-    """A line's samples. Along each axis their cells only rise or only fall, so a few tell where all the rest are."""
-
-    def __init__(self, grid: Grid, start: list[float], end: list[float], samples: int) -> None:
-        self._grid, self._start, self._end, self._last = grid, start, end, samples - 1
-
-    def cell(self, axis: int, number: int) -> int:
-        start, end = self._start[axis], self._end[axis]
-        return self._grid.index(axis, start + (end - start) * (number / self._last) if number < self._last else end)
-
-    def inside(self) -> tuple[int, int]:
-        """The range of samples that are in the domain."""
-        grid, first, end = self._grid, 0, self._last + 1
-        for axis, count in enumerate(grid.counts):
-            low, high = sorted((self._start[axis], self._end[axis]))
-            if low < grid.low[axis] or high > grid.high[axis]:
-                rising = self._start[axis] == low
-
-                def ahead(number: int, axis: int = axis, count: int = count, rising: bool = rising) -> int:
-                    return self.cell(axis, number) if rising else count - 1 - self.cell(axis, number)
-
-                first, end = [bisect_left(range(end), cell, first, key=ahead) for cell in (0, count)]
-        return first, end
-
-    def cover(self, first: int, end: int, boxes: int) -> int:
-        """The tiles of a chain of boxes. More boxes hug the line more closely."""
-        boxes, tiles = min(boxes, cover.SIDE // 2), 0
-        x0, y0 = self.cell(0, first), self.cell(1, first)
-        for box in range(1, boxes + 1):
-            number = first + (end - 1 - first) * box // boxes
-            x1, y1 = self.cell(0, number), self.cell(1, number)
-            tiles |= self._grid.cover((min(x0, x1), min(y0, y1), 0, max(x0, x1) + 1, max(y0, y1) + 1, 1))
-            x0, y0 = x1, y1
-        return tiles
-
-
-class Line(View):
+class Line(PartsView):
     """Evenly spaced samples from one point to another, both included."""
 
     params: ClassVar = {
@@ -116,37 +95,57 @@ class Line(View):
         "start": _POINT,
         "end": _POINT,
         "samples": Param(256, low=2, high=LINE_SAMPLES_MAX, type="int"),
+        "via": Param(type="array", nullable=True, doc="Points that the line passes through on its way, in order."),
     }
-    in_ranks = True
+    kernel = formats.LINE
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid = check(spec, self.params, args), grid_of(spec)
-        path = _Path(grid, args["start"], args["end"], args["samples"])
-        first, end = path.inside()
-        tiles = path.cover(first, end, math.isqrt(nodes)) if first < end else 0
-        cost_s, size = QUERY_S + 8 * SAMPLE_S * (end - first), 512 + 9 * args["samples"]
-        return Plan(args, tiles, None if spec.nested else end - first, cost_s, size)
+        args["via"], field, samples = _checked_via(spec, args["via"]), args["field"], args["samples"]
+        segments, args["length"] = _segments([args["start"], *args["via"], args["end"]], samples)
+        kind = formats.kind_of(spec.fields[field])
+        args["question"] = formats.question(
+            grid.cells, field=field, kind=kind, flags=nesting(spec), samples=(samples, 1), segments=segments
+        )
+        args["inside"], tiles = _native.trace(grid.native, args["question"])
+        cost_s = QUERY_S * (1 + len(args["via"])) + 8 * SAMPLE_S * args["inside"]
+        size = SMALL_REPLY_BYTES + 17 * samples + 32 * len(args["via"])
+        return Plan(args, int.from_bytes(tiles, "little"), None if is_nested(spec) else args["inside"], cost_s, size)
 
-    def answer(self, pieces: MeshPieces, args: dict[str, Any]) -> tuple[Any, int]:
-        if not pieces.count:
-            return None, 0
-        start, end, flat = args["start"], args["end"], (0.0,) * (3 - len(args["end"]))
-        geometry = (pieces.grid.axes, args["samples"], *start, *flat, *end, *flat)
-        records = sample(pieces, args["field"], load_kernels().trace, geometry, _derive_line)
-        return records or None, len(records) // 16
+    def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
+        check_tiling(spec, partials, args["inside"])
+        field, samples, length = spec.fields[args["field"]], args["samples"], args["length"]
+        kind = formats.kind_of(field)
+        values, missing = picture(grid_of(spec), args["question"], partials, doubts(spec, silent), (samples,), kind)
+        distance = np.arange(samples, dtype=np.float64) * (length / (samples - 1))
+        distance[-1] = length
+        result = masked(values, missing)
+        if kind == formats.Kind.float32:
+            result["value"] = values.astype(np.float64)
+        result |= {"start": args["start"], "end": args["end"], "length": length, "distance": distance}
+        return result | ({"via": args["via"]} if args["via"] else {}) | {"unit": field.unit}
 
-    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
-        return b"".join(partials)
 
-    def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> dict[str, Any]:
-        found, count = np.frombuffer(b"".join(partials), _SAMPLE), args["samples"]
-        if spec.nested:
-            found = found[np.argsort(-found["level"])]
-            found = found[np.unique(found["index"], return_index=True)[1]]
-        value = np.full(count, np.nan)
-        value[found["index"]] = found["value"]
-        result = {"value": value, "start": args["start"], "end": args["end"], "unit": spec.fields[args["field"]].unit}
-        if len(found) < count:
-            result["mask"] = np.ones(count, bool)
-            result["mask"][found["index"]] = False
-        return result
+def _checked_via(spec: ObjectSpec, via: np.ndarray | None) -> list[list[float]]:
+    if via is None or not via.size:
+        return []
+    if via.shape[-1] != spec.dim or via.ndim > 2:
+        raise BadRequest(f"via must be a list of points with {spec.dim} numbers each, not of shape {via.shape}")
+    if via.size > VIA_MAX * spec.dim:
+        raise BadRequest(f"via may have {VIA_MAX} points at most; simplify the line")
+    return [coordinates(point, "via", (spec.dim,)) for point in via.reshape(-1, spec.dim).tolist()]
+
+
+def _segments(vertices: list[list[float]], samples: int) -> tuple[bytes, float]:
+    """A polyline's straight stretches with the samples of each, and its length."""
+    flat, last = (0.0,) * (3 - len(vertices[0])), samples - 1
+    reached = [0.0, *accumulate(map(math.dist, vertices, vertices[1:]))]
+    length = reached[-1]
+    if len(vertices) == 2 or not length:
+        return formats.SEGMENT.pack(0, samples, *vertices[0], *flat, *vertices[-1], *flat, 0.0, 1.0), length
+    segments = []
+    for (start, end), (before, after) in zip(pairwise(vertices), pairwise(it / length for it in reached), strict=True):
+        first, stop = math.ceil(before * last), math.ceil(after * last) if after < 1 else samples
+        if before < after and first < stop:
+            segments.append(formats.SEGMENT.pack(first, stop, *start, *flat, *end, *flat, before, after))
+    return b"".join(segments), length

@@ -1,83 +1,49 @@
-"""Merging maxima and sums, for meshes and point sets alike.
-
-A partial answer is [body, count of non-finite values, place of the first, count of finer patches]. A place is a
-list that sorts the same way whoever holds it, so ties never depend on placement.
-"""
+"""Maxima and sums as clients are told them, for meshes and point sets alike. native/tallies.c does the merging."""
 
 from __future__ import annotations
 
 import math
-from typing import Any
+from collections.abc import Sequence
+from typing import Any, ClassVar
 
-from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import View
+from livesteer import _native
+from livesteer.model.spec import Field, ObjectSpec
+from livesteer.views import formats
+from livesteer.views.common import PartsView
 
-
-def pair(terms: list[float]) -> list[float]:
-    """A sum, and what rounding took from it. Adding pairs gives the same total in any order, to about 30 digits."""
-    try:
-        total = math.fsum(terms)
-        return [total, math.fsum([*terms, -total])]
-    except (OverflowError, ValueError):
-        return [sum(terms), 0.0]
+_BLANK = (0,) * 12 + (-math.inf,) + (0.0,) * 7
 
 
-class Tally(View):
-    in_ranks = True
+class Tally:
+    """One question's tallies, merged. Each of `best`, `weighted`, `weight` and `plain` is a number in two parts."""
 
-    def combine(self, bodies: list[Any]) -> Any:
-        raise NotImplementedError
+    __slots__ = ("area", "bad", "bad_at", "best", "best_at", "count", "fingerprint", "plain", "weight", "weighted")
 
-    def report(self, spec: ObjectSpec, body: Any) -> dict[str, Any]:
-        raise NotImplementedError
+    def __init__(self, partials: list[Any]) -> None:
+        part = next(formats.parts([_native.condense(partials)], formats.TALLY), None)
+        it: Sequence[Any] = _BLANK if part is None else formats.TALLY_BODY.unpack(part)
+        self.count, self.bad, self.area, self.fingerprint = it[:4]
+        self.best_at, self.bad_at = it[4:8], it[8:12]
+        self.best, self.weighted, self.weight, self.plain = it[12:14], it[14:16], it[16:18], it[18:]
 
-    def place(self, spec: ObjectSpec, place: list[Any] | None) -> dict[str, Any]:
+
+def exactly(field: Field, pair: Sequence[float]) -> float:
+    """An int for a field of integers, unless that needs over 64 bits, which no message can carry."""
+    whole = int(pair[0]) + int(pair[1]) if formats.is_whole(field) else None
+    return whole if whole is not None and -(1 << 63) <= whole < 1 << 64 else pair[0] + pair[1]
+
+
+class Reduction(PartsView):
+    sign: ClassVar[int] = 0  # 1 for a maximum, -1 for a minimum
+
+    def place(self, spec: ObjectSpec, place: Sequence[int] | None) -> dict[str, Any]:
         """A place as clients are told it: `position`, and whatever else names it."""
         raise NotImplementedError
 
-    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
-        if len(partials) == 1:
-            return partials[0]
-        bodies, bad, first_bad, finer = [], 0, None, 0
-        for body, count, place, patches in partials:
-            if body is not None:
-                bodies.append(body)
-            if count and (first_bad is None or place < first_bad):
-                first_bad = place
-            bad, finer = bad + count, finer + patches
-        return [self.combine(bodies) if bodies else None, bad, first_bad, finer]
+    def extreme(self, spec: ObjectSpec, field: Field, tally: Tally) -> dict[str, Any]:
+        value = exactly(field, [self.sign * it + 0 for it in tally.best]) if tally.count else None
+        return {"value": value, **self.place(spec, tally.best_at if tally.count else None)}
 
-    def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> Any:
-        body, bad, first_bad, _ = Tally.merge(self, partials, args)
-        result = self.report(spec, body)
-        result["nonfinite"] = bad
-        result["nonfinite_position"] = self.place(spec, first_bad)["position"]
-        result["unit"] = spec.fields[args["field"]].unit
-        return result
-
-
-class Extreme(Tally):
-    """The body is [-sign * value, *place], so the least body wins."""
-
-    sign = 1
-
-    def combine(self, bodies: list[Any]) -> Any:
-        return min(bodies)
-
-    def report(self, spec: ObjectSpec, body: Any) -> dict[str, Any]:
-        return {"value": body and -self.sign * body[0] + 0, **self.place(spec, body and body[1:])}
-
-
-class Total(Tally):
-    """The body is the count, then pairs: the weighted sum, the weights' sum and the plain sum."""
-
-    average = False
-
-    def combine(self, bodies: list[Any]) -> Any:
-        pairs = [pair([term for body in bodies for term in body[index]]) for index in (1, 2, 3)]
-        return [sum(body[0] for body in bodies), *pairs]
-
-    def report(self, spec: ObjectSpec, body: Any) -> dict[str, Any]:
-        count, weighted, weight, plain = (body[0], *map(sum, body[1:])) if body else (0, 0.0, 0.0, 0.0)
-        value = weighted if not self.average else weighted / weight if weight else None
-        return {"value": value, "count": count} | ({"area": weight, "plain": plain} if spec.kind == "mesh" else {})
+    def spoilt(self, spec: ObjectSpec, tally: Tally) -> dict[str, Any]:
+        position = self.place(spec, tally.bad_at)["position"] if tally.bad else None
+        return {"nonfinite": tally.bad, "nonfinite_position": position}

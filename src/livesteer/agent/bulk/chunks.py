@@ -13,9 +13,8 @@ from livesteer.model.pieces import MeshPieces, PointsPieces
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import Stack
-from livesteer.model.table import PART, ROW, SIZE
-from livesteer.views.common import edges_of, load_kernels, select
 from livesteer.views.gather import stored_inputs
+from livesteer.views.layouts import selected
 from livesteer.wire import bulk
 
 _RUN_BYTES_MIN = 16 << 10  # shorter runs of rows are quicker to copy together than to send one by one
@@ -64,17 +63,18 @@ class MeshChunks(NodeChunks):
     def __init__(self, pieces: MeshPieces, args: dict[str, Any], bytes_max: int) -> None:
         spec, fields = pieces.spec, args["fields"]
         inputs = stored_inputs(spec, fields)
-        chosen, groups = _choose(pieces, args), []
-        if len(chosen):
+        (part, patch), groups = selected(pieces, args["region"]).T, []
+        if len(patch):
             for name in inputs:
-                pieces.addresses(name)  # raises if the arrays don't fit the layout
-            patches = pieces.table.patches
-            kinds = patches[[*range(SIZE, SIZE + spec.dim), PART, ROW]].take(chosen, 1)
-            order = np.lexsort([kinds[-1], *kinds[:-1]])
-            chosen, kinds = chosen[order], kinds[:-1].take(order, 1)
-            edges = [0, *(np.flatnonzero((kinds[:, 1:] != kinds[:, :-1]).any(0)) + 1).tolist(), len(chosen)]
+                pieces.check(name)
+            columns = np.concatenate([np.column_stack([it.hi - it.lo, it.row]) for it in pieces.layouts])
+            starts = np.cumsum([0, *(len(it.row) for it in pieces.layouts)])
+            *sizes, row = columns[starts[part] + patch].T
+            order = np.lexsort([row, *sizes, part])
+            kinds = np.stack([*sizes, part]).take(order, 1)
+            edges = [0, *(np.flatnonzero((kinds[:, 1:] != kinds[:, :-1]).any(0)) + 1).tolist(), len(patch)]
             groups = [(end - first, tuple(kinds[-2::-1, first].tolist())) for first, end in pairwise(edges)]
-            self._part, self._patch = kinds[-1], chosen - np.take(pieces.table.starts, kinds[-1])
+            self._part, self._patch = kinds[-1], patch[order]
             self._parts = [
                 MeshPart(part.rank, part.layout, {name: part.fields[name] for name in inputs}) for part in pieces.parts
             ]
@@ -110,15 +110,3 @@ class PointsChunks(NodeChunks):
 
     def _values(self, field: str, items: slice) -> list[np.ndarray]:
         return [self._pieces.take(field, self._rows[items])]
-
-
-def _choose(pieces: MeshPieces, args: dict[str, Any]) -> np.ndarray:
-    """The patches that the layout view would list."""
-    from livesteer.views.kernels.selection import PATCH
-
-    edges = edges_of(args)
-    jobs, _ = select(pieces, args, edges)
-    if not len(jobs):
-        return np.empty(0, np.int64)
-    keys, _ = load_kernels().list_patches(pieces.table.patches, pieces.ranks, jobs, pieces.grid.axes, edges)
-    return jobs[: keys.shape[1], PATCH]  # the kernel moves the selected ones to the front

@@ -1,0 +1,182 @@
+/* Runs the kernels for a batch of questions, so that a rank with cold caches passes through Python only once. */
+#include "kernels.h"
+
+#define SLOTS_MAX (1 << 16) /* along a side of a picture, since a Block has 16 bits for each */
+
+static bool is_sound(const Question *question, size_t names) {
+    const QuestionBody *body = &question->body;
+    size_t named = body->name_size;
+    for (uint32_t at = 0; at < body->conditions; at++) named += question->conditions[at].name_size;
+    for (const Segment *it = question->segments; it < question->segments + body->segments; it++)
+        if (it->first < 0 || it->end > body->samples[0]) return false;
+    for (int side = 0; side < 2; side++)
+        if (body->samples[side] < 1 || body->samples[side] > SLOTS_MAX || body->axes[side] < 0 || body->axes[side] > 2)
+            return false;
+    for (int axis = 0; axis < 3; axis++)
+        if (body->reach.lo[axis] > body->reach.hi[axis]) return false;
+    return named == names && body->axes[0] != body->axes[1] && body->sign >= -1 && body->sign <= 1 &&
+           body->kind >= F8 && body->kind <= U8 && body->limit > 0;
+}
+
+/* The caller frees `question->scratch`, unless this fails. */
+int question_open(Question *question, const char *data, size_t size) {
+    QuestionBody *body = &question->body;
+    question->scratch = NULL;
+    if (size < sizeof *body) return malformed();
+    memcpy(body, data, sizeof *body);
+    size -= sizeof *body;
+    size_t segments = body->edges * sizeof(Edge), conditions = segments + body->segments * sizeof(Segment);
+    size_t boxes = conditions + body->conditions * sizeof(Condition), names = boxes + body->boxes * sizeof(LevelBox);
+    if (names > size) return malformed();
+    char *copy = scratch_take(&question->scratch, size, 1);
+    if (!copy) return -1;
+    memcpy(copy, data + sizeof *body, size);
+    question->edges = (Edge *)copy, question->segments = (Segment *)(copy + segments);
+    question->conditions = (Condition *)(copy + conditions), question->boxes = (LevelBox *)(copy + boxes);
+    question->names = copy + names;
+    if (is_sound(question, size - names)) return 0;
+    scratch_free(&question->scratch);
+    return malformed();
+}
+
+/* An object that the batch asks about. Its `mesh.pieces` is None if it isn't here. */
+typedef struct Object {
+    struct Object *next;
+    Mesh mesh;
+    size_t key_size;
+    char key[];
+} Object;
+
+typedef struct {
+    PyObject *pieces_of, *in_python, *failed;
+    Py_ssize_t partial_bytes_max;
+    Object *objects;
+    Scratch *scratch;
+    Output out;
+} Batch;
+
+static Mesh *find_object(Batch *batch, const char *key, size_t size) {
+    for (Object *it = batch->objects; it; it = it->next)
+        if (it->key_size == size && !memcmp(it->key, key, size)) return &it->mesh;
+    Object *object = scratch_take(&batch->scratch, 1, sizeof *object + size);
+    PyObject *name = object ? PyUnicode_FromStringAndSize(key, size) : NULL;
+    PyObject *pieces = name ? PyObject_CallOneArg(batch->pieces_of, name) : NULL;
+    Py_XDECREF(name);
+    if (!pieces) return NULL;
+    *object = (Object){batch->objects, {pieces}, size};
+    memcpy(object->key, key, size);
+    batch->objects = object;
+    return &object->mesh;
+}
+
+static int run_kernel(Mesh *mesh, int view, const Span *body, Output *out, uint64_t *area) {
+    static Kernel *const kernels[] = {[PROBE] = answer_probe, answer_line, answer_window, answer_reduction, answer_layout};
+    if (view > LAYOUT || body->size < sizeof(QuestionBody)) return malformed();
+    if (!mesh->table) {
+        Py_XSETREF(mesh->table_owner, PyObject_GetAttrString(mesh->pieces, "table"));
+        if (!mesh->table_owner || !(mesh->table = table_of(mesh->table_owner))) return -1;
+    }
+    Box reach = LOAD(Box, body->data);
+    if (!meets(&reach, &mesh->table->bounds)) return 0;
+    Question question;
+    if (question_open(&question, body->data, body->size)) return -1;
+    int status = kernels[view](mesh, &question, out, area);
+    scratch_free(&question.scratch);
+    return status;
+}
+
+/* Takes over a tuple from Python: what the record holds, its area and its body. */
+static int take_body(PyObject *result, RecordHead *record, Output *out) {
+    Py_buffer body;
+    long long area;
+    int parsed = result && PyArg_ParseTuple(result, "bLy*", &record->holds, &area, &body);
+    Py_XDECREF(result);
+    if (!parsed) return -1;
+    int status = output_add(out, body.buf, body.len);
+    record->area = area;
+    PyBuffer_Release(&body);
+    return status;
+}
+
+static int fill_record(Batch *batch, Mesh *mesh, int view, const Span *body, RecordHead *record) {
+    Output *out = &batch->out;
+    size_t start = out->size;
+    if (view == IN_PYTHON) {
+        PyObject *result = PyObject_CallFunction(batch->in_python, "Oy#", mesh->pieces, body->data, (Py_ssize_t)body->size);
+        if (take_body(result, record, out)) return -1;
+    } else {
+        uint64_t area = 0;
+        if (run_kernel(mesh, view, body, out, &area)) return -1;
+        record->area = area, record->holds = out->size > start ? PARTS : NOTHING;
+    }
+    if (out->size - start <= (size_t)batch->partial_bytes_max) return 0;
+    PyErr_Format(PyExc_ValueError, "its answer of %zu bytes is over the limit of %zd", out->size - start,
+                 batch->partial_bytes_max);
+    return -1;
+}
+
+/* Python decides whether the exception that is set ends the batch, or is only this question's error. */
+static int record_failure(Batch *batch, RecordHead *record) {
+    PyObject *type, *error, *traceback;
+    PyErr_Fetch(&type, &error, &traceback);
+    PyErr_NormalizeException(&type, &error, &traceback);
+    if (traceback) PyException_SetTraceback(error, traceback);
+    PyObject *result = PyObject_CallOneArg(batch->failed, error);
+    Py_XDECREF(type);
+    Py_XDECREF(error);
+    Py_XDECREF(traceback);
+    return take_body(result, record, &batch->out);
+}
+
+static double now_s(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + 1e-9 * now.tv_nsec;
+}
+
+static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
+    Output *out = &batch->out;
+    Mesh *mesh = find_object(batch, key, head->key_size);
+    if (mesh && mesh->pieces == Py_None) return 0;
+    double began_s = now_s();
+    size_t start = out->size;
+    RecordHead record = {.number = head->number};
+    Span body = {key + head->key_size, head->size - sizeof *head - head->key_size};
+    if (!output_extend(out, sizeof record)) return -1;
+    if (!mesh || fill_record(batch, mesh, head->view, &body, &record)) {
+        out->size = start + sizeof record;
+        if (record_failure(batch, &record)) return -1;
+    }
+    record.size = out->size - start, record.cost_s = now_s() - began_s;
+    memcpy(out->data + start, &record, sizeof record);
+    return 0;
+}
+
+static int answer_all(Batch *batch, const char *data, size_t size) {
+    for (size_t at = 0; at < size;) {
+        QuestionHead head = size - at < sizeof head ? (QuestionHead){0} : LOAD(QuestionHead, data + at);
+        if (head.size < sizeof head + head.key_size || head.size > size - at) return malformed();
+        if (answer_one(batch, &head, data + at + sizeof head)) return -1;
+        at += head.size;
+    }
+    return 0;
+}
+
+/* Returns the answers, or only their size if they fitted in `into`. */
+PyObject *py_answer(PyObject *module, PyObject *args) {
+    Batch batch = {0};
+    Py_buffer questions, room = {0};
+    PyObject *into, *result = NULL;
+    if (!PyArg_ParseTuple(args, "y*OOOnO", &questions, &batch.pieces_of, &batch.in_python, &batch.failed,
+                          &batch.partial_bytes_max, &into))
+        return NULL;
+    if (into == Py_None || !PyObject_GetBuffer(into, &room, PyBUF_WRITABLE)) {
+        batch.out = (Output){room.buf, 0, room.len};
+        bool fitted = !answer_all(&batch, questions.buf, questions.len) && room.obj && !batch.out.owner;
+        result = fitted ? PyLong_FromSize_t(batch.out.size) : output_finish(&batch.out);
+    }
+    for (Object *it = batch.objects; it; it = it->next) mesh_close(&it->mesh);
+    scratch_free(&batch.scratch);
+    PyBuffer_Release(&questions), PyBuffer_Release(&room);
+    return result;
+}

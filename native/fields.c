@@ -1,0 +1,249 @@
+/* Finds a patch's cells in the simulation's arrays. An array is opened when a question first needs it, and closed
+ * with the batch, so that nothing here keeps a solver's memory alive.
+ *
+ * It uses these members of a MeshPieces: `table`, `derived`, `storages`, `bounds` and `memo`.
+ */
+#include "kernels.h"
+
+typedef enum { UNOPENED, STACKED, LISTED, FLAT } Form;
+
+/* One rank's arrays of one field. */
+typedef struct {
+    Form form;
+    Array array; /* if they are listed, that of the patch last opened */
+    Array starts, bounds[2];
+} Storage;
+
+struct Field {
+    Field *next;
+    Mesh *mesh;
+    PyObject *name;
+    PyObject *derive, *inputs; /* a function and a tuple of names, or NULL */
+    PyObject *storages, *bounds[2], *memos[3];
+    Storage parts[];
+};
+
+static Field *new_field(Mesh *mesh, PyObject *name) {
+    size_t size = sizeof(Field) + mesh->table->parts * sizeof(Storage);
+    Field *field = scratch_take(&mesh->scratch, 1, size);
+    PyObject *derived = field ? PyObject_GetAttrString(mesh->pieces, "derived") : NULL;
+    PyObject *recipe = derived ? PyObject_GetItem(derived, name) : NULL, *derive = NULL, *inputs = NULL;
+    bool known = recipe && (recipe == Py_None || PyArg_ParseTuple(recipe, "OO!", &derive, &PyTuple_Type, &inputs));
+    if (known) {
+        memset(field, 0, size);
+        field->next = mesh->fields, field->mesh = mesh, field->name = Py_NewRef(name);
+        field->derive = Py_XNewRef(derive), field->inputs = Py_XNewRef(inputs);
+        mesh->fields = field;
+    }
+    Py_XDECREF(recipe);
+    Py_XDECREF(derived);
+    return known ? field : NULL;
+}
+
+static Field *field_called(Mesh *mesh, PyObject *name) {
+    for (Field *field = mesh->fields; field; field = field->next)
+        if (!PyUnicode_Compare(field->name, name)) return field;
+    return PyErr_Occurred() ? NULL : new_field(mesh, name);
+}
+
+Field *field_named(Mesh *mesh, const char *text, size_t size) {
+    PyObject *name = PyUnicode_FromStringAndSize(text, size);
+    Field *field = name ? field_called(mesh, name) : NULL;
+    Py_XDECREF(name);
+    return field;
+}
+
+bool field_is_derived(const Field *field) { return field->derive; }
+
+void mesh_close(Mesh *mesh) {
+    for (Field *field = mesh->fields; field; field = field->next) {
+        for (Storage *part = field->parts; part < field->parts + mesh->table->parts; part++) {
+            PyBuffer_Release(&part->array.view), PyBuffer_Release(&part->starts.view);
+            PyBuffer_Release(&part->bounds[0].view), PyBuffer_Release(&part->bounds[1].view);
+        }
+        PyObject *held[] = {field->name,      field->derive,   field->inputs,   field->storages, field->bounds[0],
+                            field->bounds[1], field->memos[0], field->memos[1], field->memos[2]};
+        for (size_t at = 0; at < sizeof held / sizeof *held; at++) Py_XDECREF(held[at]);
+    }
+    scratch_free(&mesh->scratch);
+    Py_XDECREF(mesh->table_owner);
+    Py_XDECREF(mesh->pieces);
+}
+
+/* Takes over `list`, and returns a tuple with an item for each part. */
+static PyObject *by_part(const Field *field, PyObject *list) {
+    PyObject *items = list ? PySequence_Tuple(list) : NULL;
+    Py_XDECREF(list);
+    if (items && PyTuple_GET_SIZE(items) != field->mesh->table->parts) {
+        Py_CLEAR(items);
+        malformed();
+    }
+    return items;
+}
+
+#define MISFIT(field, format, ...) \
+    usage_error("%U.%U does not fit its layout: " format, (field)->mesh->table->name, (field)->name, __VA_ARGS__)
+
+static int open_values(const Field *field, Array *array, PyObject *object) {
+    PyBuffer_Release(&array->view);
+    if (!object || array_open(array, object)) return -1;
+    if (array->kind != KINDS) return 0;
+    return usage_error("%U.%U has a type that views can't read; they read native float32, float64, bool and integers",
+                       field->mesh->table->name, field->name);
+}
+
+static int open_flat(const Field *field, Storage *storage, PyObject *packed) {
+    PyObject *flat = PyObject_GetAttrString(packed, "flat");
+    PyObject *starts = flat ? PyObject_GetAttrString(packed, "starts") : NULL;
+    PyBuffer_Release(&storage->starts.view);
+    int failed = !starts || open_values(field, &storage->array, flat) || array_open_as(&storage->starts, starts, I8, 1, -1);
+    Py_XDECREF(flat);
+    Py_XDECREF(starts);
+    return -failed;
+}
+
+static int open_storage(Field *field, int part) {
+    if (!field->storages) {
+        field->storages = by_part(field, PyObject_CallMethod(field->mesh->pieces, "storages", "O", field->name));
+        if (!field->storages) return -1;
+    }
+    Storage *storage = &field->parts[part];
+    PyObject *given = PyTuple_GET_ITEM(field->storages, part);
+    Form form = PyObject_CheckBuffer(given) ? STACKED : PySequence_Check(given) ? LISTED : FLAT;
+    if (form == STACKED && open_values(field, &storage->array, given)) return -1;
+    if (form == FLAT && open_flat(field, storage, given)) return -1;
+    storage->form = form;
+    return 0;
+}
+
+static int flat_cells(const Field *field, const Storage *storage, const Patch *patch, Cells *cells) {
+    const Table *table = field->mesh->table;
+    const Py_buffer *flat = &storage->array.view, *starts = &storage->starts.view;
+    int64_t at = patch - table->patches - table->owners[patch->part].first, size[3];
+    for (int axis = 0; axis < 3; axis++) size[axis] = patch_size(table->grid, patch, axis);
+    int64_t start = at < starts->shape[0] ? LOAD(int64_t, (const char *)starts->buf + at * starts->strides[0]) : -1;
+    if (flat->ndim != 1 || start < 0 || start > flat->shape[0] - size[0] * size[1] * size[2])
+        return MISFIT(field, "patch %lld lies outside its packed array", (long long)at);
+    int64_t step = flat->strides[0];
+    *cells = (Cells){(char *)flat->buf + start * step, {step, step * size[0], step * size[0] * size[1]}, storage->array.kind};
+    return 0;
+}
+
+static int open_listed(Field *field, Storage *storage, const Patch *patch) {
+    PyObject *list = PyTuple_GET_ITEM(field->storages, patch->part);
+    Py_ssize_t length = PySequence_Size(list);
+    if (length < 0) return -1;
+    if (patch->row >= length) return MISFIT(field, "it lists %zd arrays, and a patch is in row %d", length, patch->row);
+    PyObject *array = PySequence_GetItem(list, patch->row);
+    int status = open_values(field, &storage->array, array);
+    Py_XDECREF(array);
+    return status;
+}
+
+/* The cells are good until the next patch of this field is opened. */
+int field_cells(Field *field, const Patch *patch, Cells *cells) {
+    const Table *table = field->mesh->table;
+    Storage *storage = &field->parts[patch->part];
+    if (storage->form == UNOPENED && open_storage(field, patch->part)) return -1;
+    if (storage->form == FLAT) return flat_cells(field, storage, patch, cells);
+    if (storage->form == LISTED && open_listed(field, storage, patch)) return -1;
+    const Py_buffer *view = &storage->array.view;
+    int dim = table->grid->dim, stacked = storage->form == STACKED;
+    if (view->ndim != dim + stacked) return MISFIT(field, "an array has %d dimensions, not %d", view->ndim, dim + stacked);
+    if (stacked && patch->row >= view->shape[0])
+        return MISFIT(field, "it has %zd rows, and a patch is in row %d", view->shape[0], patch->row);
+    *cells = (Cells){(char *)view->buf + (stacked ? patch->row * view->strides[0] : 0), {0}, storage->array.kind};
+    for (int axis = 0; axis < dim; axis++) {
+        Py_ssize_t size = view->shape[view->ndim - 1 - axis];
+        Py_ssize_t needed = patch_size(table->grid, patch, axis) + 2 * table->ghosts;
+        if (size != needed)
+            return MISFIT(field, "row %d has %zd cells along %c, and its patch needs %zd with ghosts", patch->row, size,
+                          "xyz"[axis], needed);
+        cells->stride[axis] = view->strides[view->ndim - 1 - axis];
+        cells->base += table->ghosts * cells->stride[axis];
+    }
+    return 0;
+}
+
+/* Gathers `count` values of each input, and calls the simulation's function. The caller releases `values`. */
+int field_derive(Field *field, Gather *gather, void *task, size_t count, Py_buffer *values) {
+    PyObject *inputs = PyTuple_New(PyTuple_GET_SIZE(field->inputs));
+    if (!inputs) return -1;
+    int status = 0;
+    for (Py_ssize_t at = 0; !status && at < PyTuple_GET_SIZE(inputs); at++) {
+        Field *input = field_called(field->mesh, PyTuple_GET_ITEM(field->inputs, at));
+        PyObject *buffer = input ? PyByteArray_FromStringAndSize(NULL, count * sizeof(double)) : NULL;
+        PyTuple_SET_ITEM(inputs, at, buffer);
+        status = buffer ? gather(task, input, PyByteArray_AS_STRING(buffer)) : -1;
+    }
+    PyObject *result = status ? NULL : PyObject_CallObject(field->derive, inputs);
+    Py_DECREF(inputs);
+    status = result ? PyObject_GetBuffer(result, values, PyBUF_SIMPLE) : -1;
+    Py_XDECREF(result);
+    if (status || (values->len == (Py_ssize_t)(count * sizeof(double)) && (uintptr_t)values->buf % sizeof(double) == 0))
+        return status;
+    PyBuffer_Release(values);
+    return usage_error("the function of %U.%U must return an ordinary array", field->mesh->table->name, field->name);
+}
+
+static int open_bounds(Field *field, int part, int side) {
+    Array *array = &field->parts[part].bounds[side];
+    PyObject *given = PyTuple_GET_ITEM(field->bounds[side], part);
+    if (!array_open(array, given) && array->kind != KINDS &&
+        (!array->view.ndim || array->view.len == array->view.shape[0] * array->view.itemsize))
+        return 0;
+    PyBuffer_Release(&array->view);
+    return usage_error("rank %lld must give set_bounds a NumPy array with one number for each row of %U[%R]",
+                       (long long)field->mesh->table->owners[part].rank, field->mesh->table->name, field->name);
+}
+
+/* What the solver says that no sign * value of the patch exceeds. It is infinite if the patch must be read. */
+int field_bound(Field *field, const Patch *patch, int sign, double *bound) {
+    int side = sign > 0;
+    if (!field->bounds[side]) {
+        field->bounds[side] = by_part(field, PyObject_CallMethod(field->mesh->pieces, "bounds", "Oi", field->name, side));
+        if (!field->bounds[side]) return -1;
+    }
+    *bound = INFINITY;
+    if (PyTuple_GET_ITEM(field->bounds[side], patch->part) == Py_None) return 0;
+    const Array *array = &field->parts[patch->part].bounds[side];
+    const Py_buffer *view = &array->view;
+    if (!view->obj && open_bounds(field, patch->part, side)) return -1;
+    if (patch->row >= (view->ndim ? view->shape[0] : 1)) return 0;
+    double given = load(array->kind, (char *)view->buf + (view->ndim ? patch->row * view->strides[0] : 0));
+    if (isfinite(given)) *bound = sign * given;
+    return 0;
+}
+
+/* Memory that all of a step's reductions of one field and sign share. Its first `cleared` bytes begin as zeros. */
+char *field_memo(Field *field, int sign, size_t cleared, size_t size) {
+    PyObject **memo = &field->memos[sign + 1];
+    if (*memo) return PyByteArray_AS_STRING(*memo);
+    PyObject *memos = PyObject_GetAttrString(field->mesh->pieces, "memo");
+    PyObject *key = memos ? Py_BuildValue("Oi", field->name, sign) : NULL;
+    PyObject *found = key ? Py_XNewRef(PyDict_GetItemWithError(memos, key)) : NULL;
+    if (!found && !PyErr_Occurred() && (found = PyByteArray_FromStringAndSize(NULL, size))) {
+        memset(PyByteArray_AS_STRING(found), 0, cleared);
+        if (PyDict_SetItem(memos, key, found)) Py_CLEAR(found);
+    }
+    Py_XDECREF(key);
+    Py_XDECREF(memos);
+    if (found && (!PyByteArray_CheckExact(found) || (size_t)PyByteArray_GET_SIZE(found) != size)) {
+        Py_CLEAR(found);
+        malformed();
+    }
+    return (*memo = found) ? PyByteArray_AS_STRING(found) : NULL;
+}
+
+/* Raises UsageError unless every patch fits its array. */
+PyObject *py_check(PyObject *module, PyObject *args) {
+    PyObject *pieces, *name;
+    if (!PyArg_ParseTuple(args, "OU", &pieces, &name)) return NULL;
+    Mesh mesh = {Py_NewRef(pieces), PyObject_GetAttrString(pieces, "table")};
+    Field *field = mesh.table_owner && (mesh.table = table_of(mesh.table_owner)) ? field_called(&mesh, name) : NULL;
+    Cells cells;
+    for (int64_t at = 0; field && at < mesh.table->count; at++)
+        if (field_cells(field, &mesh.table->patches[at], &cells)) field = NULL;
+    mesh_close(&mesh);
+    return field ? Py_NewRef(Py_None) : NULL;
+}

@@ -1,0 +1,126 @@
+/* The bytes of questions and answers. livesteer/views/formats.py describes the same ones for Python.
+ *
+ * They lie at any address, and may be in memory that another process writes, so they are copied before they are
+ * checked. All machines of a run are taken to have one byte order.
+ */
+#ifndef LIVESTEER_FORMATS_H
+#define LIVESTEER_FORMATS_H
+
+#include <stdint.h>
+
+#define PACKED __attribute__((packed))
+
+/* Finest cells, x first. `hi` is exclusive. */
+typedef struct {
+    int64_t lo[3], hi[3];
+} Box;
+
+typedef struct {
+    Box box;
+    int64_t level;
+} LevelBox;
+
+/* A batch is a run of these, each followed by its object's key and then its body. */
+typedef struct PACKED {
+    uint32_t size;
+    int64_t number;
+    uint16_t key_size;
+    uint8_t view;
+} QuestionHead;
+
+enum { IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT };
+
+/* The body of a question for a kernel. After it come its edges, segments, conditions and covering boxes, and last
+ * the names of its field and of each condition's. */
+typedef struct {
+    Box reach;     /* no cell outside it matters */
+    double box[6]; /* the region's bounds */
+    int32_t flags;
+    int32_t sign;       /* 1 for a maximum, -1 for a minimum, 0 for a sum */
+    int32_t kind;       /* of the values that are wanted */
+    int32_t samples[2]; /* columns and rows */
+    int32_t axes[2];    /* along a row, and along a column */
+    int32_t limit;
+    uint32_t edges, segments, conditions, boxes, name_size, unused;
+} QuestionBody;
+
+enum { NESTED = 1, WITH_OUTLINE = 2, ONLY_OUTLINE = 4 };
+
+/* An edge of a polygon, running upwards, as in Region.edges. */
+typedef struct {
+    double y0, y1, x0, slope, sign;
+} Edge;
+
+/* A straight stretch of a line. It has samples `first` to `end`, and runs between two fractions of the length. */
+typedef struct {
+    int64_t first, end;
+    double from[3], to[3], start, stop;
+} Segment;
+
+/* The threshold is `value + rest`. `accepts` has a bit for each way in which a cell can compare with it. */
+typedef struct {
+    double value, rest;
+    int32_t accepts;
+    uint32_t name_size;
+} Condition;
+
+enum { BELOW = 1, EQUAL = 2, ABOVE = 4 };
+
+/* Answers are a run of these, each followed by its body. */
+typedef struct PACKED {
+    uint32_t size;
+    int64_t number, area;
+    float cost_s;
+    uint8_t holds;
+} RecordHead;
+
+enum { NOTHING, ERROR, VALUE, PARTS };
+
+/* A body of PARTS is a run of these, so two bodies are merged by putting them end to end. */
+typedef struct {
+    uint32_t size, type;
+} PartHead;
+
+enum { SAMPLES, TALLY, ROWS, OUTLINE, SAME };
+
+/* After it come its blocks, and then the values of each, row by row. */
+typedef struct {
+    PartHead head;
+    uint32_t samples; /* that the values stand for */
+    uint32_t blocks;
+    int32_t rank; /* that holds the first block */
+    uint32_t width; /* bytes to a value */
+} SamplesHead;
+
+/* A rectangle of one level's layer: see samples.c. `last` is included. */
+typedef struct {
+    uint16_t level, first[2], last[2];
+} Block;
+
+/* A number with about 30 digits, which holds any 64-bit integer exactly. */
+typedef struct {
+    double value, rest;
+} Pair;
+
+/* It sorts the same way whoever holds it, so that ties never depend on placement. A cell's is its centre's z, y and x
+ * in half finest cells, and its level. A point's is its id, and the bits of its position. */
+typedef struct {
+    int64_t key[4];
+} Place;
+
+typedef struct {
+    PartHead head;
+    int64_t count, bad;   /* finite values, and others; for an extreme, `count` says only whether there are any */
+    uint64_t area, print; /* the sum and the fingerprint of the patches within reach */
+    Place best_at, bad_at;
+    Pair best; /* the greatest sign * value */
+    Pair weighted, weight, plain;
+} Tally;
+
+/* After it come `count` rows, each as its differences from the one before: see layouts.c. */
+typedef struct {
+    PartHead head;
+    int64_t total, count, limit;
+} RowsHead;
+
+#endif

@@ -1,0 +1,126 @@
+/* Puts the answers of many ranks or nodes into one buffer, with as few records and parts as will do. */
+#include "kernels.h"
+
+/* The size of the part at `data`, which must lie within `size` bytes. */
+Py_ssize_t part_size(const char *data, size_t size, uint32_t *type) {
+    PartHead head = size < sizeof head ? (PartHead){0} : LOAD(PartHead, data);
+    *type = head.type;
+    return head.size < sizeof head || head.size > size ? malformed() : (Py_ssize_t)head.size;
+}
+
+/* Adds the parts of one question. Tallies become one, as do rows, and of parts that are all the same one is kept. */
+static int condense(const Span *bodies, size_t count, Output *out) {
+    Tally tally = tally_blank();
+    Output rows = {0};
+    size_t tallies = 0, alike = 0;
+    int status = 0;
+    for (const Span *body = bodies; !status && body < bodies + count; body++)
+        for (Py_ssize_t at = 0, size; !status && at < (Py_ssize_t)body->size; at += size) {
+            uint32_t type;
+            const char *part = body->data + at;
+            if ((size = part_size(part, body->size - at, &type)) < 0 || (type == TALLY && size != sizeof tally)) {
+                status = malformed();
+            } else if (type == TALLY) {
+                Tally other = LOAD(Tally, part);
+                tally_merge(&tally, &other), tallies++;
+            } else if (type == ROWS) {
+                status = output_add(&rows, &(Span){part, size}, sizeof(Span));
+            } else if (type != SAME || !alike++) {
+                status = output_add(out, part, size);
+            }
+        }
+    const Span *lists = (const Span *)rows.data;
+    if (!status && tallies) status = output_add(out, &tally, sizeof tally);
+    if (!status && rows.size == sizeof *lists) status = output_add(out, lists->data, lists->size);
+    if (!status && rows.size > sizeof *lists) status = merge_rows(lists, rows.size / sizeof *lists, out);
+    Py_XDECREF(rows.owner);
+    return status;
+}
+
+PyObject *py_condense(PyObject *module, PyObject *bodies) {
+    Buffers buffers;
+    Output out = {0};
+    if (buffers_open(&buffers, bodies)) return NULL;
+    condense(buffers.spans, buffers.count, &out);
+    buffers_close(&buffers);
+    return output_finish(&out);
+}
+
+typedef struct {
+    RecordHead head;
+    Span body;
+    size_t turn;
+} Record;
+
+static int by_number(const void *first, const void *second) {
+    const Record *a = first, *b = second;
+    return a->head.number != b->head.number ? (a->head.number > b->head.number ? 1 : -1) : a->turn > b->turn ? 1 : -1;
+}
+
+static int list_records(const Buffers *answers, Output *records) {
+    for (const Span *it = answers->spans; it < answers->spans + answers->count; it++)
+        for (size_t at = 0; at < it->size;) {
+            RecordHead head = it->size - at < sizeof head ? (RecordHead){0} : LOAD(RecordHead, it->data + at);
+            if (head.size < sizeof head || head.size > it->size - at) return malformed();
+            Record record = {head, {it->data + at + sizeof head, head.size - sizeof head}, records->size};
+            if (output_add(records, &record, sizeof record)) return -1;
+            at += head.size;
+        }
+    return 0;
+}
+
+static int add_record(Output *out, RecordHead head, const Span *body) {
+    head.size = sizeof head + body->size;
+    return output_add(out, &head, sizeof head) || output_add(out, body->data, body->size) ? -1 : 0;
+}
+
+/* `bodies` is room for one of each record. */
+static int join_question(const Record *records, size_t count, Span *bodies, Output *out) {
+    RecordHead head = {.number = records->head.number};
+    size_t parts = 0, values = 0;
+    for (const Record *it = records; it < records + count; it++) {
+        if (it->head.holds == ERROR) return add_record(out, it->head, &it->body);
+        head.area += it->head.area, head.cost_s = fmaxf(head.cost_s, it->head.cost_s);
+        if (it->head.holds == PARTS) bodies[parts++] = it->body;
+    }
+    for (const Record *it = records; it < records + count; it++) {
+        if (it->head.holds != VALUE) continue;
+        head.holds = VALUE, values++;
+        if (add_record(out, head, &it->body)) return -1;
+        head.area = 0;
+    }
+    if (values && !parts) return 0;
+    size_t start = out->size;
+    if (!output_extend(out, sizeof head) || condense(bodies, parts, out)) return -1;
+    if (out->size - start > UINT32_MAX) return malformed();
+    head.holds = parts ? PARTS : NOTHING, head.size = out->size - start;
+    memcpy(out->data + start, &head, sizeof head);
+    return 0;
+}
+
+static int join(const Buffers *answers, Output *listed, Scratch **scratch, Output *out) {
+    if (list_records(answers, listed)) return -1;
+    Record *records = (Record *)listed->data;
+    size_t count = listed->size / sizeof *records;
+    Span *bodies = scratch_take(scratch, count, sizeof *bodies);
+    if (!bodies || !output_extend(out, answers->size + 256)) return -1; /* so that it seldom has to move */
+    out->size = 0;
+    if (count) qsort(records, count, sizeof *records, by_number);
+    for (size_t first = 0, end = 0; first < count; first = end) {
+        while (end < count && records[end].head.number == records[first].head.number) end++;
+        if (join_question(records + first, end - first, bodies, out)) return -1;
+    }
+    return 0;
+}
+
+PyObject *py_join(PyObject *module, PyObject *answers) {
+    Buffers buffers;
+    Output listed = {0}, out = {0};
+    Scratch *scratch = NULL;
+    if (buffers_open(&buffers, answers)) return NULL;
+    join(&buffers, &listed, &scratch, &out);
+    scratch_free(&scratch);
+    Py_XDECREF(listed.owner);
+    buffers_close(&buffers);
+    return output_finish(&out);
+}

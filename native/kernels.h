@@ -1,0 +1,347 @@
+/* What the kernels share. A function that returns int gives -1, and one that returns a pointer NULL, with a Python
+ * exception set.
+ *
+ * No kernel trusts its input. Tables are private copies, each patch is checked against its array when it is opened,
+ * and no index is ever taken from a field's values, which may change while they are read.
+ */
+#ifndef LIVESTEER_KERNELS_H
+#define LIVESTEER_KERNELS_H
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <math.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <string.h>
+#include <time.h>
+
+#include "formats.h"
+
+#define LEVELS_MAX 64
+#define GROUP 16          /* patches under one bounding box; ranks tend to hold neighbours side by side */
+#define TILE_CELLS 4096   /* larger patches are reduced in tiles */
+#define COVER_SIDE 64
+#define INLINE static inline __attribute__((always_inline))
+
+INLINE int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
+INLINE int64_t most(int64_t a, int64_t b) { return a > b ? a : b; }
+
+/* ---- memory.c ---- */
+
+/* Bytes that grow at the end. They begin in the caller's memory if it gave some, and move to `owner` if that fills. */
+typedef struct {
+    char *data;
+    size_t size, room;
+    PyObject *owner;
+} Output;
+
+char *output_extend(Output *out, size_t size);
+int output_add(Output *out, const void *data, size_t size);
+PyObject *output_finish(Output *out);
+
+/* Memory that is freed all at once. */
+typedef struct Scratch {
+    struct Scratch *next;
+    max_align_t data[];
+} Scratch;
+
+void *scratch_take(Scratch **scratch, size_t count, size_t size);
+void scratch_free(Scratch **scratch);
+int usage_error(const char *format, ...);
+int malformed(void);
+PyObject *py_copy_rows(PyObject *module, PyObject *args);
+
+/* ---- arrays.c ---- */
+
+typedef enum { F8, F4, I8, U8, I4, I2, I1, U4, U2, U1, KINDS } Kind;
+
+typedef struct {
+    Py_buffer view; /* `obj` is NULL while it is closed */
+    Kind kind;      /* KINDS if no kernel can read it */
+} Array;
+
+int array_open(Array *array, PyObject *object);
+int array_open_as(Array *array, PyObject *object, Kind kind, int ndim, Py_ssize_t rows);
+
+#define LOAD(type, at) ({ type loaded; memcpy(&loaded, (at), sizeof loaded); loaded; })
+
+INLINE double load(Kind kind, const char *at) {
+    switch (kind) {
+    case F8: return LOAD(double, at);
+    case F4: return LOAD(float, at);
+    case I8: return (double)LOAD(int64_t, at);
+    case U8: return (double)LOAD(uint64_t, at);
+    case I4: return LOAD(int32_t, at);
+    case I2: return LOAD(int16_t, at);
+    case I1: return LOAD(int8_t, at);
+    case U4: return LOAD(uint32_t, at);
+    case U2: return LOAD(uint16_t, at);
+    default: return LOAD(uint8_t, at);
+    }
+}
+
+INLINE bool is_wide(Kind kind) { return kind == I8 || kind == U8; }
+
+INLINE Pair load_exactly(Kind kind, const char *at) {
+    if (!is_wide(kind)) return (Pair){load(kind, at), 0};
+    uint64_t bits = LOAD(uint64_t, at);
+    double high = kind == I8 ? (double)(int64_t)(bits & ~0xffffull) : (double)(bits & ~0xffffull);
+    double low = (double)(bits & 0xffff), value = high + low;
+    return (Pair){value, low - (value - high)};
+}
+
+/* ---- table.c ---- */
+
+/* A 2-D mesh is one cell thick at every level. */
+typedef struct {
+    int64_t scale[3]; /* finest cells to one of this level's */
+    int shift[3];     /* the scale's logarithm, or -1 if that isn't whole */
+    double spacing[3];
+} Level;
+
+typedef struct {
+    int dim, levels;
+    double low[3], high[3], density[3];
+    int64_t count[3];
+    Level level[LEVELS_MAX];
+} Grid;
+
+typedef struct {
+    Box box;
+    int32_t level, part, row;
+    int32_t tile; /* the number of its first */
+} Patch;
+
+typedef struct {
+    int64_t rank, first; /* its first patch */
+} Owner;
+
+typedef struct {
+    Box bounds;
+    const Grid *grid;
+    int64_t count, tiles, parts, ghosts;
+    Patch *patches;
+    Box *groups;
+    Owner *owners;
+    PyObject *name, *grid_owner;
+} Table;
+
+const Grid *grid_of(PyObject *capsule);
+const Table *table_of(PyObject *capsule);
+PyObject *py_grid(PyObject *module, PyObject *args);
+PyObject *py_table(PyObject *module, PyObject *args);
+PyObject *py_cover(PyObject *module, PyObject *table);
+void cover_mark(uint64_t *rows, const Grid *grid, const Box *box);
+
+INLINE int64_t coarsen(const Level *level, int axis, int64_t cells) {
+    return level->shift[axis] >= 0 ? cells >> level->shift[axis] : cells / level->scale[axis];
+}
+
+INLINE int64_t patch_size(const Grid *grid, const Patch *patch, int axis) {
+    return coarsen(&grid->level[patch->level], axis, patch->box.hi[axis] - patch->box.lo[axis]);
+}
+
+/* The finest cell at a position, as Grid.index gives it: -1 below the domain, and the count above it. */
+INLINE int64_t cell_at(const Grid *grid, int axis, double position) {
+    if (!(position >= grid->low[axis])) return -1;
+    if (position > grid->high[axis]) return grid->count[axis];
+    return least((int64_t)((position - grid->low[axis]) * grid->density[axis]), grid->count[axis] - 1);
+}
+
+INLINE bool meets(const Box *a, const Box *b) {
+    return a->lo[0] < b->hi[0] && b->lo[0] < a->hi[0] && a->lo[1] < b->hi[1] && b->lo[1] < a->hi[1] &&
+           a->lo[2] < b->hi[2] && b->lo[2] < a->hi[2];
+}
+
+INLINE Box clipped(const Box *a, const Box *b) {
+    Box box;
+    for (int axis = 0; axis < 3; axis++) {
+        box.lo[axis] = most(a->lo[axis], b->lo[axis]);
+        box.hi[axis] = least(a->hi[axis], b->hi[axis]);
+    }
+    return box;
+}
+
+INLINE uint64_t volume(const Box *box) {
+    return (uint64_t)(box->hi[0] - box->lo[0]) * (box->hi[1] - box->lo[1]) * (box->hi[2] - box->lo[2]);
+}
+
+/* The sides of a patch's tiles. */
+INLINE void tile_sides(const int64_t size[3], int64_t sides[3]) {
+    memcpy(sides, size, 3 * sizeof *size);
+    if ((double)size[0] * size[1] * size[2] <= TILE_CELLS) return;
+    sides[0] = least(size[0], size[2] > 1 ? 32 : 128);
+    sides[1] = least(size[1], TILE_CELLS / sides[0] / least(size[2], 8));
+    sides[2] = least(size[2], TILE_CELLS / sides[0] / sides[1]);
+}
+
+/* The first patch after `patch`, or the first of all, that meets a box. */
+INLINE const Patch *next_patch(const Table *table, const Patch *patch, const Box *box) {
+    for (int64_t at = patch ? patch - table->patches + 1 : 0; at < table->count; at++) {
+        if (at % GROUP == 0 && !meets(&table->groups[at / GROUP], box))
+            at += GROUP - 1;
+        else if (meets(&table->patches[at].box, box))
+            return &table->patches[at];
+    }
+    return NULL;
+}
+
+#define FOR_PATCHES(patch, table, box) for (const Patch *patch = NULL; (patch = next_patch(table, patch, box));)
+
+/* ---- fields.c ---- */
+
+typedef struct Field Field;
+
+/* One mesh, for the length of one batch. */
+typedef struct {
+    PyObject *pieces, *table_owner;
+    const Table *table;
+    Field *fields;
+    Scratch *scratch;
+} Mesh;
+
+/* A patch's cells without ghosts. */
+typedef struct {
+    const char *base;
+    int64_t stride[3];
+    Kind kind;
+} Cells;
+
+/* Writes the values of a stored field that `task` wants, as doubles. */
+typedef int Gather(void *task, Field *field, char *to);
+
+Field *field_named(Mesh *mesh, const char *name, size_t size);
+bool field_is_derived(const Field *field);
+int field_cells(Field *field, const Patch *patch, Cells *cells);
+int field_derive(Field *field, Gather *gather, void *task, size_t count, Py_buffer *values);
+int field_bound(Field *field, const Patch *patch, int sign, double *bound);
+char *field_memo(Field *field, int sign, size_t cleared, size_t size);
+void mesh_close(Mesh *mesh);
+PyObject *py_check(PyObject *module, PyObject *args);
+
+/* ---- batch.c ---- */
+
+/* A checked, private copy of a question. */
+typedef struct {
+    QuestionBody body;
+    const Edge *edges;
+    const Segment *segments;
+    const Condition *conditions;
+    LevelBox *boxes;
+    const char *names;
+    Scratch *scratch;
+} Question;
+
+int question_open(Question *question, const char *data, size_t size);
+Py_ssize_t part_size(const char *data, size_t size, uint32_t *type);
+
+/* Adds a question's parts to `out`, and to `area` what they account for. */
+typedef int Kernel(Mesh *mesh, Question *question, Output *out, uint64_t *area);
+
+/* ---- samples.c ---- */
+
+Kernel answer_probe, answer_line, answer_window;
+PyObject *py_trace(PyObject *module, PyObject *args);
+PyObject *py_paint(PyObject *module, PyObject *args);
+
+/* ---- selection.c ---- */
+
+/* Some cells of one tile of a patch, counted from the patch's first. */
+typedef struct {
+    const Patch *patch;
+    int32_t first[3], size[3], tile;
+    bool whole;
+} Job;
+
+typedef struct {
+    const Grid *grid;
+    const Question *question;
+    size_t boxes;
+    Box ranges[LEVELS_MAX]; /* each level's cells whose centres are within the region's bounds */
+} Selection;
+
+typedef int Visit(void *task, const Job *job);
+
+INLINE int32_t job_cells(const Job *job) { return job->size[0] * job->size[1] * job->size[2]; }
+
+void selection_start(Selection *selection, const Table *table, Question *question);
+int selection_visit(const Selection *selection, const Patch *patch, Visit *visit, void *task);
+int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep);
+bool selection_has(const Selection *selection, const Patch *patch);
+PyObject *py_select(PyObject *module, PyObject *args);
+PyObject *py_uncover(PyObject *module, PyObject *args);
+
+/* ---- outlines.c ---- */
+
+INLINE uint64_t scramble(int64_t number, uint64_t factor) {
+    uint64_t bits = ((uint64_t)number + 0x2545f4914f6cdd1dull) * factor;
+    return (bits ^ bits >> 32) * factor >> 7;
+}
+
+/* The fingerprints of boxes add up to that of their union, however it is cut, unless they overlap. */
+INLINE uint64_t fingerprint(const Box *box) {
+    static const uint64_t factors[3] = {0x9e3779b97f4a7c15ull, 0xbf58476d1ce4e5b9ull, 0x94d049bb133111ebull};
+    uint64_t print = 1;
+    for (int axis = 0; axis < 3; axis++)
+        print *= scramble(box->hi[axis], factors[axis]) - scramble(box->lo[axis], factors[axis]);
+    return print;
+}
+
+bool box_absorb(Box *box, const Box *other);
+int add_outline(const Table *table, Question *question, Output *out);
+PyObject *py_fingerprint(PyObject *module, PyObject *boxes);
+PyObject *py_overlap(PyObject *module, PyObject *boxes);
+
+/* ---- tallies.c ---- */
+
+/* Of one job's values. `at` and `bad_at` number cells within the job. */
+typedef struct {
+    Pair value; /* the sum, or the greatest sign * value */
+    int32_t count, bad, at, bad_at;
+} Summary;
+
+enum { LEFT_OUT, KEPT, UNKNOWN }; /* what a mask says of a cell; UNKNOWN if a condition's field is NaN there */
+
+INLINE bool pair_above(Pair a, Pair b) { return a.value > b.value || (a.value == b.value && a.rest > b.rest); }
+
+INLINE bool place_before(const Place *a, const Place *b) {
+    for (int at = 0; at < 4; at++)
+        if (a->key[at] != b->key[at]) return a->key[at] < b->key[at];
+    return false;
+}
+
+void pair_add(Pair *sum, Pair term);
+Summary summarise(const double *values, const double *rests, const uint8_t *keep, int32_t count, int sign);
+Tally tally_blank(void);
+void tally_offer(Tally *tally, Pair value, const Place *place);
+void tally_spoil(Tally *tally, int64_t bad, const Place *place);
+void tally_merge(Tally *tally, const Tally *other);
+
+/* ---- reductions.c, layouts.c, points.c, joining.c ---- */
+
+Kernel answer_reduction, answer_layout;
+
+/* Some bytes that belong to someone else. */
+typedef struct {
+    const char *data;
+    size_t size;
+} Span;
+
+/* The buffers of a Python sequence. */
+typedef struct {
+    Py_buffer *views;
+    Span *spans;
+    size_t count, size;
+} Buffers;
+
+int buffers_open(Buffers *buffers, PyObject *sequence);
+void buffers_close(Buffers *buffers);
+int merge_rows(const Span *parts, size_t count, Output *out);
+PyObject *py_rows(PyObject *module, PyObject *part);
+PyObject *py_tally_points(PyObject *module, PyObject *args);
+PyObject *py_cover_points(PyObject *module, PyObject *args);
+PyObject *py_answer(PyObject *module, PyObject *args);
+PyObject *py_condense(PyObject *module, PyObject *bodies);
+PyObject *py_join(PyObject *module, PyObject *answers);
+
+#endif

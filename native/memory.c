@@ -1,0 +1,142 @@
+/* Buffers, errors and plain copies. */
+#include "kernels.h"
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+#define OUTPUT_BYTES_MIN 2048
+#define LINE_BYTES 64
+
+char *output_extend(Output *out, size_t size) {
+    if (size > PY_SSIZE_T_MAX / 4 - out->size) return PyErr_NoMemory(), NULL;
+    if (!out->data || out->size + size > out->room) {
+        size_t room = most(OUTPUT_BYTES_MIN, 2 * out->size + size);
+        PyObject *owner = PyBytes_FromStringAndSize(NULL, room);
+        if (!owner) return NULL;
+        if (out->size) memcpy(PyBytes_AS_STRING(owner), out->data, out->size);
+        Py_XSETREF(out->owner, owner);
+        out->data = PyBytes_AS_STRING(owner), out->room = room;
+    }
+    out->size += size;
+    return out->data + out->size - size;
+}
+
+int output_add(Output *out, const void *data, size_t size) {
+    char *to = output_extend(out, size);
+    if (!to) return -1;
+    memcpy(to, data, size);
+    return 0;
+}
+
+/* Gives up the bytes, or discards them if an exception is set. */
+PyObject *output_finish(Output *out) {
+    if (PyErr_Occurred()) {
+        Py_CLEAR(out->owner);
+        return NULL;
+    }
+    if (!out->owner) return PyBytes_FromStringAndSize(out->data, out->size);
+    return _PyBytes_Resize(&out->owner, out->size) ? NULL : out->owner;
+}
+
+void *scratch_take(Scratch **scratch, size_t count, size_t size) {
+    Scratch *taken = count < PY_SSIZE_T_MAX / 2 / size ? PyMem_Malloc(sizeof *taken + count * size) : NULL;
+    if (!taken) return PyErr_NoMemory();
+    taken->next = *scratch, *scratch = taken;
+    return taken->data;
+}
+
+void scratch_free(Scratch **scratch) {
+    while (*scratch) {
+        Scratch *next = (*scratch)->next;
+        PyMem_Free(*scratch);
+        *scratch = next;
+    }
+}
+
+/* Raises livesteer.UsageError. The format is that of PyUnicode_FromFormat. */
+int usage_error(const char *format, ...) {
+    PyErr_Clear();
+    PyObject *errors = PyImport_ImportModule("livesteer.model.errors");
+    PyObject *type = errors ? PyObject_GetAttrString(errors, "UsageError") : NULL;
+    if (type) {
+        va_list args;
+        va_start(args, format);
+        PyErr_FormatV(type, format, args);
+        va_end(args);
+    }
+    Py_XDECREF(type);
+    Py_XDECREF(errors);
+    return -1;
+}
+
+int malformed(void) {
+    PyErr_SetString(PyExc_ValueError, "a question or an answer is malformed");
+    return -1;
+}
+
+int buffers_open(Buffers *buffers, PyObject *sequence) {
+    *buffers = (Buffers){0};
+    PyObject *items = PySequence_Tuple(sequence);
+    if (!items) return -1;
+    size_t count = PyTuple_GET_SIZE(items);
+    buffers->views = PyMem_Malloc(count * (sizeof(Py_buffer) + sizeof(Span)));
+    buffers->spans = (Span *)(buffers->views + count);
+    if (!buffers->views) PyErr_NoMemory();
+    for (; buffers->views && buffers->count < count; buffers->count++) {
+        Py_buffer *view = &buffers->views[buffers->count];
+        if (PyObject_GetBuffer(PyTuple_GET_ITEM(items, buffers->count), view, PyBUF_SIMPLE)) break;
+        buffers->spans[buffers->count] = (Span){view->buf, view->len};
+        buffers->size += view->len;
+    }
+    Py_DECREF(items);
+    if (!PyErr_Occurred()) return 0;
+    buffers_close(buffers);
+    return -1;
+}
+
+void buffers_close(Buffers *buffers) {
+    while (buffers->count) PyBuffer_Release(&buffers->views[--buffers->count]);
+    PyMem_Free(buffers->views);
+    buffers->views = NULL;
+}
+
+/* An ordinary store first reads the line that it will overwrite, and then keeps it in place of one of the solver's. */
+static void stream(char *to, const char *from, size_t size) {
+#ifdef __SSE2__
+    size_t first = least(-(uintptr_t)to % LINE_BYTES, size), end = size - (size - first) % LINE_BYTES;
+    memcpy(to, from, first);
+    for (size_t at = first; at < end; at += 16)
+        _mm_stream_si128((__m128i *)(to + at), _mm_loadu_si128((const __m128i *)(from + at)));
+    to += end, from += end, size -= end;
+#endif
+    memcpy(to, from, size);
+}
+
+/* Even on x86, streamed stores keep no order with others, such as those of generations and headers. */
+static void order_stores(void) {
+#ifdef __SSE2__
+    _mm_mfence();
+#else
+    __atomic_thread_fence(__ATOMIC_SEQ_CST);
+#endif
+}
+
+PyObject *py_copy_rows(PyObject *module, PyObject *args) {
+    PyObject *target, *source, *rows;
+    Py_buffer to = {0}, from = {0}, chosen = {.buf = "\1", .len = 1};
+    if (!PyArg_ParseTuple(args, "OOO", &target, &source, &rows)) return NULL;
+    if (PyObject_GetBuffer(target, &to, PyBUF_ANY_CONTIGUOUS | PyBUF_WRITABLE) ||
+        PyObject_GetBuffer(source, &from, PyBUF_ANY_CONTIGUOUS) ||
+        (rows != Py_None && PyObject_GetBuffer(rows, &chosen, PyBUF_SIMPLE))) {
+    } else if (to.len != from.len || (chosen.len ? to.len % chosen.len : to.len)) {
+        PyErr_SetString(PyExc_ValueError, "the arrays must be of one size, with a flag for each row");
+    } else {
+        order_stores();
+        for (Py_ssize_t row = 0, size = to.len / most(chosen.len, 1); row < chosen.len; row++)
+            if (((char *)chosen.buf)[row]) stream((char *)to.buf + row * size, (char *)from.buf + row * size, size);
+        order_stores();
+    }
+    PyBuffer_Release(&to), PyBuffer_Release(&from), PyBuffer_Release(&chosen);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}

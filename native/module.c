@@ -1,0 +1,50 @@
+/* livesteer._native: the array loops. src/livesteer/_native.pyi says what each function takes. */
+#include "kernels.h"
+
+#include <fenv.h>
+
+/* A solver may trap floating-point errors, round its own way or flush small numbers to zero. Kernels, and the Python
+ * that they call, run with none of that, and the solver finds its settings and its flags as it left them. */
+#define SHIELDED(name)                                                    \
+    static PyObject *shielded_##name(PyObject *module, PyObject *args) { \
+        fenv_t solvers;                                                   \
+        fegetenv(&solvers);                                               \
+        fesetenv(FE_DFL_ENV);                                             \
+        PyObject *result = py_##name(module, args);                       \
+        fesetenv(&solvers);                                               \
+        return result;                                                    \
+    }
+
+SHIELDED(answer)
+SHIELDED(condense)
+SHIELDED(cover_points)
+SHIELDED(join)
+SHIELDED(paint)
+SHIELDED(select)
+SHIELDED(tally_points)
+SHIELDED(trace)
+
+static PyMethodDef functions[] = {
+    {"answer", shielded_answer, METH_VARARGS},
+    {"check", py_check, METH_VARARGS},
+    {"condense", shielded_condense, METH_O},
+    {"copy_rows", py_copy_rows, METH_VARARGS},
+    {"cover", py_cover, METH_O},
+    {"cover_points", shielded_cover_points, METH_VARARGS},
+    {"fingerprint", py_fingerprint, METH_O},
+    {"grid", py_grid, METH_VARARGS},
+    {"join", shielded_join, METH_O},
+    {"overlap", py_overlap, METH_O},
+    {"paint", shielded_paint, METH_VARARGS},
+    {"rows", py_rows, METH_O},
+    {"select", shielded_select, METH_VARARGS},
+    {"table", py_table, METH_VARARGS},
+    {"tally_points", shielded_tally_points, METH_VARARGS},
+    {"trace", shielded_trace, METH_VARARGS},
+    {"uncover", py_uncover, METH_VARARGS},
+    {NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "livesteer._native", "The array loops.", 0, functions};
+
+PyMODINIT_FUNC PyInit__native(void) { return PyModuleDef_Init(&definition); }

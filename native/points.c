@@ -1,0 +1,97 @@
+/* One rank's points, in the order in which the solver holds them. */
+#include "kernels.h"
+
+typedef struct {
+    Array ids, positions, keep;
+} Points;
+
+INLINE const char *row_of(const Array *array, Py_ssize_t row) {
+    return (const char *)array->view.buf + row * array->view.strides[0];
+}
+
+static int points_open(Points *points, PyObject *ids, PyObject *positions, PyObject *keep) {
+    *points = (Points){0};
+    if (array_open_as(&points->ids, ids, I8, 1, -1)) return -1;
+    Py_ssize_t count = points->ids.view.shape[0];
+    if (array_open_as(&points->positions, positions, F8, 2, count) || array_open_as(&points->keep, keep, U1, 1, count))
+        return -1;
+    return points->positions.view.shape[1] < 2 || points->positions.view.shape[1] > 3 ? malformed() : 0;
+}
+
+static void points_close(Points *points) {
+    PyBuffer_Release(&points->ids.view), PyBuffer_Release(&points->positions.view), PyBuffer_Release(&points->keep.view);
+}
+
+static Place place_of(const Points *points, Py_ssize_t row) {
+    Place place = {{LOAD(int64_t, row_of(&points->ids, row))}};
+    for (int axis = 0; axis < points->positions.view.shape[1]; axis++)
+        place.key[1 + axis] = LOAD(int64_t, row_of(&points->positions, row) + axis * points->positions.view.strides[1]);
+    return place;
+}
+
+INLINE Tally tally_as(Kind kind, const Points *points, const Array *values, int sign) {
+    Tally tally = tally_blank();
+    Pair sum = {0, 0};
+    int64_t count = 0;
+    for (Py_ssize_t row = 0; row < values->view.shape[0]; row++) {
+        char kept = *row_of(&points->keep, row);
+        if (kept == LEFT_OUT) continue;
+        Pair value = load_exactly(kind, row_of(values, row));
+        if (!isfinite(value.value) || kept == UNKNOWN) {
+            Place place = place_of(points, row);
+            tally_spoil(&tally, 1, &place);
+            continue;
+        }
+        count++;
+        if (!sign) {
+            double after = sum.value + value.value, taken = after - sum.value;
+            sum.rest += (sum.value - (after - taken)) + (value.value - taken) + value.rest, sum.value = after;
+            if (count % TILE_CELLS == 0) pair_add(&tally.plain, sum), sum = (Pair){0, 0};
+        } else if (sign * value.value >= tally.best.value) {
+            Place place = place_of(points, row);
+            tally_offer(&tally, (Pair){sign * value.value, sign * value.rest}, &place);
+        }
+    }
+    pair_add(&tally.plain, sum);
+    tally.count = count, tally.weighted = tally.plain, tally.weight.value = count;
+    return tally;
+}
+
+PyObject *py_tally_points(PyObject *module, PyObject *args) {
+    PyObject *ids, *positions, *keep, *given, *part = NULL;
+    int sign;
+    if (!PyArg_ParseTuple(args, "OOOOi", &ids, &positions, &keep, &given, &sign)) return NULL;
+    Points points;
+    Array values;
+    if (!points_open(&points, ids, positions, keep) && !array_open_as(&values, given, KINDS, 1, points.ids.view.shape[0])) {
+        Tally tally = values.kind == F8 ? tally_as(F8, &points, &values, sign) : tally_as(values.kind, &points, &values, sign);
+        part = PyBytes_FromStringAndSize((char *)&tally, sizeof tally);
+        PyBuffer_Release(&values.view);
+    }
+    points_close(&points);
+    return part;
+}
+
+/* A point outside the domain counts in the nearest tile. */
+PyObject *py_cover_points(PyObject *module, PyObject *args) {
+    PyObject *ids, *positions, *keep, *cover = NULL;
+    double low[2], high[2];
+    if (!PyArg_ParseTuple(args, "OOO(dd)(dd)", &ids, &positions, &keep, low, low + 1, high, high + 1)) return NULL;
+    Points points;
+    if (!points_open(&points, ids, positions, keep)) {
+        uint64_t rows[COVER_SIDE] = {0};
+        double density[2] = {COVER_SIDE / (high[0] - low[0]), COVER_SIDE / (high[1] - low[1])};
+        for (Py_ssize_t row = 0; row < points.ids.view.shape[0]; row++) {
+            int tile[2];
+            for (int axis = 0; axis < 2; axis++) {
+                double at = LOAD(double, row_of(&points.positions, row) + axis * points.positions.view.strides[1]);
+                at = (at - low[axis]) * density[axis];
+                tile[axis] = at >= COVER_SIDE - 1 ? COVER_SIDE - 1 : at > 0 ? (int)at : 0;
+            }
+            rows[tile[1]] |= (uint64_t)(*row_of(&points.keep, row) != LEFT_OUT) << tile[0];
+        }
+        cover = PyBytes_FromStringAndSize((char *)rows, sizeof rows);
+    }
+    points_close(&points);
+    return cover;
+}

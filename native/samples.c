@@ -1,0 +1,508 @@
+/* Probes, lines and windows. Each sample is the finest cell that holds a point.
+ *
+ * Zoomed in, many samples of a window fall in one cell, which is sent once. So each level has a layer. Along an axis
+ * on which the level has fewer cells than the window has samples, the layer's slots are those cells. Along any other
+ * they are the samples. A patch holds a rectangle of its level's layer, and rectangles that follow each other in the
+ * table are joined into one block if they share a whole side. A line is a window of one row.
+ */
+#include "kernels.h"
+
+/* One axis of a window. */
+typedef struct {
+    int axis;
+    int32_t count, first, end; /* all the samples, and those in the domain */
+    int64_t *cells;            /* the finest cell of each, or NULL for a line */
+    double pace;               /* samples to a cell, roughly */
+} Axis;
+
+/* What one patch holds. */
+typedef struct {
+    const Patch *patch;
+    const Segment *segment; /* of a line */
+    int32_t level, first[2], end[2];
+    int32_t pitch;
+    int64_t offset; /* of its first value among all of the part's */
+} Item;
+
+typedef struct Sampling Sampling;
+typedef void Reader(const Sampling *sampling, const Item *item, const Cells *cells, Kind kind, char *to);
+
+struct Sampling {
+    Mesh *mesh;
+    Question *question;
+    Reader *read;
+    Axis axes[2];
+    int64_t *offsets; /* room for a row */
+    Output items;
+    uint64_t samples;
+};
+
+INLINE size_t width_of(Kind kind) { return kind == F4 ? 4 : 8; }
+
+INLINE void convert(Kind from, const char *at, Kind kind, char *to) {
+    double value = load(from, at);
+    float single = value;
+    if (from == kind)
+        memcpy(to, at, width_of(kind));
+    else if (kind == F4)
+        memcpy(to, &single, sizeof single);
+    else
+        memcpy(to, &value, sizeof value);
+}
+
+INLINE void copy_as(Kind from, const char *row, const int64_t *offsets, int32_t count, Kind kind, char *to) {
+    for (int32_t at = 0; at < count; at++) convert(from, row + offsets[at], kind, to + at * width_of(kind));
+}
+
+static void copy_row(Kind from, const char *row, const int64_t *offsets, int32_t count, Kind kind, char *to) {
+    if (from == F8 && kind == F8)
+        copy_as(F8, row, offsets, count, F8, to);
+    else if (from == F8 && kind == F4)
+        copy_as(F8, row, offsets, count, F4, to);
+    else if (from == F4 && kind == F4)
+        copy_as(F4, row, offsets, count, F4, to);
+    else
+        copy_as(from, row, offsets, count, kind, to);
+}
+
+/* From a patch's first cell to the one that holds a finest cell, in bytes along one axis. */
+INLINE int64_t offset_of(const Grid *grid, const Patch *patch, const Cells *cells, int axis, int64_t cell) {
+    cell = least(most(cell, patch->box.lo[axis]), patch->box.hi[axis] - 1);
+    return coarsen(&grid->level[patch->level], axis, cell - patch->box.lo[axis]) * cells->stride[axis];
+}
+
+static int read_items(const Sampling *sampling, Field *field, Kind kind, char *to) {
+    const Item *items = (const Item *)sampling->items.data;
+    for (const Item *item = items; item < items + sampling->items.size / sizeof *item; item++) {
+        Cells cells;
+        if (field_cells(field, item->patch, &cells)) return -1;
+        if (is_wide(kind) && cells.kind != kind) return usage_error("an array is not of its field's declared type");
+        sampling->read(sampling, item, &cells, kind, to + item->offset * width_of(kind));
+    }
+    return 0;
+}
+
+static int gather(void *sampling, Field *field, char *to) { return read_items(sampling, field, F8, to); }
+
+static int read_values(Sampling *sampling, size_t count, char *to) {
+    const Question *question = sampling->question;
+    Kind kind = question->body.kind;
+    Field *field = field_named(sampling->mesh, question->names, question->body.name_size);
+    Py_buffer derived;
+    if (!field) return -1;
+    if (!field_is_derived(field)) return read_items(sampling, field, kind, to);
+    if (field_derive(field, gather, sampling, count, &derived)) return -1;
+    for (size_t at = 0; at < count; at++) convert(F8, (char *)derived.buf + 8 * at, kind, to + at * width_of(kind));
+    PyBuffer_Release(&derived);
+    return 0;
+}
+
+typedef struct {
+    Box box;
+    int32_t level;
+    size_t end; /* after its last item */
+} Rectangle;
+
+/* In a table that follows a space-filling curve, the last two often join again and again. */
+static size_t join_items(const Item *items, size_t count, Rectangle *joined) {
+    size_t top = 0;
+    for (size_t at = 0; at < count; at++) {
+        const Item *item = &items[at];
+        Box box = {{item->first[0], item->first[1], 0}, {item->end[0], item->end[1], 1}};
+        joined[top++] = (Rectangle){box, item->level, at + 1};
+        while (top > 1 && joined[top - 2].level == item->level && box_absorb(&joined[top - 2].box, &joined[top - 1].box))
+            joined[--top - 1].end = at + 1;
+    }
+    return top;
+}
+
+static int add_part(Sampling *sampling, Output *out) {
+    Item *items = (Item *)sampling->items.data;
+    size_t count = sampling->items.size / sizeof *items, values = 0, at = 0;
+    if (!count) return 0;
+    Rectangle *joined = scratch_take(&sampling->question->scratch, count, sizeof *joined);
+    if (!joined) return -1;
+    size_t blocks = join_items(items, count, joined), width = width_of(sampling->question->body.kind);
+    for (const Rectangle *it = joined; it < joined + blocks; values += volume(&it->box), it++)
+        for (; at < it->end; at++) {
+            Item *item = &items[at];
+            item->pitch = it->box.hi[0] - it->box.lo[0];
+            item->offset = values + (item->first[1] - it->box.lo[1]) * item->pitch + item->first[0] - it->box.lo[0];
+        }
+    size_t size = sizeof(SamplesHead) + blocks * sizeof(Block) + values * width;
+    if (size > 1 << 27) return usage_error("the answer would take %zu bytes; ask for fewer samples", size);
+    char *to = output_extend(out, size);
+    if (!to) return -1;
+    int32_t rank = sampling->mesh->table->owners[items->patch->part].rank;
+    to = mempcpy(to, &(SamplesHead){{size, SAMPLES}, sampling->samples, blocks, rank, width}, sizeof(SamplesHead));
+    for (const Rectangle *it = joined; it < joined + blocks; it++) {
+        Block block = {it->level, {it->box.lo[0], it->box.lo[1]}, {it->box.hi[0] - 1, it->box.hi[1] - 1}};
+        to = mempcpy(to, &block, sizeof block);
+    }
+    return read_values(sampling, values, to);
+}
+
+static int conclude(Sampling *sampling, int status, Output *out, uint64_t *area) {
+    status = status ? status : add_part(sampling, out);
+    Py_XDECREF(sampling->items.owner);
+    *area = sampling->samples;
+    return status;
+}
+
+/* ---- Probes ---- */
+
+static void read_probe(const Sampling *sampling, const Item *item, const Cells *cells, Kind kind, char *to) {
+    const char *at = cells->base;
+    for (int axis = 0; axis < 3; axis++)
+        at += offset_of(sampling->mesh->table->grid, item->patch, cells, axis, sampling->question->body.reach.lo[axis]);
+    convert(cells->kind, at, kind, to);
+}
+
+int answer_probe(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
+    Item item = {.end = {1, 1}};
+    Sampling sampling = {mesh, question, read_probe, .items = {(char *)&item}};
+    FOR_PATCHES(patch, mesh->table, &question->body.reach) {
+        sampling.samples++, sampling.items.size = sizeof item;
+        if (!item.patch || patch->level > item.level) item.patch = patch, item.level = patch->level;
+    }
+    return conclude(&sampling, 0, out, area);
+}
+
+/* ---- Lines ---- */
+
+INLINE int64_t line_cell(const Grid *grid, const Segment *segment, int64_t samples, int axis, int64_t sample) {
+    double from = segment->from[axis], to = segment->to[axis];
+    double along = ((double)sample / (samples - 1) - segment->start) / (segment->stop - segment->start);
+    double at = sample < samples - 1 ? from + (to - from) * along : to;
+    double low = from < to ? from : to, high = from < to ? to : from;
+    return cell_at(grid, axis, at > high ? high : at > low ? at : low);
+}
+
+/* Narrows a range of a segment's samples to those in a box. Along each axis their cells only rise or only fall. */
+static bool narrow(const Grid *grid, const Segment *segment, int64_t samples, const Box *box, int64_t range[2]) {
+    for (int axis = 0; axis < grid->dim; axis++) {
+        bool rising = segment->from[axis] <= segment->to[axis];
+        for (int side = 0; side < 2 && range[0] < range[1]; side++) {
+            int64_t edge = side == rising ? box->hi[axis] : box->lo[axis], low = range[0], high = range[1];
+            /* Most boxes lie wholly to one side of the range, so its ends are tried first. */
+            for (int turn = 0; low < high; turn++) {
+                int64_t middle = turn == 0 ? low : turn == 1 ? high - 1 : (low + high) / 2;
+                if ((line_cell(grid, segment, samples, axis, middle) >= edge) == rising)
+                    high = middle;
+                else
+                    low = middle + 1;
+            }
+            range[side] = low;
+        }
+    }
+    return range[0] < range[1];
+}
+
+static void read_line(const Sampling *sampling, const Item *item, const Cells *cells, Kind kind, char *to) {
+    const Grid *grid = sampling->mesh->table->grid;
+    for (int32_t sample = item->first[0]; sample < item->end[0]; sample++, to += width_of(kind)) {
+        const char *at = cells->base;
+        for (int axis = 0; axis < grid->dim; axis++) {
+            int64_t cell = line_cell(grid, item->segment, sampling->question->body.samples[0], axis, sample);
+            at += offset_of(grid, item->patch, cells, axis, cell);
+        }
+        convert(cells->kind, at, kind, to);
+    }
+}
+
+/* Every level of a mesh that isn't nested has the same rank in a picture, so their blocks can be joined. */
+INLINE int32_t shared_level(const Grid *grid, const Question *question, const Patch *patch) {
+    return question->body.flags & NESTED ? patch->level : grid->levels - 1;
+}
+
+static int follow(Sampling *sampling, const Segment *segment) {
+    const Table *table = sampling->mesh->table;
+    int64_t samples = sampling->question->body.samples[0], all[2] = {segment->first, segment->end};
+    if (!narrow(table->grid, segment, samples, &table->bounds, all)) return 0;
+    for (int64_t first = 0; first < table->count; first += GROUP) {
+        int64_t near[2] = {all[0], all[1]};
+        if (!narrow(table->grid, segment, samples, &table->groups[first / GROUP], near)) continue;
+        for (const Patch *patch = table->patches + first; patch < table->patches + least(first + GROUP, table->count); patch++) {
+            int64_t range[2] = {near[0], near[1]};
+            if (!narrow(table->grid, segment, samples, &patch->box, range)) continue;
+            Item item = {patch, segment, shared_level(table->grid, sampling->question, patch), {range[0], 0}, {range[1], 1}};
+            if (output_add(&sampling->items, &item, sizeof item)) return -1;
+            sampling->samples += range[1] - range[0];
+        }
+    }
+    return 0;
+}
+
+int answer_line(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
+    Sampling sampling = {mesh, question, read_line};
+    int status = 0;
+    for (uint32_t at = 0; !status && at < question->body.segments; at++)
+        status = follow(&sampling, &question->segments[at]);
+    return conclude(&sampling, status, out, area);
+}
+
+/* How many of a line's samples are in the domain, and their cover. */
+PyObject *py_trace(PyObject *module, PyObject *args) {
+    PyObject *capsule;
+    const char *data;
+    Py_ssize_t size;
+    Question question;
+    if (!PyArg_ParseTuple(args, "Oy#", &capsule, &data, &size) || !grid_of(capsule) || question_open(&question, data, size))
+        return NULL;
+    const Grid *grid = grid_of(capsule);
+    int64_t samples = question.body.samples[0], inside = 0;
+    Box domain = {{0, 0, 0}, {grid->count[0], grid->count[1], grid->count[2]}};
+    uint64_t rows[COVER_SIDE] = {0};
+    for (const Segment *segment = question.segments; segment < question.segments + question.body.segments; segment++) {
+        int64_t range[2] = {segment->first, segment->end};
+        if (!narrow(grid, segment, samples, &domain, range)) continue;
+        inside += range[1] - range[0];
+        for (int64_t first = range[0], step = (range[1] - range[0]) / COVER_SIDE + 1; first < range[1]; first += step) {
+            Box box = domain;
+            for (int axis = 0; axis < 2; axis++) {
+                int64_t a = line_cell(grid, segment, samples, axis, first);
+                int64_t b = line_cell(grid, segment, samples, axis, least(first + step, range[1]) - 1);
+                box.lo[axis] = least(a, b), box.hi[axis] = most(a, b) + 1;
+            }
+            if (meets(&box, &domain)) box = clipped(&box, &domain), cover_mark(rows, grid, &box);
+        }
+    }
+    scratch_free(&question.scratch);
+    return Py_BuildValue("Ly#", (long long)inside, (char *)rows, (Py_ssize_t)sizeof rows);
+}
+
+/* ---- Windows ---- */
+
+/* The first sample in the domain whose finest cell is this one or a later one. */
+INLINE int32_t sample_from(const Axis *axis, int64_t cell) {
+    double guess = axis->first + (cell - axis->cells[axis->first]) * axis->pace;
+    int32_t at = guess >= axis->end ? axis->end : guess > axis->first ? (int32_t)guess : axis->first;
+    while (at > axis->first && axis->cells[at - 1] >= cell) at--;
+    while (at < axis->end && axis->cells[at] < cell) at++;
+    return at;
+}
+
+/* Returns whether any sample is in the domain. */
+static int lay_axes(const Grid *grid, Question *question, Axis axes[2]) {
+    const QuestionBody *body = &question->body;
+    for (int side = 0; side < 2; side++) {
+        Axis *axis = &axes[side];
+        *axis = (Axis){body->axes[side], body->samples[side]};
+        if (!(axis->cells = scratch_take(&question->scratch, axis->count, sizeof(int64_t)))) return -1;
+        double low = body->box[axis->axis], step = (body->box[axis->axis + 3] - low) / axis->count;
+        if (!(step >= 0 && isfinite(step))) return malformed();
+        for (int32_t at = 0; at < axis->count; at++) {
+            int64_t cell = axis->cells[at] = cell_at(grid, axis->axis, low + (at + 0.5) * step);
+            axis->first += cell < 0, axis->end += cell < grid->count[axis->axis];
+        }
+        if (axis->first >= axis->end) return 0;
+        axis->pace = (double)(axis->end - axis->first) / (axis->cells[axis->end - 1] - axis->cells[axis->first] + 1);
+    }
+    return 1;
+}
+
+/* The level's cell that is slot 0, or -1 if the slots are samples. */
+INLINE int64_t first_cell(const Axis *axis, const Level *level) {
+    if (!axis->cells) return -1;
+    int64_t first = coarsen(level, axis->axis, axis->cells[axis->first]);
+    return coarsen(level, axis->axis, axis->cells[axis->end - 1]) - first + 1 < axis->end - axis->first ? first : -1;
+}
+
+/* The finest cell that a slot reads. */
+INLINE int64_t slot_cell(const Axis *axis, const Level *level, int64_t first, int32_t slot) {
+    return first < 0 ? axis->cells[slot] : (first + slot) * level->scale[axis->axis];
+}
+
+static void read_window(const Sampling *sampling, const Item *item, const Cells *cells, Kind kind, char *to) {
+    const Grid *grid = sampling->mesh->table->grid;
+    const Patch *patch = item->patch;
+    const Level *level = &grid->level[patch->level];
+    const Axis *across = &sampling->axes[0], *up = &sampling->axes[1];
+    int through = 3 - across->axis - up->axis;
+    int64_t column0 = first_cell(across, level), row0 = first_cell(up, level), *offsets = sampling->offsets;
+    int32_t count = item->end[0] - item->first[0];
+    bool solid = column0 >= 0 && cells->kind == kind && cells->stride[across->axis] == (int64_t)width_of(kind);
+    for (int32_t at = 0; at < (solid ? 1 : count); at++)
+        offsets[at] = offset_of(grid, patch, cells, across->axis, slot_cell(across, level, column0, item->first[0] + at));
+    const char *plane = cells->base + offset_of(grid, patch, cells, through, sampling->question->body.reach.lo[through]);
+    for (int32_t slot = item->first[1]; slot < item->end[1]; slot++, to += item->pitch * width_of(kind)) {
+        const char *row = plane + offset_of(grid, patch, cells, up->axis, slot_cell(up, level, row0, slot));
+        if (solid)
+            memcpy(to, row + offsets[0], count * width_of(kind));
+        else
+            copy_row(cells->kind, row, offsets, count, kind, to);
+    }
+}
+
+static int add_rectangle(Sampling *sampling, const Patch *patch) {
+    const Grid *grid = sampling->mesh->table->grid;
+    const Level *level = &grid->level[patch->level];
+    Item item = {patch, NULL, shared_level(grid, sampling->question, patch)};
+    uint64_t samples = 1;
+    for (int side = 0; side < 2; side++) {
+        const Axis *axis = &sampling->axes[side];
+        int32_t first = sample_from(axis, patch->box.lo[axis->axis]), end = sample_from(axis, patch->box.hi[axis->axis]);
+        if (first >= end) return 0;
+        samples *= end - first;
+        int64_t origin = first_cell(axis, level);
+        if (origin >= 0) {
+            item.level = patch->level;
+            first = coarsen(level, axis->axis, axis->cells[first]) - origin;
+            end = coarsen(level, axis->axis, axis->cells[end - 1]) - origin + 1;
+        }
+        item.first[side] = first, item.end[side] = end;
+    }
+    sampling->samples += samples;
+    return output_add(&sampling->items, &item, sizeof item);
+}
+
+int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
+    Sampling sampling = {mesh, question, read_window};
+    if (!next_patch(mesh->table, NULL, &question->body.reach)) return 0;
+    int status = lay_axes(mesh->table->grid, question, sampling.axes);
+    if (status <= 0) return status;
+    if (!(sampling.offsets = scratch_take(&question->scratch, question->body.samples[0], sizeof(int64_t)))) return -1;
+    FOR_PATCHES(patch, mesh->table, &question->body.reach)
+        if ((status = add_rectangle(&sampling, patch))) break;
+    return conclude(&sampling, status < 0 ? -1 : 0, out, area);
+}
+
+/* ---- Making the picture ---- */
+
+typedef struct {
+    const Grid *grid;
+    Axis axes[2];
+    int32_t *sources; /* room for a row */
+    size_t width;
+    char *values;
+    uint8_t *levels; /* of each sample: one more than its cell's, or 0 if it is missing */
+    const char *silent; /* the cover of the nodes that did not answer, or NULL */
+} Canvas;
+
+INLINE void stretch(char *to, const char *from, const int32_t *sources, int32_t count, size_t width) {
+    for (int32_t at = 0; at < count; at++) memcpy(to + at * width, from + sources[at] * width, width);
+}
+
+static int paint_block(const Canvas *canvas, const Block *block, const char *values) {
+    const Level *level = &canvas->grid->level[block->level];
+    int64_t origin[2];
+    int32_t first[2], end[2];
+    for (int side = 0; side < 2; side++) {
+        const Axis *axis = &canvas->axes[side];
+        first[side] = block->first[side], end[side] = block->last[side] + 1;
+        if (end[side] > axis->count) return malformed();
+        if ((origin[side] = first_cell(axis, level)) < 0) continue;
+        origin[side] += first[side];
+        if (origin[side] + end[side] - first[side] > coarsen(level, axis->axis, canvas->grid->count[axis->axis]))
+            return malformed();
+        end[side] = sample_from(axis, slot_cell(axis, level, origin[side], end[side] - first[side]));
+        first[side] = sample_from(axis, slot_cell(axis, level, origin[side], 0));
+    }
+    const Axis *across = &canvas->axes[0], *up = &canvas->axes[1];
+    size_t width = canvas->width, pitch = (block->last[0] - block->first[0] + 1) * width;
+    int32_t count = end[0] - first[0];
+    for (int32_t at = 0; origin[0] >= 0 && at < count; at++)
+        canvas->sources[at] = coarsen(level, across->axis, across->cells[first[0] + at]) - origin[0];
+    for (int64_t row = first[1], before = -1; row < end[1]; row++) {
+        int64_t source = origin[1] < 0 ? row - first[1] : coarsen(level, up->axis, up->cells[row]) - origin[1];
+        size_t at = row * across->count + first[0];
+        char *to = canvas->values + at * width;
+        if (origin[0] < 0 || source == before)
+            memcpy(to, origin[0] < 0 ? values + source * pitch : to - across->count * width, count * width);
+        else if (width == 8)
+            stretch(to, values + source * pitch, canvas->sources, count, 8);
+        else
+            stretch(to, values + source * pitch, canvas->sources, count, 4);
+        memset(canvas->levels + at, block->level + 1, count);
+        before = source;
+    }
+    return 0;
+}
+
+/* Paints the blocks of one level, or all of them if that is negative. */
+static int paint_part(const Canvas *canvas, const char *data, size_t size, int level) {
+    if (size < sizeof(SamplesHead)) return malformed();
+    SamplesHead head = LOAD(SamplesHead, data);
+    size_t at = sizeof head + (size_t)head.blocks * sizeof(Block);
+    if (at > size || head.width != canvas->width) return malformed();
+    for (size_t number = 0; number < head.blocks; number++) {
+        Block block = LOAD(Block, data + sizeof head + number * sizeof block);
+        int64_t columns = block.last[0] - block.first[0] + 1, rows = block.last[1] - block.first[1] + 1;
+        if (block.level >= canvas->grid->levels || columns < 1 || rows < 1 || columns * rows * head.width > size - at)
+            return malformed();
+        if ((level < 0 || block.level == level) && paint_block(canvas, &block, data + at)) return -1;
+        at += columns * rows * head.width;
+    }
+    return 0;
+}
+
+/* The finest of nested levels is painted last. */
+static int paint(const Canvas *canvas, const Buffers *bodies, bool nested) {
+    for (int level = nested ? 0 : -1; level < (nested ? canvas->grid->levels : 0); level++)
+        for (const Span *body = bodies->spans; body < bodies->spans + bodies->count; body++)
+            for (Py_ssize_t at = 0, size; at < (Py_ssize_t)body->size; at += size) {
+                uint32_t type;
+                if ((size = part_size(body->data + at, body->size - at, &type)) < 0) return -1;
+                if (type == SAMPLES && paint_part(canvas, body->data + at, size, level)) return -1;
+            }
+    return 0;
+}
+
+INLINE void doubt(const Canvas *canvas, size_t sample, const int64_t cell[3]) {
+    const Grid *grid = canvas->grid;
+    int64_t column = cell[0] * COVER_SIDE / grid->count[0], row = cell[1] * COVER_SIDE / grid->count[1];
+    if (column < 0 || column >= COVER_SIDE || row < 0 || row >= COVER_SIDE || canvas->levels[sample] == grid->levels) return;
+    if (LOAD(uint64_t, canvas->silent + 8 * row) >> column & 1) canvas->levels[sample] = 0;
+}
+
+/* A silent node may hold a finer cell anywhere in its cover, so there only the finest level can be believed. */
+static void withdraw(const Canvas *canvas, const Question *question) {
+    const QuestionBody *body = &question->body;
+    const Axis *across = &canvas->axes[0], *up = &canvas->axes[1];
+    int64_t cell[3] = {body->reach.lo[0], body->reach.lo[1]};
+    for (const Segment *it = question->segments; it < question->segments + body->segments; it++)
+        for (int64_t sample = it->first; sample < it->end; doubt(canvas, sample++, cell))
+            for (int axis = 0; axis < 2; axis++) cell[axis] = line_cell(canvas->grid, it, body->samples[0], axis, sample);
+    for (int32_t row = up->first; row < up->end; row++)
+        for (int32_t column = across->first; column < across->end; column++) {
+            cell[across->axis] = across->cells[column], cell[up->axis] = up->cells[row];
+            doubt(canvas, (size_t)row * across->count + column, cell);
+        }
+}
+
+static int paint_question(Canvas *canvas, Question *question, PyObject *parts, Py_buffer *values, Py_buffer *levels) {
+    const QuestionBody *body = &question->body;
+    Py_ssize_t count = (Py_ssize_t)body->samples[0] * body->samples[1];
+    canvas->width = width_of(body->kind), canvas->values = values->buf, canvas->levels = levels->buf;
+    if (levels->len != count || values->len != count * (Py_ssize_t)canvas->width) return malformed();
+    memset(canvas->levels, 0, count);
+    canvas->axes[0].count = body->samples[0], canvas->axes[1].count = body->samples[1];
+    int status = body->segments ? 1 : lay_axes(canvas->grid, question, canvas->axes);
+    if (status <= 0) return status;
+    Buffers bodies;
+    if (!(canvas->sources = scratch_take(&question->scratch, body->samples[0], sizeof(int32_t))) ||
+        buffers_open(&bodies, parts))
+        return -1;
+    status = paint(canvas, &bodies, body->flags & NESTED);
+    buffers_close(&bodies);
+    if (canvas->silent) withdraw(canvas, question);
+    return status;
+}
+
+/* Returns whether any sample is missing. The values of those mean nothing. */
+PyObject *py_paint(PyObject *module, PyObject *args) {
+    PyObject *capsule, *parts, *result = NULL;
+    Py_buffer asked, values, levels;
+    const char *silent;
+    Py_ssize_t silent_size;
+    if (!PyArg_ParseTuple(args, "Oy*Oy#w*w*", &capsule, &asked, &parts, &silent, &silent_size, &values, &levels)) return NULL;
+    Canvas canvas = {grid_of(capsule), .silent = silent_size == COVER_SIDE * 8 ? silent : NULL};
+    Question question;
+    if (canvas.grid && !question_open(&question, asked.buf, asked.len)) {
+        if (!paint_question(&canvas, &question, parts, &values, &levels))
+            result = PyBool_FromLong(memchr(levels.buf, 0, levels.len) != NULL);
+        scratch_free(&question.scratch);
+    }
+    PyBuffer_Release(&asked), PyBuffer_Release(&values), PyBuffer_Release(&levels);
+    return result;
+}

@@ -1,0 +1,194 @@
+/* The cells that a region selects: those whose centres it holds, less those under a finer level. */
+#include "kernels.h"
+
+INLINE double centre(const Grid *grid, const Level *level, int axis, int64_t cell) {
+    return grid->low[axis] + (cell + 0.5) * level->spacing[axis];
+}
+
+/* Of the level's cells `first` to `end`, the first whose centre is not below a bound. */
+static int64_t first_from(const Grid *grid, const Level *level, int axis, double bound, int64_t first, int64_t end) {
+    double guess = (bound - grid->low[axis]) / level->spacing[axis];
+    int64_t cell = guess >= end ? end : guess > first ? (int64_t)guess : first;
+    while (cell > first && centre(grid, level, axis, cell - 1) >= bound) cell--;
+    while (cell < end && centre(grid, level, axis, cell) < bound) cell++;
+    return cell;
+}
+
+void selection_start(Selection *selection, const Table *table, Question *question) {
+    const Grid *grid = selection->grid = table->grid;
+    selection->question = question, selection->boxes = 0;
+    for (int number = 0; number < grid->levels; number++)
+        for (int axis = 0; axis < 3; axis++) {
+            const Level *level = &grid->level[number];
+            int64_t count = coarsen(level, axis, grid->count[axis]);
+            selection->ranges[number].lo[axis] = first_from(grid, level, axis, question->body.box[axis], 0, count);
+            selection->ranges[number].hi[axis] = first_from(grid, level, axis, question->body.box[axis + 3], 0, count);
+        }
+    for (const LevelBox *it = question->boxes; it < question->boxes + question->body.boxes; it++)
+        if (meets(&it->box, &table->bounds)) question->boxes[selection->boxes++] = *it;
+}
+
+/* Calls `visit` for each tile's cells that are within the region's bounds, until it returns something but 0. */
+int selection_visit(const Selection *selection, const Patch *patch, Visit *visit, void *task) {
+    const Level *level = &selection->grid->level[patch->level];
+    const Box *range = &selection->ranges[patch->level];
+    int64_t size[3], first[3], end[3], sides[3], tiles[3], from[3], at[3];
+    for (int axis = 0; axis < 3; axis++) {
+        int64_t lo = coarsen(level, axis, patch->box.lo[axis]);
+        size[axis] = patch_size(selection->grid, patch, axis);
+        first[axis] = most(range->lo[axis] - lo, 0), end[axis] = least(range->hi[axis] - lo, size[axis]);
+        if (first[axis] >= end[axis]) return 0;
+    }
+    tile_sides(size, sides);
+    for (int axis = 0; axis < 3; axis++) {
+        bool one = sides[axis] == size[axis];
+        tiles[axis] = one ? 1 : (size[axis] + sides[axis] - 1) / sides[axis], from[axis] = one ? 0 : first[axis] / sides[axis];
+    }
+    for (at[2] = from[2]; at[2] * sides[2] < end[2]; at[2]++)
+        for (at[1] = from[1]; at[1] * sides[1] < end[1]; at[1]++)
+            for (at[0] = from[0]; at[0] * sides[0] < end[0]; at[0]++) {
+                Job job = {patch, .tile = patch->tile + (at[2] * tiles[1] + at[1]) * tiles[0] + at[0], .whole = true};
+                for (int axis = 0; axis < 3; axis++) {
+                    int64_t lo = at[axis] * sides[axis], hi = least(lo + sides[axis], size[axis]);
+                    job.first[axis] = most(lo, first[axis]), job.size[axis] = least(hi, end[axis]) - job.first[axis];
+                    job.whole &= job.size[axis] == hi - lo;
+                }
+                int status = visit(task, &job);
+                if (status) return status;
+            }
+    return 0;
+}
+
+/* Keeps the cells whose winding number isn't 0, as Region.contains does. */
+static void wind(const Selection *selection, const Job *job, uint8_t *keep) {
+    const Grid *grid = selection->grid;
+    const Level *level = &grid->level[job->patch->level];
+    const Question *question = selection->question;
+    int64_t i = coarsen(level, 0, job->patch->box.lo[0]) + job->first[0], width = job->size[0];
+    int64_t j = coarsen(level, 1, job->patch->box.lo[1]) + job->first[1], rows = job->size[1];
+    double left = centre(grid, level, 0, i), right = centre(grid, level, 0, i + width - 1);
+    double bottom = centre(grid, level, 1, j), top = centre(grid, level, 1, j + rows - 1);
+    int16_t turns[TILE_CELLS];
+    memset(turns, 0, width * rows * sizeof *turns);
+    for (const Edge *edge = question->edges; edge < question->edges + question->body.edges; edge++) {
+        if (!(edge->y0 <= top && edge->y1 > bottom)) continue;
+        for (int64_t row = first_from(grid, level, 1, edge->y0, j, j + rows); row < j + rows; row++) {
+            double y = centre(grid, level, 1, row), x = edge->x0 + (y - edge->y0) * edge->slope;
+            if (y >= edge->y1) break;
+            if (!(x > left)) continue;
+            int64_t before = x > right ? width : first_from(grid, level, 0, x, i + 1, i + width) - i;
+            turns[(row - j) * width + before - 1] += edge->sign > 0 ? 1 : -1;
+        }
+    }
+    for (int64_t row = 0; row < rows; row++)
+        for (int64_t at = (row + 1) * width - 1, winding = 0; at >= row * width; at--)
+            keep[at] = (winding += turns[at]) ? KEPT : LEFT_OUT;
+    for (int32_t plane = 1; plane < job->size[2]; plane++) memcpy(keep + plane * width * rows, keep, width * rows);
+}
+
+/* Leaves out the cells whose centres a finer box holds. `cells` is in finest cells. Returns whether there were any. */
+static bool uncover(const Grid *grid, const LevelBox *cells, const LevelBox *boxes, size_t count, uint8_t *keep) {
+    const Level *level = &grid->level[cells->level];
+    bool covered = false;
+    for (const LevelBox *it = boxes; it < boxes + count; it++) {
+        if (it->level <= cells->level || !meets(&it->box, &cells->box)) continue;
+        Box under = clipped(&it->box, &cells->box);
+        int64_t size[3];
+        for (int axis = 0; axis < 3; axis++) {
+            int64_t lo = cells->box.lo[axis], scale = level->scale[axis];
+            size[axis] = coarsen(level, axis, cells->box.hi[axis] - lo);
+            under.lo[axis] = (2 * (under.lo[axis] - lo) + scale - 1) / (2 * scale);
+            under.hi[axis] = (2 * (under.hi[axis] - lo) + scale - 1) / (2 * scale);
+        }
+        for (int64_t k = under.lo[2]; k < under.hi[2] && under.lo[0] < under.hi[0]; k++)
+            for (int64_t j = under.lo[1]; j < under.hi[1]; j++, covered = true)
+                memset(keep + (k * size[1] + j) * size[0] + under.lo[0], LEFT_OUT, under.hi[0] - under.lo[0]);
+    }
+    return covered;
+}
+
+/* How many of a job's cells count. If that is not all of them, `keep` says which. */
+int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep) {
+    int32_t count = job_cells(job), kept = 0;
+    bool polygon = selection->question->body.edges;
+    if (!polygon && !selection->boxes) return count;
+    if (polygon)
+        wind(selection, job, keep);
+    else
+        memset(keep, KEPT, count);
+    LevelBox cells = {.level = job->patch->level};
+    for (int axis = 0; axis < 3; axis++) {
+        int64_t scale = selection->grid->level[cells.level].scale[axis];
+        cells.box.lo[axis] = job->patch->box.lo[axis] + job->first[axis] * scale;
+        cells.box.hi[axis] = cells.box.lo[axis] + job->size[axis] * scale;
+    }
+    if (!uncover(selection->grid, &cells, selection->question->boxes, selection->boxes, keep) && !polygon) return count;
+    for (int32_t at = 0; at < count; at++) kept += keep[at];
+    return kept;
+}
+
+static int has_any(void *selection, const Job *job) {
+    uint8_t keep[TILE_CELLS];
+    return selection_mask(selection, job, keep) > 0;
+}
+
+bool selection_has(const Selection *selection, const Patch *patch) {
+    if (selection->question->body.edges) return selection_visit(selection, patch, has_any, (void *)selection);
+    const Level *level = &selection->grid->level[patch->level];
+    const Box *range = &selection->ranges[patch->level];
+    for (int axis = 0; axis < 3; axis++)
+        if (most(patch->box.lo[axis], range->lo[axis] * level->scale[axis]) >=
+            least(patch->box.hi[axis], range->hi[axis] * level->scale[axis]))
+            return false;
+    return true;
+}
+
+/* The part, and the place in its layout, of each patch that has a cell in a question's region. */
+PyObject *py_select(PyObject *module, PyObject *args) {
+    PyObject *capsule;
+    const char *data;
+    Py_ssize_t size;
+    Question question;
+    if (!PyArg_ParseTuple(args, "Oy#", &capsule, &data, &size) || !table_of(capsule) || question_open(&question, data, size))
+        return NULL;
+    const Table *table = table_of(capsule);
+    Selection selection;
+    Output out = {0};
+    selection_start(&selection, table, &question);
+    FOR_PATCHES(patch, table, &question.body.reach) {
+        int64_t found[2] = {patch->part, patch - table->patches - table->owners[patch->part].first};
+        if (selection_has(&selection, patch) && output_add(&out, found, sizeof found)) break;
+    }
+    scratch_free(&question.scratch);
+    return output_finish(&out);
+}
+
+static int uncover_stack(const Grid *grid, int level, const Array *lo, const Py_buffer *boxes, const Py_buffer *keep) {
+    if (level < 0 || level >= grid->levels || keep->ndim != grid->dim + 1 || keep->itemsize != 1 ||
+        keep->shape[0] != lo->view.shape[0] || lo->view.shape[1] != grid->dim || (uintptr_t)boxes->buf % 8)
+        return malformed();
+    for (Py_ssize_t patch = 0; patch < keep->shape[0]; patch++) {
+        LevelBox cells = {{{0, 0, 0}, {1, 1, 1}}, level};
+        for (int axis = 0; axis < grid->dim; axis++) {
+            int64_t first = LOAD(int64_t, (char *)lo->view.buf + patch * lo->view.strides[0] + axis * lo->view.strides[1]);
+            int64_t scale = grid->level[level].scale[axis], size = keep->shape[grid->dim - axis];
+            if (first < 0 || first > grid->count[axis] / scale - size) return usage_error("a patch reaches outside the domain");
+            cells.box.lo[axis] = first * scale, cells.box.hi[axis] = (first + size) * scale;
+        }
+        uint8_t *own = (uint8_t *)keep->buf + patch * (keep->len / keep->shape[0]);
+        uncover(grid, &cells, boxes->buf, boxes->len / sizeof(LevelBox), own);
+    }
+    return 0;
+}
+
+PyObject *py_uncover(PyObject *module, PyObject *args) {
+    PyObject *capsule, *corners, *mask;
+    int level;
+    Py_buffer boxes, keep = {0};
+    Array lo = {0};
+    if (!PyArg_ParseTuple(args, "OiOy*O", &capsule, &level, &corners, &boxes, &mask)) return NULL;
+    if (grid_of(capsule) && !array_open_as(&lo, corners, I8, 2, -1) && !PyObject_GetBuffer(mask, &keep, PyBUF_CONTIG))
+        uncover_stack(grid_of(capsule), level, &lo, &boxes, &keep);
+    PyBuffer_Release(&boxes), PyBuffer_Release(&keep), PyBuffer_Release(&lo.view);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}

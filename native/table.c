@@ -1,0 +1,167 @@
+/* A mesh's geometry, and the patches of one or more ranks as one table. A rank builds it after every regrid. */
+#include "kernels.h"
+
+#define CELLS_MAX ((int64_t)1 << 56) /* along an axis, so that no coordinate overflows when it is scaled */
+
+const Grid *grid_of(PyObject *capsule) { return PyCapsule_GetPointer(capsule, "grid"); }
+const Table *table_of(PyObject *capsule) { return PyCapsule_GetPointer(capsule, "table"); }
+
+static void free_grid(PyObject *capsule) { PyMem_Free((void *)grid_of(capsule)); }
+
+static void free_table(PyObject *capsule) {
+    Table *table = (Table *)table_of(capsule);
+    Py_DECREF(table->name);
+    Py_DECREF(table->grid_owner);
+    PyMem_Free(table);
+}
+
+static int read_level(Grid *grid, Level *level, PyObject *given) {
+    long long scale;
+    double *spacing = level->spacing;
+    if (!PyArg_ParseTuple(given, "L(ddd)", &scale, spacing, spacing + 1, spacing + 2)) return -1;
+    for (int axis = 0; axis < 3; axis++) {
+        int64_t own = level->scale[axis] = axis < grid->dim ? scale : 1;
+        if (own < 1 || grid->count[axis] < own || grid->count[axis] > CELLS_MAX)
+            return usage_error("a mesh must have 1 to 2^56 cells along each axis, at every level");
+        level->shift[axis] = own & (own - 1) ? -1 : __builtin_ctzll(own);
+    }
+    return 0;
+}
+
+PyObject *py_grid(PyObject *module, PyObject *args) {
+    Grid grid = {0};
+    PyObject *levels;
+    double *low = grid.low, *high = grid.high, *density = grid.density;
+    long long count[3];
+    if (!PyArg_ParseTuple(args, "i(ddd)(ddd)(ddd)(LLL)O!", &grid.dim, low, low + 1, low + 2, high, high + 1, high + 2,
+                          density, density + 1, density + 2, count, count + 1, count + 2, &PyTuple_Type, &levels))
+        return NULL;
+    if (grid.dim < 2 || grid.dim > 3 || PyTuple_GET_SIZE(levels) < 1 || PyTuple_GET_SIZE(levels) > LEVELS_MAX)
+        return usage_error("a mesh must be 2-D or 3-D, with 1 to %d levels", LEVELS_MAX), NULL;
+    grid.levels = PyTuple_GET_SIZE(levels);
+    for (int axis = 0; axis < 3; axis++) grid.count[axis] = count[axis];
+    for (int level = 0; level < grid.levels; level++)
+        if (read_level(&grid, &grid.level[level], PyTuple_GET_ITEM(levels, level))) return NULL;
+    Grid *kept = PyMem_Malloc(sizeof grid);
+    if (!kept) return PyErr_NoMemory();
+    *kept = grid;
+    PyObject *capsule = PyCapsule_New(kept, "grid", free_grid);
+    if (!capsule) PyMem_Free(kept);
+    return capsule;
+}
+
+enum { LEVEL, LO, HI, ROW, COLUMNS };
+
+INLINE int64_t entry(const Array *column, int64_t row, int axis) {
+    const Py_buffer *view = &column->view;
+    return LOAD(int64_t, (const char *)view->buf + row * view->strides[0] + (axis ? axis * view->strides[1] : 0));
+}
+
+INLINE void enclose(Box *box, const Box *other) {
+    for (int axis = 0; axis < 3; axis++) {
+        box->lo[axis] = least(box->lo[axis], other->lo[axis]);
+        box->hi[axis] = most(box->hi[axis], other->hi[axis]);
+    }
+}
+
+/* Returns what is wrong with the patch, or NULL. */
+INLINE const char *add_patch(Table *table, const Array *columns, int64_t at, int dim) {
+    const Grid *grid = table->grid;
+    int64_t level = entry(&columns[LEVEL], at, 0), row = entry(&columns[ROW], at, 0), size[3] = {1, 1, 1};
+    if (level < 0 || level >= grid->levels || row < 0 || row > INT32_MAX)
+        return "has a negative row, or a level outside those declared";
+    Patch patch = {{{0, 0, 0}, {1, 1, 1}}, level, table->parts, row, table->tiles};
+    for (int axis = 0; axis < dim; axis++) {
+        int64_t lo = entry(&columns[LO], at, axis), hi = entry(&columns[HI], at, axis);
+        int64_t scale = grid->level[level].scale[axis];
+        if (lo >= hi) return "is empty: hi must be above lo";
+        if (lo < 0 || __builtin_mul_overflow(hi, scale, &patch.box.hi[axis]) || patch.box.hi[axis] > grid->count[axis])
+            return "reaches outside the domain";
+        patch.box.lo[axis] = lo * scale, size[axis] = hi - lo;
+    }
+    int64_t tiles = 1, sides[3];
+    if ((size[0] | size[1] | size[2]) > TILE_CELLS || size[0] * size[1] * size[2] > TILE_CELLS) {
+        tile_sides(size, sides);
+        for (int axis = 0; axis < 3; axis++) {
+            tiles *= (least(size[axis], INT32_MAX) + sides[axis] - 1) / sides[axis];
+            if (size[axis] > INT32_MAX || tiles > INT32_MAX - table->tiles) return "is too large";
+        }
+    }
+    Box *group = &table->groups[table->count / GROUP];
+    if (table->count % GROUP)
+        enclose(group, &patch.box);
+    else
+        *group = patch.box;
+    table->patches[table->count++] = patch, table->tiles += tiles;
+    return NULL;
+}
+
+static int add_layout(Table *table, PyObject *layout, int64_t room) {
+    static const char *const names[COLUMNS] = {"level", "lo", "hi", "row"};
+    Array columns[COLUMNS];
+    int opened = 0, dim = table->grid->dim;
+    Py_ssize_t count = -1;
+    const char *fault = NULL;
+    for (; opened < COLUMNS; opened++) {
+        PyObject *column = PyObject_GetAttrString(layout, names[opened]);
+        int failed = !column || array_open_as(&columns[opened], column, I8, opened == LO || opened == HI ? 2 : 1, count);
+        Py_XDECREF(column);
+        if (failed) break;
+        count = columns[LEVEL].view.shape[0];
+    }
+    if (opened == COLUMNS) {
+        if (count > room - table->count || columns[LO].view.shape[1] != dim || columns[HI].view.shape[1] != dim)
+            fault = "has corners of the wrong dimension";
+        for (int64_t at = 0; at < count && !fault; at++)
+            fault = dim == 2 ? add_patch(table, columns, at, 2) : add_patch(table, columns, at, 3);
+    }
+    int status = fault ? usage_error("a patch of %U %s", table->name, fault) : opened < COLUMNS ? -1 : 0;
+    while (opened) PyBuffer_Release(&columns[--opened].view);
+    return status;
+}
+
+PyObject *py_table(PyObject *module, PyObject *args) {
+    PyObject *name, *grid, *layouts, *ranks;
+    int ghosts, count;
+    if (!PyArg_ParseTuple(args, "UOiiO!O!", &name, &grid, &ghosts, &count, &PyList_Type, &layouts, &PyList_Type, &ranks) ||
+        !grid_of(grid))
+        return NULL;
+    Py_ssize_t parts = PyList_GET_SIZE(layouts), groups = count / GROUP + 1;
+    if (ghosts < 0 || count < 0 || parts != PyList_GET_SIZE(ranks)) return malformed(), NULL;
+    Table *table = PyMem_Malloc(sizeof *table + parts * sizeof(Owner) + groups * sizeof(Box) + count * sizeof(Patch));
+    if (!table) return PyErr_NoMemory();
+    *table = (Table){.grid = grid_of(grid), .ghosts = ghosts, .name = name, .grid_owner = grid};
+    table->owners = (Owner *)(table + 1);
+    table->groups = (Box *)(table->owners + parts);
+    table->patches = (Patch *)(table->groups + groups);
+    PyObject *capsule = PyCapsule_New(table, "table", free_table);
+    if (!capsule) return PyMem_Free(table), NULL;
+    Py_INCREF(name), Py_INCREF(grid);
+    for (; table->parts < parts; table->parts++) {
+        table->owners[table->parts] = (Owner){PyLong_AsLongLong(PyList_GET_ITEM(ranks, table->parts)), table->count};
+        if (PyErr_Occurred() || add_layout(table, PyList_GET_ITEM(layouts, table->parts), count)) {
+            Py_DECREF(capsule);
+            return NULL;
+        }
+    }
+    if (table->count) table->bounds = table->groups[0];
+    for (int64_t group = 1; group * GROUP < table->count; group++) enclose(&table->bounds, &table->groups[group]);
+    return capsule;
+}
+
+/* Each row of a cover is one word. The tiles are those of Grid.cover. */
+void cover_mark(uint64_t *rows, const Grid *grid, const Box *box) {
+    int64_t width = grid->count[0], height = grid->count[1];
+    int64_t first = box->lo[0] * COVER_SIDE / width, last = (box->hi[0] - 1) * COVER_SIDE / width;
+    int64_t top = (box->hi[1] - 1) * COVER_SIDE / height;
+    for (int64_t row = box->lo[1] * COVER_SIDE / height; row <= top; row++)
+        rows[row] |= ~0ull << first & ~0ull >> (COVER_SIDE - 1 - last);
+}
+
+PyObject *py_cover(PyObject *module, PyObject *capsule) {
+    const Table *table = table_of(capsule);
+    if (!table) return NULL;
+    uint64_t rows[COVER_SIDE] = {0};
+    for (int64_t at = 0; at < table->count; at++) cover_mark(rows, table->grid, &table->patches[at].box);
+    return PyBytes_FromStringAndSize((char *)rows, sizeof rows);
+}

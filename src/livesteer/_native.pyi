@@ -1,0 +1,66 @@
+"""The array loops, compiled from native/. Grids and tables are opaque. `views.formats` packs questions."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+_Buffer = bytes | bytearray | memoryview | np.ndarray
+_Floats = tuple[float, ...]
+
+def grid(
+    dim: int, low: _Floats, high: _Floats, density: _Floats, counts: tuple[int, ...], levels: tuple[Any, ...], /
+) -> object:
+    """Each level is its scale and its spacing. All have three axes."""
+
+def table(name: str, grid: object, ghosts: int, patches: int, layouts: list[Any], ranks: list[int], /) -> object:
+    """Raises UsageError if a patch doesn't fit the grid."""
+
+def check(pieces: Any, field: str, /) -> None:
+    """Raises UsageError unless every patch fits its array of a stored field."""
+
+def cover(table: object, /) -> bytes: ...
+def cover_points(ids: np.ndarray, positions: np.ndarray, keep: np.ndarray, low: _Floats, high: _Floats, /) -> bytes: ...
+def answer(
+    questions: _Buffer,
+    pieces_of: Callable[[str], Any],
+    in_python: Callable[[Any, bytes], tuple[int, int, Any]],
+    failed: Callable[[BaseException], tuple[int, int, Any]],
+    partial_bytes_max: int,
+    into: memoryview | None,
+    /,
+) -> bytes | int:
+    """The records, or their size if they fitted in `into`. Two of the callbacks give a record's kind, area and body."""
+
+def join(answers: Sequence[_Buffer], /) -> bytes: ...
+def condense(bodies: Sequence[_Buffer], /) -> bytes:
+    """One question's parts, with its tallies merged into one, and likewise its rows."""
+
+def trace(grid: object, line: bytes, /) -> tuple[int, bytes]:
+    """How many of a line's samples are in the domain, and their cover."""
+
+def paint(
+    grid: object, question: bytes, bodies: Sequence[_Buffer], silent: bytes, values: np.ndarray, levels: np.ndarray, /
+) -> bool:
+    """Fill in a line or a window. `levels` is 0 where a sample is missing. Returns whether any is."""
+
+def rows(part: _Buffer, /) -> tuple[int, bytearray]:
+    """A layout's total, and its int64 columns: level, z, y, x, three sizes with x first, and rank."""
+
+def select(table: object, question: bytes, /) -> bytes:
+    """Two int64 for each patch that has a cell in the region: its part, and its place in that part's layout."""
+
+def tally_points(ids: np.ndarray, positions: np.ndarray, keep: np.ndarray, values: np.ndarray, sign: int, /) -> bytes:
+    """`keep` is 0 to leave a row out, 1 to count it, and 2 to count it as not finite."""
+
+def uncover(grid: object, level: int, lo: np.ndarray, boxes: bytes, mask: np.ndarray, /) -> None:
+    """Clear the cells of a stack's mask whose centres lie in boxes of finer levels."""
+
+def fingerprint(boxes: _Buffer, /) -> int:
+    """The same for any way of cutting the same cells into boxes."""
+
+def overlap(boxes: _Buffer, /) -> tuple[int, int] | None:
+    """Two boxes of one level that overlap. They must be sorted by level, and then by their lowest x."""
+
+def copy_rows(to: np.ndarray, source: np.ndarray, chosen: _Buffer | None, /) -> None:
+    """Between contiguous arrays of one size and order, past the caches. `chosen` has a bool for each row."""
