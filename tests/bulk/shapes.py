@@ -10,6 +10,7 @@ import livesteer
 
 # level, lo, hi
 NESTED = [(0, (0, 0), (8, 6)), (0, (8, 0), (16, 6)), (1, (4, 2), (10, 8)), (2, (10, 6), (14, 14))]
+POINTS = 100_000
 SOLID = [(0, (0, 0, 0), (4, 4, 2)), (0, (0, 0, 2), (4, 4, 4))]
 
 
@@ -27,6 +28,12 @@ def main():
     )
     fields = {"count": livesteer.Field("whatsits", dtype="int32")}
     solid = steering.mesh("solid", domain=(0, 0, 0, 1, 2, 4), cells=(4, 4, 4), levels=1, ghosts=1, fields=fields)
+    plain = steering.mesh("plain", domain=(0, 0, 4, 3), cells=(4, 3), fields={"7": "m"}, regions={"2.10": (0, 0, 2, 3)})
+    plain.set_layout(0, (0, 0), (4, 3))
+    plain["7"] = np.ones((3, 4))
+    cloud = steering.points("cloud", domain=(0, 0, 1, 1), fields={"h": livesteer.Field("m", high=100)})
+    cloud.set_rows(np.arange(POINTS) * 3, np.full((POINTS, 2), 0.5))
+    cloud["h"] = np.zeros(POINTS)
     for mesh, patches in ((nested, NESTED), (solid, SOLID)):
         mesh.set_layout(*map(np.array, zip(*patches, strict=True)))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))

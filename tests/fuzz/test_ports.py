@@ -178,7 +178,7 @@ envelopes = st.one_of(
     st.builds(
         api.Submit,
         *(integers, texts, integers, st.just(1) | integers, st.just("water"), st.just("scatter"), level),
-        *(st.none() | integers, st.none() | blobs, mostly(st.just(0), integers), st.booleans()),
+        *(st.none() | integers, st.lists(blobs, max_size=2), mostly(st.just(0), integers), st.booleans()),
     ),
 )
 

@@ -53,7 +53,7 @@ class Object(Declared):
         spec = self.spec
         if (spec.kind, name, len(args)) == ("parameters", "set", 2) and str(args[0]) in spec.params:
             named, args = {args[0]: args[1], **named}, ()  # set("inflow", 300), as on a mesh
-        given = arguments.named(f"{spec.name}.{name}", self.command_params(name), args, named, timeout)
+        given = arguments.for_command(self, name, args, named, timeout)
         return self.run._send(api.Call(spec.name, name, given, spec.incarnation), {"": given}, timeout)
 
     def subscribe(
@@ -223,14 +223,15 @@ class Run:
     def _send(self, call: api.Call, parts: dict[str, dict[str, Any]], timeout: float | None) -> asyncio.Future[Ticket]:
         """`parts` are the arguments within the call that may be uploaded, by the prefix of their uploads' names."""
         session, places = self.session, {at + name: (args, name) for at, args in parts.items() for name in args}
-        param = _bulky({label: args[name] for label, (args, name) in places.items()})
-        array = _snapshot(param, places[param][0].pop(places[param][1])) if param else np.empty(0)
+        large = _bulky({label: args[name] for label, (args, name) in places.items()})
+        arrays = {label: np.array(places[label][0].pop(places[label][1]), order="C") for label in large}
+        size = sum(array.nbytes for array in arrays.values())
         data = arguments.encoded(call.args)  # Decoded below, so that a resend is the same whatever the caller changes.
-        timeout_s = seconds(timeout, self.timeout + array.nbytes / UPLOAD_BYTES_PER_S)
+        timeout_s = seconds(timeout, self.timeout + size / UPLOAD_BYTES_PER_S)
         submit = api.Submit(0, "", 0, 0, call.object, call.command, codec.decode(data), call.incarnation)
-        order = Order(submit, len(data) + array.nbytes, session.loop.time() + timeout_s, session.loop.create_future())
+        order = Order(submit, len(data) + size, session.loop.time() + timeout_s, session.loop.create_future())
         order.ticket = Ticket(order, session, self.timeout)
-        session.pipeline.add(order, partial(calls.upload, session, param, array, timeout_s) if param else None)
+        session.pipeline.add(order, partial(calls.upload, session, arrays, timeout_s) if arrays else None)
         return order.acked
 
     def _ask(self, request: Any, timeout: float | None) -> Awaitable[Any]:
@@ -317,12 +318,13 @@ def _entries_in(records: list[api.Record]) -> int:
     return records[-1].index - records[0].index + 1 if records else 0
 
 
-def _bulky(args: dict[str, Any]) -> str:
-    """The name of the array that has to travel apart from its command, or an empty string."""
+def _bulky(args: dict[str, Any]) -> list[str]:
+    """The names of the arrays that have to travel apart from their command. Raises if they are too large."""
     sizes = {name: value.nbytes for name, value in args.items() if isinstance(value, np.ndarray)}
-    return max(sizes, key=sizes.__getitem__) if sum(sizes.values()) > INLINE_BYTES_MAX else ""
-
-
-def _snapshot(param: str, array: np.ndarray) -> np.ndarray:
-    blobs.check_size(param, array.nbytes)
-    return np.array(array, order="C")
+    large: dict[str, int] = {}
+    while sum(sizes.values()) > INLINE_BYTES_MAX and len(large) < blobs.UPLOADS_MAX:
+        name = max(sizes, key=sizes.__getitem__)
+        large[name] = sizes.pop(name)
+        blobs.check_size(name, large[name])
+    blobs.check_together(list(large.values()))
+    return list(large)

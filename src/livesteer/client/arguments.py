@@ -10,6 +10,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from livesteer.client import scatters
+from livesteer.client.declared import Declared
 from livesteer.model.errors import BadRequest
 from livesteer.model.region import Region
 from livesteer.model.spec import Param
@@ -27,6 +29,25 @@ def named(
 
     `timeout` is the client's own option, which a caller may have meant for the simulation.
     """
+    return _sendable(params, _by_name(what, params, positional, given, timeout))
+
+
+def for_command(
+    target: Declared, name: str, positional: tuple[Any, ...], given: dict[str, Any], timeout: Any = None
+) -> dict[str, Any]:
+    """As `named`, with the labels of a stock command's arrays heeded."""
+    spec, params = target.spec, target.command_params(name)
+    args = _by_name(f"{spec.name}.{name}", params, positional, given, timeout)
+    if spec.commands[name].stock and spec.kind == "points":
+        return scatters.in_order(_sendable(params, scatters.by_id(args)))
+    if spec.commands[name].stock and name == "scatter" and hasattr(args.get("values"), "coords"):
+        args = scatters.on_mesh(spec, args | {"region": region(args.get("region"))})
+    return _sendable(params, args)
+
+
+def _by_name(
+    what: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any], timeout: Any
+) -> dict[str, Any]:
     if len(positional) > len(params):
         raise BadRequest(f"{what} takes at most {len(params)} arguments ({', '.join(params)}), not {len(positional)}")
     args = dict(zip(params, positional, strict=False))
@@ -38,6 +59,10 @@ def named(
             f"{what} has an argument named timeout, and timeout= is the client's own; give the argument by position, "
             "or as set('timeout', value) on parameters, and the client's as run.timeout"
         )
+    return args
+
+
+def _sendable(params: Mapping[str, Param], args: dict[str, Any]) -> dict[str, Any]:
     for name, value in args.items():
         kind = params[name].type if name in params else None
         if kind == "region":
@@ -77,7 +102,7 @@ def from_text(text: str, param: Param | None = None) -> Any:
         return text
     if param is not None and param.type == "region":
         value = from_text(text)  # a name, such as 100 or 2.10, must stay as it was typed
-        return value if value is None or isinstance(value, list | dict) else text
+        return value if value is None or isinstance(value, list | dict | str) else text
     for candidate in (text, f"[{text}]"):
         try:
             return msgspec.json.decode(candidate) if text else text

@@ -8,9 +8,9 @@ from typing import Any
 
 from livesteer.client import arguments
 from livesteer.client.declared import Declared
+from livesteer.model.coordinates import brief
 from livesteer.model.entries import GROUP
 from livesteer.model.errors import BadRequest
-from livesteer.model.region import brief
 
 Find = Callable[[str], Declared]
 _FORM = 'give each command as (object, command, arguments), such as ("breach", "set", {"inflow": 900})'
@@ -50,5 +50,5 @@ def _call(find: Find, item: Any) -> dict[str, Any]:
         case _:
             raise BadRequest(f"{brief(item)} is not a command; {_FORM}")
     target = find(name)
-    given = arguments.named(f"{name}.{command}", target.command_params(command), (), dict(args))
+    given = arguments.for_command(target, command, (), dict(args))
     return {"object": name, "command": command, "args": given, "incarnation": target.spec.incarnation}

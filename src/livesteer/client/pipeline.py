@@ -48,7 +48,7 @@ class Order:
         self.submit, self.size, self.deadline = submit, size, deadline
         self.acked = acked  # the caller's: gives the ticket, or raises, by the deadline
         self.ticket: Any = None
-        self.upload: asyncio.Task[Blob] | None = None  # of an array that must be stored before the command is sent
+        self.upload: asyncio.Task[list[Blob]] | None = None  # of arrays that must be stored before the command is sent
         self.settled = asyncio.Event()
         self.index: int | None = None
         self.proof = ""
@@ -80,7 +80,7 @@ class Pipeline:
     def busy(self) -> bool:
         return bool(self._waiting or self._flight)
 
-    def add(self, order: Order, upload: Callable[[], Coroutine[Any, Any, Blob]] | None = None) -> None:
+    def add(self, order: Order, upload: Callable[[], Coroutine[Any, Any, list[Blob]]] | None = None) -> None:
         session = self._session
         session.check_open()
         if not session.welcome.can_steer:
@@ -127,7 +127,7 @@ class Pipeline:
             elif order.upload and (error := order.upload.exception()):
                 self._settle(order, error if isinstance(error, SteeringError) else Unavailable(repr(error)))
             elif link is not None:
-                order.submit.blob = order.upload.result() if order.upload else None
+                order.submit.uploads = order.upload.result() if order.upload else []
                 self._launch(order, link)
 
     def rewind(self) -> None:

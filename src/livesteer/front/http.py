@@ -28,6 +28,7 @@ from livesteer.front.conversation import Conversation
 from livesteer.gateway import Caller
 from livesteer.model.entries import CANCEL, GROUP, SCHEDULE, SCHEDULES_MAX
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unauthorized, Unavailable
+from livesteer.model.spec import Param
 from livesteer.wire import api
 
 STATIC = Path(__file__).parent.parent / "console" / "static"
@@ -236,7 +237,7 @@ async def _budget(request: web.Request) -> web.StreamResponse:
 
 
 async def _view(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, ViewOptions)
+    options, args = await _call(request, ViewOptions, _params(request, "views"))
     query = api.Query(0, request.match_info["object"], request.match_info["name"], args, *_freshness(options))
     return await _replies(request, await _ask(request, query, options), options)
 
@@ -276,7 +277,7 @@ async def _replies(request: web.Request, answer: Any, options: ViewOptions) -> w
 
 
 async def _command(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, CommandOptions)
+    options, args = await _call(request, CommandOptions, _params(request, "commands"))
     return await _submit(request, options, request.match_info["object"], request.match_info["name"], args)
 
 
@@ -288,7 +289,7 @@ async def _command_all(request: web.Request) -> web.StreamResponse:
 
 
 async def _schedule(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, CommandOptions)
+    options, args = await _call(request, CommandOptions, {})
     action = {name: args.pop(name) for name in ("object", "command", "args") if name in args}
     if "commands" in args and not action:
         action = {"object": "", "command": GROUP, "args": {"commands": args.pop("commands")}}
@@ -357,7 +358,14 @@ def _options(query: dict[str, str], kind: type[Chosen]) -> Chosen:
         raise BadRequest(f"bad query string: {error} (the options are {', '.join(kind.__struct_fields__)})") from None
 
 
-async def _call(request: web.Request, kind: type[Chosen]) -> tuple[Chosen, dict[str, Any]]:
+def _params(request: web.Request, kind: str) -> dict[str, Param]:
+    """Of the view or command that the path names, so that a name such as 100 in the query string stays text."""
+    spec = connection_of(request).all.gateway.picture.specs.get(request.match_info["object"])
+    declared = getattr(spec, kind).get(request.match_info["name"]) if spec else None
+    return declared.params if declared else {}
+
+
+async def _call(request: web.Request, kind: type[Chosen], params: dict[str, Param]) -> tuple[Chosen, dict[str, Any]]:
     """The options, and the arguments: those in the body, and the rest of the query string."""
     query = dict(request.query)
     if len(query) != len(request.query):
@@ -366,7 +374,7 @@ async def _call(request: web.Request, kind: type[Chosen]) -> tuple[Chosen, dict[
     args = await _body(request, dict[str, Any]) or {}
     if twice := args.keys() & query.keys():
         raise BadRequest(f"{twice.pop()} is in both the body and the query string")
-    args |= {name: arguments.from_text(value) for name, value in query.items()}
+    args |= {name: arguments.from_text(it, None if it[:1] == '"' else params.get(name)) for name, it in query.items()}
     return options, args
 
 

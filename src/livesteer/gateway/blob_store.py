@@ -255,7 +255,7 @@ class BlobStore:
         dtype, done, rising = np.dtype(blob.dtype), 0, True
         with (self._folder / blob.digest).open("rb") as file:
             while len(values := np.fromfile(file, dtype, blobs.BLOCK_BYTES // dtype.itemsize)):
-                rising = rising and (not found or found[-1] < values[0]) and (values[:-1] < values[1:]).all()
+                rising &= bool((not found or found[-1] < values[0]) and (values[:-1] < values[1:]).all())
                 found += [values.min(), values.max()]
                 if not np.isfinite(found[-2:]).all():
                     first = int(np.argmin(np.isfinite(values)))
@@ -264,7 +264,7 @@ class BlobStore:
                 if dtype.kind == "f":
                     found.append(values[np.argmax(values != np.floor(values))])
                 done += len(values)
-        return Contents(np.array(found, dtype), bool(rising))
+        return Contents(np.array(found, dtype), rising)
 
     async def _in_thread(self, function: Any, *args: Any) -> Any:
         try:

@@ -32,9 +32,8 @@ class Bodies:
         if self._log.sealed:
             raise BadRequest("the run has ended, and takes no more commands")
         call = api.Call(request.object, request.command, request.args, request.incarnation)
-        uploads = [request.blob] if request.blob else []
-        blobs.check_together(list(map(blobs.size_of, uploads)))
-        command = self._command(call, uploads)
+        blobs.check_together(list(map(blobs.size_of, request.uploads)))
+        command = self._command(call, request.uploads)
         body = codec.encode(replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time()))
         if len(body) > ENTRY_BYTES_MAX:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")

@@ -55,7 +55,7 @@ class Commands:
             body = self._bodies.make(caller.user, request)
         except (BadRequest, Overloaded) as error:
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
-        content = (request.object, request.command, request.args, request.incarnation, request.blob)
+        content = (request.object, request.command, request.args, request.incarnation, request.uploads)
         encoded = codec.encode(content)
         digest, size = blake2b(encoded, digest_size=16).digest(), len(encoded) + len(body or b"")
         client = f"{len(caller.user)}:{caller.user}:{request.client}"

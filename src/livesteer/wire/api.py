@@ -148,7 +148,7 @@ class Submit(Message):
     command: str
     args: dict[str, Any] = {}
     incarnation: int | None = None
-    blob: Blob | None = None
+    uploads: list[Blob] = []
     acked: int = 0  # the highest index that this client has been acked; a log behind it has lost data
     void: bool = False
     proof: str = ""  # from the Ack of `acked`

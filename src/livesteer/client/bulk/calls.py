@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
+from time import monotonic
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,7 +27,7 @@ from livesteer.export.files import resolved
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.spec import ObjectSpec
-from livesteer.wire import blobs, bulk
+from livesteer.wire import bulk
 
 Progress = bool | Callable[[int, int], None] | None
 Names = str | Sequence[str]
@@ -63,13 +64,13 @@ def stream(target: Target, field: Names, **options: Any) -> Stream:
     return Stream(_Gather(target, field, **options))
 
 
-async def upload(session: Session, param: str, array: np.ndarray, timeout_s: float) -> Blob:
-    blobs.check_size(param, array.nbytes)
-    if array.dtype.kind not in "biuf" or array.dtype.itemsize > 8:
-        raise BadRequest(f"{param} must be an array of numbers of up to 64 bits, not {array.dtype}")
-    remote = _remote(session)
+async def upload(session: Session, arrays: dict[str, np.ndarray], timeout_s: float) -> list[Blob]:
+    for param, array in arrays.items():
+        if array.dtype.kind not in "biuf" or array.dtype.itemsize > 8:
+            raise BadRequest(f"{param} must be an array of numbers of up to 64 bits, not {array.dtype}")
+    remote, deadline = _remote(session), monotonic() + timeout_s
     try:
-        return await in_thread(partial(remote.upload, param, array, timeout_s))
+        return await in_thread(lambda: [remote.upload(*item, deadline - monotonic()) for item in arrays.items()])
     finally:
         remote.given_up.set()
 

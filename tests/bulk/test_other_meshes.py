@@ -1,8 +1,9 @@
-"""Other kinds of mesh, and their exports from a running cluster."""
+"""Other kinds of mesh, and their exports and scatters on a running cluster."""
 
 import json
 import subprocess
 import sys
+import urllib.request
 
 import numpy as np
 import pytest
@@ -92,3 +93,34 @@ def test_the_command_line_saves_a_window_on_the_map(cluster, tmp_path, suffix):
     with rasterio.open(tmp_path / f"w{suffix}") as file:
         assert (file.crs.to_epsg(), tuple(file.bounds)) == (27700, (-4, 0, 8, 3))
         assert next(file.sample([(-2.25, 1.875)])) == shapes.cells(2, (11, 7), (12, 8), step).item()
+
+
+def test_a_scatter_and_a_write_reach_any_number_of_points(run):
+    cloud, random = run["cloud"], np.random.default_rng(0)
+    ids = random.permutation(shapes.POINTS).astype("u4") * 3
+    assert cloud.scatter("h", ids / 1e4, ids).wait().pieces == shapes.POINTS
+    both = [("cloud", "add", {"field": "h", "value": 1, "ids": ids[:60_000]})]
+    run.command_all([*both, ("cloud", "add", {"field": "h", "value": 1, "ids": ids[60_000:]})]).wait()
+    got = cloud.gather("h")
+    assert (got.value == got.patches.id / 1e4 + 1).all()
+    for values, bad, message in [
+        (np.ones(shapes.POINTS), np.append(ids[1:], ids[-1]), "must not repeat"),
+        (np.ones(shapes.POINTS - 1), ids, "each of the 100000 ids"),
+        (np.full(shapes.POINTS, 101), ids, "at most 100"),
+        (np.ones(shapes.POINTS), ids + 0.5, "whole numbers"),
+    ]:
+        with pytest.raises(livesteer.BadRequest, match=message):
+            cloud.scatter("h", values, bad)
+
+
+def test_a_raster_goes_back_where_it_came_from_and_names_may_be_numbers(cluster, run):
+    plain, values = run["plain"], np.arange(12.0).reshape(3, 4)
+    raster = plain.gather("7").to_xarray()["7"].copy(data=values)
+    plain.scatter("7", raster.sortby("y", ascending=False).T).wait()
+    assert (plain.gather("7").patch(0) == values).all()
+    plain.scatter("7", -raster[1:, 2:]).wait()
+    values[1:, 2:] *= -1
+    assert (plain.gather("7").patch(0) == values).all()
+    url = f"{cluster.urls[0]}/api/objects/plain/views/max?field=7&region=2.10"
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {cluster.token}"})
+    assert json.load(urllib.request.urlopen(request, timeout=TIMEOUT_S))["result"]["value"] == 9
