@@ -46,10 +46,10 @@ def test_messages_survive_a_split_at_any_byte():
 
 
 def test_partials_that_are_set_apart_arrive_in_their_places():
-    partials = [Raw(codec.encode(bytes([n]) * size)) for n, size in enumerate([1 << 20, 9, 20_000, 1 << 22, 0])]
+    partials = [bytes([n]) * size for n, size in enumerate([1 << 20, 9, 20_000, 1 << 22, 0])]
 
     async def run():
-        got, loop, decoder = asyncio.Queue(), asyncio.get_running_loop(), codec.decoder(tree.Parts)
+        got, loop, decoder = asyncio.Queue(), asyncio.get_running_loop(), codec.decoder(list[bytes])
 
         def accept():
             end = link.Link(decoder, lambda _, message: got.put_nowait(message), lambda _: None, accepted=True)
@@ -61,14 +61,13 @@ def test_partials_that_are_set_apart_arrive_in_their_places():
                 f"127.0.0.1:{server.sockets[0].getsockname()[1]}", decoder, print, lambda _: None, secure.Keys()
             )
             apart = []
-            end.send(tree.Parts([tree.Part(1, b"", [link.set_apart(it, apart) for it in partials])]), apart)
-            end.send(tree.Parts([]))
+            end.send([link.set_apart(it, apart) for it in partials], apart)
+            end.send([])
             messages = [await got.get(), await got.get()]
             end.close()
-        return len(apart), end.sent_bytes, messages
+        return len(apart), messages
 
-    expected = [tree.Parts([tree.Part(1, b"", partials)]), tree.Parts([])]
-    assert uvloop.run(run()) == (3, sum(len(link.frame(it)) for it in expected), expected)
+    assert uvloop.run(run()) == (3, [partials, []])
 
 
 def to_a_slow_reader(send):
@@ -97,24 +96,39 @@ def test_partials_that_are_set_apart_outlast_their_sender_on_a_slow_link():
     async def send(end):
         for count in (3, 0, 1, 700, 2):  # 700 makes more pieces than one system call takes
             sizes = rng.integers(3000, 9000, count)
-            arrays = [np.frombuffer(codec.encode(rng.bytes(size)), np.uint8).copy() for size in sizes]
-            expected.append(link.frame(list(map(Raw, arrays))))
+            arrays = [np.frombuffer(rng.bytes(size), np.uint8).copy() for size in sizes]
+            expected.append([it.tobytes() for it in arrays])
             apart = []
-            end.send([link.set_apart(Raw(it), apart) for it in arrays], apart)
+            end.send([link.set_apart(it.data, apart) for it in arrays], apart)
             await asyncio.sleep(0)
 
-    assert to_a_slow_reader(send) == b"".join(expected)
+    received, messages = to_a_slow_reader(send), []
+    while received:
+        end = 4 + link.LENGTH.unpack_from(received)[0]
+        messages.append(codec.decode(received[4:end]))
+        del received[:end]
+    assert messages == expected
 
 
 def test_partials_that_are_set_apart_count_towards_the_unsent_limit():
     async def send(end):
-        partial = Raw(codec.encode(bytes(link.UNSENT_BYTES_MAX // 8)))
+        partial = bytes(link.UNSENT_BYTES_MAX // 8)
         for _ in range(20):
             apart = []
             end.send(link.set_apart(partial, apart), apart)
         assert end.sent_messages <= 9 and end.transport.is_closing()
 
     to_a_slow_reader(send)
+
+
+def test_a_replys_large_values_are_sent_by_reference_and_arrive_the_same():
+    values, data = np.arange(6000.0).reshape(3, -1), bytes(range(250)) * 40
+    result = {"value": values, "nested": {"turned": values.T.astype(">i4"), "list": [memoryview(data), data, 7]}}
+    pieces, size = link.frame_response(api.Replies(1, [api.Reply(0, 1, 2, 3.0, 4, result)]))
+    assert size == sum(map(len, pieces)) and any(np.shares_memory(np.frombuffer(it, np.uint8), values) for it in pieces)
+    got = codec.decoder(api.Response).decode(b"".join(pieces)[4:]).replies[0].result
+    assert np.array_equal(got["value"], values) and np.array_equal(got["nested"]["turned"], values.T)
+    assert got["nested"]["list"] == [data, data, 7] and type(got["nested"]["list"][1]) is bytes
 
 
 def test_an_oversized_message_is_refused_on_its_length():

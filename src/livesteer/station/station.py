@@ -40,10 +40,8 @@ class Station:
         self._linked_at = self._loop.time() + cluster.silence_s
         self._relay = Relay(self._children, self._speak_first)
         await self._children.listen(cluster.stations[self._index], self._listen)
-        self._uplinks = [
-            Uplink(cluster, f"station{self._index}", [place.tree], self._opened, self._from_gateway, self._feed.forget)
-            for place in cluster.gateways
-        ]
+        name, hear = f"station{self._index}", (self._opened, self._from_gateway, self._feed.forget)
+        self._uplinks = [Uplink(cluster, name, [place.tree], *hear, striped=True) for place in cluster.gateways]
 
     async def close(self) -> None:
         for uplink in self._uplinks:

@@ -13,7 +13,7 @@ from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue, newest
 from livesteer.model.cluster import Cluster
 from livesteer.tree.pulse import Pulse
-from livesteer.wire import codec, secure, tree
+from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 
 SUMMARIES_KEPT = 4
@@ -146,7 +146,10 @@ class Children:
         if not hello.name:
             link.on_message = self._on_caller or (lambda link, _: link.close())
             return
-        if earlier := self.by_name.get(hello.name):
+        earlier = self.by_name.get(hello.name)
+        if hello.stripe:
+            return stripes.accept_for(earlier.link, link) if earlier else link.close()
+        if earlier:
             earlier.link.close()
         self._joined += 1
         child = self.by_name[hello.name] = Child(link, hello.name, self._joined)

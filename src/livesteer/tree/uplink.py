@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
-from livesteer.wire import codec, secure, tree
+from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import Link, dial
 
 _HOME_RETRY_S = 10.0
@@ -37,6 +37,7 @@ class Uplink:
         on_open: Callable[[Link], None],
         on_message: Callable[[Link, Any], None],
         on_close: Callable[[Link], None] = lambda link: None,
+        striped: bool = False,
     ) -> None:
         self.link: Link | None = None
         self.dials = 0
@@ -44,7 +45,7 @@ class Uplink:
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._loop = asyncio.get_running_loop()
         self._changed = asyncio.Event()
-        self._at = 0
+        self._at, self._striped = 0, striped
         self._catalogue: Catalogue | None = None
         self._troubled = self._orphaned = False
         self._unheard_at: float | None = None
@@ -125,6 +126,8 @@ class Uplink:
         self.link, self._at, self._troubled, self._unheard_at = link, at, False, None
         self._catalogue = None
         self._check(link, self._loop.time())
+        if self._striped:
+            stripes.open_for(link, self._addresses[at], secure.run_keys(self._cluster), tree.Hello(self._name, True))
         self._on_open(link)
 
     def _closed(self, link: Link) -> None:

@@ -25,6 +25,8 @@ GREETING_BYTES_MAX = 4096
 MESSAGE_BYTES_MAX = 64 << 20
 UNSENT_BYTES_MAX = 96 << 20
 WORKING_S_MAX = 60.0
+IN_ORDER, MAY_LAG = 0xFFFF_FFFF, 0xFFFF_FFFE  # in place of a length: the message comes by `wire.stripes`
+_STRIPED_BYTES_MIN = 64 << 10
 _READ_BYTES = 16 << 10
 _APART_BYTES_MIN = 4 << 10
 _GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
@@ -32,13 +34,14 @@ _GAP = msgspec.Raw(_GAP_BYTES)
 _BUFFERS = frozenset((np.ndarray, memoryview, bytes))
 _SEARCHED, _SEARCHED_MAX = _BUFFERS | {dict, list}, 256
 
+_length_at, _put_length, _encode_into = LENGTH.unpack_from, LENGTH.pack_into, codec.encode_into
 logger = logging.getLogger(__name__)
 
 
 def frame(message: Any) -> bytearray:
     data = bytearray(4)
-    codec.encode_into(message, data, 4)
-    LENGTH.pack_into(data, 0, len(data) - 4)
+    _encode_into(message, data, 4)
+    _put_length(data, 0, len(data) - 4)
     return data
 
 
@@ -53,7 +56,7 @@ def set_apart(data: bytes | memoryview, apart: list[Any]) -> Any:
     return msgspec.Raw(codec.BINARY.pack(0xC6, len(data)) + _GAP_BYTES)
 
 
-def _fill_gaps(data: bytearray, apart: Sequence[msgspec.Raw]) -> tuple[tuple[Any, ...], int]:
+def _fill_gaps(data: bytearray, apart: Sequence[Any]) -> tuple[tuple[Any, ...], int]:
     """A frame's pieces in order, and their bytes."""
     size = len(data) + sum(map(len, apart)) - len(apart) * len(_GAP)
     LENGTH.pack_into(data, 0, size - 4)
@@ -122,7 +125,10 @@ class Link(asyncio.BufferedProtocol):
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
         self._clock = asyncio.get_running_loop().time
         self.heard_at = self.sent_at = self._clock()
-        self._decode = decoder.decode
+        self.decode: Callable[[Any], Any] = decoder.decode
+        self.sides: list[Link] = []  # these three belong to `wire.stripes`
+        self.send_large: Callable[[Sequence[Any], int, bool], None] | None = None
+        self.receiver: Any = None
         self._accepted = self._expects_magic = accepted
         self._chunks: list[bytes | memoryview] = []
         self._held = 0
@@ -145,64 +151,101 @@ class Link(asyncio.BufferedProtocol):
         return self._scratch if self._large is None else self._large[self._held :]
 
     def buffer_updated(self, nbytes: int) -> None:
-        if self._large is None:
-            return self.data_received(bytes(self._scratch[:nbytes]))
         self.heard_at = self._clock()
         self.received_bytes += nbytes
-        self._held += nbytes
-        if self._held == self._wanted:
-            whole, self._large = self._large, None
-            self._parse(whole)
+        if self._large is not None:
+            self._held += nbytes
+            if self._held == self._wanted:
+                whole, self._large = self._large, None
+                self._parse(whole)
+        elif self._held:
+            self._add(self._scratch[:nbytes].tobytes())
+        else:
+            self._parse(memoryview(self._scratch[:nbytes].tobytes()))
 
     def data_received(self, data: bytes) -> None:
         self.heard_at = self._clock()
         self.received_bytes += len(data)
+        if self._held:
+            self._add(data)
+        else:
+            self._parse(memoryview(data))
+
+    def _add(self, data: bytes) -> None:
         self._chunks.append(data)
         self._held += len(data)
         if self._held >= self._wanted:
             self._parse(memoryview(b"".join(self._chunks)))
 
-    def _parse(self, rest: memoryview) -> None:
-        if self._expects_magic:
-            if rest[:4] != MAGIC:
+    def _parse(self, data: memoryview) -> None:
+        at, end = 0, len(data)
+        if self._expects_magic and end >= 4:
+            if data[:4] != MAGIC:
                 return self.close()
-            self._expects_magic = False
-            rest = rest[4:]
+            self._expects_magic, at = False, 4
         self._wanted = 4
-        while len(rest) >= 4 and not self.closed:
-            size = LENGTH.unpack_from(rest)[0]
+        while end - at >= 4 and not self.closed:
+            (size,) = _length_at(data, at)
             if size > self.bytes_max:
-                return self._drop(f"a message of {size} bytes is over the limit of {self.bytes_max}")
-            if len(rest) < 4 + size:
+                if size < MAY_LAG or not self.receiver:
+                    return self._drop(f"a message of {size} bytes is over the limit of {self.bytes_max}")
+                at += 4
+                self.receiver.mark(size)
+                continue
+            if end - at < 4 + size:
                 self._wanted = 4 + size
                 break
+            at += 4 + size
             try:
-                message = self._decode(rest[4 : 4 + size])
+                message = self.decode(data[at - size : at])
             except codec.DECODE_ERRORS as error:
                 return self._drop(f"a message is malformed: {error}"[:300])
-            rest = rest[4 + size :]
-            self.received_messages += 1
-            self.message_bytes, self.bytes_behind = size, len(rest)
-            self.on_message(self, message)
-        self._held = len(rest)
-        self._chunks = [rest] if rest else []
+            if self.receiver:
+                self.receiver.take(message, size)
+            else:
+                self.received_messages += 1
+                self.message_bytes, self.bytes_behind = size, end - at
+                self.on_message(self, message)
+        self._held = end - at
+        self._chunks = [data[at:]] if at < end else []
 
-    def send(self, message: Any, apart: Sequence[msgspec.Raw] = ()) -> None:
-        """Never waits, and does nothing once closed. `apart` is from `set_apart`, and must not change afterwards."""
-        if self.closed or self.transport.is_closing():
+    def deliver(self, message: Any, size: int) -> None:
+        self.received_messages += 1
+        self.message_bytes, self.bytes_behind = size, 0
+        self.on_message(self, message)
+
+    def deliver_encoded(self, data: bytes) -> None:
+        try:
+            message = self.decode(data)
+        except codec.DECODE_ERRORS as error:
+            return self._drop(f"a message is malformed: {error}"[:300])
+        self.deliver(message, len(data))
+
+    def send(self, message: Any, apart: Sequence[Any] = (), may_lag: bool = False) -> None:
+        """Never waits, and does nothing once closed. `apart` is from `set_apart`, and must not change afterwards.
+
+        With `may_lag`, later small messages may pass this one if it is large and the link has stripes.
+        """
+        transport = self.transport
+        if self.closed or transport.is_closing():
             return
-        if self.transport.get_write_buffer_size() > UNSENT_BYTES_MAX:
+        if transport.get_write_buffer_size() > UNSENT_BYTES_MAX:
             logger.warning("dropping a link: its peer has stopped reading")
-            return self.transport.abort()
-        data = frame(message)
-        self.sent_at = self._clock()
-        self.sent_messages += 1
+            return transport.abort()
+        data = bytearray(4)
+        _encode_into(message, data, 4)
         if apart:
             pieces, size = _fill_gaps(data, apart)
-            self.sent_bytes += size
-            return self.transport.writelines(pieces)
-        self.sent_bytes += len(data)
-        self.transport.write(data)
+        else:
+            pieces, size = (data,), len(data)
+            _put_length(data, 0, size - 4)
+        self.sent_at = self._clock()
+        self.sent_messages += 1
+        self.sent_bytes += size
+        if self.send_large and size >= _STRIPED_BYTES_MIN:
+            self.send_large(pieces, size, may_lag)
+        else:
+            transport.writelines(pieces)
 
     def close(self, *, flush: bool = False) -> None:
         if self.closed:
@@ -212,6 +255,8 @@ class Link(asyncio.BufferedProtocol):
             self.transport.close()
         else:
             self.transport.abort()
+        for side in self.sides:
+            side.close()
         self.on_close(self)
 
     def _drop(self, reason: str) -> None:

@@ -30,6 +30,7 @@ class Hello(Message):
     """The first message on a link whose ends `wire.secure` has proved."""
 
     name: str  # a node, a station, or empty for rank 0
+    stripe: bool = False  # an extra connection for that child's link
 
 
 class Beat(Message):

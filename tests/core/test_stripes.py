@@ -1,0 +1,76 @@
+"""Large messages spread over several connections."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import numpy as np
+import uvloop
+
+from livesteer.model.cluster import Cluster
+from livesteer.wire import codec, link, secure, stripes
+from tests.front.fake import until
+
+KEYS = secure.run_keys(Cluster("run", "secret", [], [], []))
+
+
+@asynccontextmanager
+async def striped():
+    """Both ends of a link with stripes, and the messages that the accepted one is given."""
+    accepted, got = [], []
+
+    def greet(end, greeting):
+        if greeting == "stripe":
+            return stripes.accept_for(accepted[0], end)
+        accepted.append(end)
+        end.bytes_max, end.on_message = link.MESSAGE_BYTES_MAX, lambda _, message: got.append(message)
+
+    listener = await secure.listen(
+        KEYS, "127.0.0.1:0", None, lambda: link.Link(codec.decoder(), greet, lambda _: None, accepted=True)
+    )
+    address = listener.address.replace("127.0.0.1", "localhost")  # which has no Unix socket
+    near = await link.dial(address, codec.decoder(), print, lambda _: None, KEYS)
+    near.send("link")
+    await until(lambda: accepted)
+    stripes.open_for(near, address, KEYS, "stripe")
+    await until(lambda: near.send_large)
+    try:
+        yield near, accepted[0], got
+    finally:
+        near.close()
+        listener.close()
+
+
+def test_messages_of_any_size_arrive_whole_and_in_order():
+    random = np.random.default_rng(0)
+    sent = [[random.bytes(int(2**it)) for it in random.uniform(0, 19, 3)] for _ in range(150)]
+
+    async def run():
+        async with striped() as (near, far, got):
+            for message in sent:
+                apart = []
+                near.send([link.set_apart(it, apart) for it in message], apart)
+                await asyncio.sleep(0)
+            await until(lambda: len(got) == len(sent))
+            assert all(side.received_bytes > near.sent_bytes // 5 for side in far.sides)
+        return got
+
+    assert uvloop.run(run()) == sent
+
+
+async def test_small_messages_pass_only_a_large_one_that_may_lag():
+    async with striped() as (near, far, got):
+        far.sides[2].transport.pause_reading()
+        large = [bytes([number]) * 100_000 for number in range(2)]
+        for message, may_lag in ((large[0], True), ("passes", False), (large[1], False), ("waits", False)):
+            near.send(message, may_lag=may_lag)
+        await until(lambda: far.received_bytes > 150_000 and got)
+        assert got == ["passes"]
+        far.sides[2].transport.resume_reading()
+        await until(lambda: len(got) == 4)
+        assert got == ["passes", *large, "waits"]
+
+
+async def test_losing_one_connection_ends_the_link_at_both_ends():
+    async with striped() as (near, far, _):
+        far.sides[1].transport.abort()
+        await until(lambda: all(it.closed for end in (near, far) for it in (end, *end.sides)))
