@@ -21,6 +21,7 @@ from typing import TYPE_CHECKING, Any
 from unittest.mock import patch
 
 from livesteer.agent.answers import Answerer
+from livesteer.agent.cores import Cores
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control
 from livesteer.frames.folder import NodeFolder
@@ -114,6 +115,8 @@ def installed(world: World) -> Iterator[None]:
         patch.multiple("livesteer.wire.secure", listen=_listen, connect=_connect),
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
+        patch("os.sched_setaffinity", lambda pid, cores: None),
+        patch.object(Cores, "_busy_threads", lambda _, pids: len(pids)),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         *_descriptors(world),

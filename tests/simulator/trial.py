@@ -244,7 +244,7 @@ class Trial:
             or it._flights._tallies._at_boundary
             or it._parked
             or it._queue.size
-            or it._busy_s
+            or it._window.used
             or it._spending.in_flight_s
             for it in queries
         )

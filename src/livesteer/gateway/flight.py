@@ -40,15 +40,18 @@ class Flight(Struct, eq=False):
     needs_frame: bool = False
     followers: list[Flight] = []  # equal queries that will get the same answer
     tally: Tally | None = None
+    queued_at: float = 0.0
     tries: int = 0
     rounds: int = 0
     losses: int = 0  # of frames
     lost_serial: int = 0  # the newest frame that won't do
     absent: int = 0  # the ranks that an earlier round went ahead without
-    # What it holds, from when it leaves the queue: memory for its reply, the agents' time, and the ranks' credit.
+    # What it holds, from when it leaves the queue: memory for its reply, a share of the window, and credit.
     reserved_bytes: int = 0
-    busy_s: float = 0.0
+    share: float = 0.0
     cost_s: float = 0.0
+    heavy: bool = False
+    work_s: float = 0.0  # as estimated then
 
     def plan(self, picture: Picture, nodes: int) -> None:
         """Check it against the declarations as they are now. Raises BadRequest, or whatever a view's `plan` does."""

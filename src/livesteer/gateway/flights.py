@@ -14,11 +14,10 @@ from typing import Any, Protocol
 
 from msgspec import Raw
 
-from livesteer.gateway.flight import Flight
+from livesteer.gateway.flight import Flight, Item
 from livesteer.gateway.lanes import Lanes
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.tallies import Tallies, Tally
-from livesteer.grant.pacing import Spending
 from livesteer.model import bits, cover
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.view import VIEW_ERRORS, Again
@@ -27,8 +26,9 @@ from livesteer.wire import api, codec, tree
 
 CUT_OFF = "this gateway can reach none of the run's nodes"
 FOLLOWERS_MAX = 1024
-_TRIES_MAX, _SEARCHES_MAX, _ROUNDS_MAX, _BOUNDARY_ROUNDS_MAX = 8, 3, 4, 2
-_OVERTAKEN_S, _SLOW_S = 0.05, 0.5  # after which a query is taken to wait for a node, and not for its turn
+_TRIES_MAX, _SEARCHES_MAX, _ROUNDS_MAX, _BOUNDARY_ROUNDS_MAX = 4, 3, 4, 2
+_OVERTAKEN_S = 0.05  # a query that is this late, while later ones finish, waits for a node and not for its turn
+_STALE_S, _STALE_STEPS = 0.1, 2  # an answer from a frame that took both together is asked for again, once
 _UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is taken to have been dropped on its way
 _PIN_S = 0.02  # a query that takes longer keeps its frame from the start
 _QUESTIONS_BYTES_MAX = 64 << 10  # of one query for the ranks
@@ -50,15 +50,17 @@ class Owner(Protocol):
 
     def set_aside(self, flight: Flight, held_bytes: int) -> None: ...
 
+    def learn(self, item: Item, answer: batches.Answer) -> None: ...
+
+    def can_spare(self, flight: Flight) -> bool: ...
+
     def pump(self) -> None: ...
 
 
 class Flights:
-    def __init__(
-        self, picture: Picture, tallies: Tallies, lanes: Lanes, spending: Spending, counters: Counter[str], owner: Owner
-    ) -> None:
+    def __init__(self, picture: Picture, tallies: Tallies, lanes: Lanes, counters: Counter[str], owner: Owner) -> None:
         self.open: dict[Flight, None] = {}  # oldest first
-        self._picture, self._tallies, self._lanes, self._spending = picture, tallies, lanes, spending
+        self._picture, self._tallies, self._lanes = picture, tallies, lanes
         self._counters, self._owner = counters, owner
         self._clock = asyncio.get_running_loop().time
         self._leaders: dict[bytes, Flight] = {}
@@ -67,7 +69,7 @@ class Flights:
     def leader(self, flight: Flight, mark: tree.Mark) -> Flight | None:
         """An equal query that is under way to the same frame or boundary."""
         leader = self._leaders.get(flight.name)
-        if not leader or not leader.tally or len(leader.followers) >= FOLLOWERS_MAX or flight.losses:
+        if not leader or not leader.tally or len(leader.followers) >= FOLLOWERS_MAX or flight.losses > leader.losses:
             return None
         tally = leader.tally
         return leader if tally.serial == mark.serial and (mark.serial > 0 or not tally.mark) else None
@@ -117,9 +119,9 @@ class Flights:
             if flight.followers and min([it.deadline for it in flight.followers]) < now < flight.deadline:
                 self._reply_in_part(flight, tally, [it for it in flight.followers if it.deadline < now])
             self._settle(flight, tally, now)
-            if flight.tally is tally and tally.mark and (flight.busy_s or flight.cost_s):
-                waited_s = now - (tally.sent_at if tally.serial > 0 else tally.heard_at) - 3 * flight.busy_s
-                if waited_s > (_OVERTAKEN_S if self._finished_sent_at >= tally.sent_at else _SLOW_S) and flight.stock:
+            if flight.tally is tally and flight.cost_s and tally.mark and self._finished_sent_at >= tally.sent_at:
+                since = tally.sent_at if tally.serial > 0 else tally.heard_at
+                if now > since + _OVERTAKEN_S + 3 * flight.work_s and (flight.stock or self._owner.can_spare(flight)):
                     answers = filter(None, [tally.answers[item.number] for item in flight.items])
                     self._owner.set_aside(flight, sum([answer.size for answer in answers]))
 
@@ -129,8 +131,10 @@ class Flights:
         batch, first = tree.Batch(self._picture.attempt, mark.serial, questions), flights[0]
         if mark.serial > 0:
             batch.covers = {key: b"" if it == cover.ALL else bits.pack(it) for key, it in covers.items()}
-            batch.cost_s = sum([flight.busy_s for flight in flights])
-            batch.pin = batch.cost_s > _PIN_S or any([flight.losses for flight in flights])
+            batch.cost_s = sum([flight.work_s for flight in flights])
+            batch.pin = batch.cost_s > _PIN_S or any(
+                [it.losses for flight in flights for it in (flight, *flight.followers)]
+            )
         if not first.stock:
             item, timeout_s = first.items[0], first.deadline - self._clock()
             args = Raw(codec.encode(item.plan.args))
@@ -154,15 +158,24 @@ class Flights:
         if flight.absent & tally.answered:  # they missed an earlier round, on which this one was built
             return Fate.AGAIN
         if not lacking or (not flight.absent and _is_proved(flight, tally)):
-            return Fate.WHOLE
+            return Fate.AGAIN if self._is_stale(flight, tally, now) else Fate.WHOLE
         if now > flight.deadline:
             return Fate.PART
         if lacking & picture.heard & ~tally.missed:
             dropped = flight.stock and tally.mark and now > max(tally.sent_at, tally.heard_at) + _UNANSWERED_S
             return Fate.AGAIN if dropped and self._finished_sent_at > tally.sent_at else Fate.WAIT
         if lacking & picture.heard:
-            return Fate.AGAIN if flight.tries < _TRIES_MAX else Fate.PART
+            hopeful = 2 * now < flight.arrived_at + flight.deadline and not (picture.vitals.ended or picture.stuck)
+            return Fate.AGAIN if hopeful or flight.tries < _TRIES_MAX else Fate.PART
         return Fate.PART if picture.given_up(now) and (tally.mark or not picture.heard) else Fate.WAIT
+
+    def _is_stale(self, flight: Flight, tally: Tally, now: float) -> bool:
+        """Whether something has held it up until its step is old, and there is time and room for another trip."""
+        picture, took_s = self._picture, now - tally.sent_at
+        if flight.tries or took_s < _STALE_S + _STALE_STEPS * picture.vitals.step_s + 3 * flight.work_s:
+            return False
+        moving = tally.serial > 0 and not (picture.vitals.ended or picture.stuck or flight.path)
+        return moving and now + took_s < flight.deadline and self._owner.can_spare(flight)
 
     def _settle(self, flight: Flight, tally: Tally, now: float) -> None:
         try:
@@ -285,7 +298,7 @@ class Flights:
     def _learn(self, flight: Flight, tally: Tally) -> None:
         for item in flight.items:
             if not flight.rounds and (answer := tally.answers[item.number]):
-                self._spending.learn(item.kind, item.plan.cost_s, answer.cost_s)
+                self._owner.learn(item, answer)
 
     def _land(self, flight: Flight) -> list[Flight]:
         """Take it out of its batch, and return its followers."""

@@ -14,24 +14,24 @@ import math
 from collections import Counter
 
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.gateway.flight import Flight
+from livesteer.gateway.flight import Flight, Item
 from livesteer.gateway.flights import CUT_OFF, Flights
 from livesteer.gateway.lanes import NEXT_BOUNDARY, Lanes
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.status import explain_budget
 from livesteer.gateway.tallies import Tallies
-from livesteer.grant import constants, pacing
+from livesteer.grant import constants, pacing, window
 from livesteer.grant.queue import Account, FairQueue
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.model.view import VIEW_ERRORS, blame
+from livesteer.views.batch import Answer
 from livesteer.wire import api, tree
 
 PARKED_MAX, FLIGHTS_MAX = 8192, 8192
 SWEEP_S = 0.02
-# The agents' window: so much work may be on its way to them, or half of it for heavy callers. With more, a modest
-# query would wait behind it, and frames would expire. Carrying a query and its bytes counts as work.
-_WINDOW_S, _QUERY_S, _BYTE_S = 0.02, 5e-5, 5e-10
+_LEAST_S = 1e-6
+_TOO_MUCH = "more is being asked than can be served"
 logger = logging.getLogger(__name__)
 
 
@@ -40,14 +40,16 @@ class Queries:
         self._nodes, self._picture, self._counters = len(cluster.nodes), picture, counters
         self._loop = asyncio.get_running_loop()
         self._lanes, self._spending = Lanes(picture), pacing.Spending(len(cluster.gateways))
-        self._flights = Flights(picture, tallies, self._lanes, self._spending, counters, self)
+        self._flights = Flights(picture, tallies, self._lanes, counters, self)
         self._queue: FairQueue[Flight] = FairQueue()
         self._parked: list[Flight] = []
         self._boarding: tuple[list[Flight], list[Flight]] = ([], [])  # for the agents, and for the ranks
         self._sent_at = [-math.inf, -math.inf]
         self._timers: list[asyncio.Handle | None] = [None, None, None]  # those two batches', and the sweep's
         self._untried: dict[object, Flight] = {}  # kinds whose cost isn't known yet go one at a time
-        self._busy_s = 0.0
+        self._window = window.Window()
+        # Second tries queue as one heavy caller, so that a node's return holds up no new query, and starves none.
+        self._second_tries: Account[Flight] = Account(None)
         self._state: tuple[object, ...] = ()
         self._attempt = 0
 
@@ -62,7 +64,7 @@ class Queries:
         now, timeout_s = self._loop.time(), request.timeout_s
         flight = Flight(caller, request, respond, now, now + timeout_s - min(0.1 * timeout_s, 0.25), path)
         if self._queue.size and self._queue.is_full(caller.account):
-            return self.fail(flight, self._refusal("too many queries are waiting for their turns"))
+            return self.fail(flight, self._refusal())
         self._admit(flight, now)
 
     def picture_changed(self) -> None:
@@ -114,13 +116,22 @@ class Queries:
         if held_bytes < flight.reserved_bytes:
             flight.caller.release(flight.reserved_bytes - held_bytes)
             flight.reserved_bytes = held_bytes
-        if flight.busy_s or flight.cost_s:
+        if flight.cost_s:
             spending = self._spending
-            self._busy_s = left_s if (left_s := self._busy_s - flight.busy_s) > 1e-9 else 0.0
+            self._window.free(flight.share, flight.heavy)
             spending.in_flight_s = left_s if (left_s := spending.in_flight_s - flight.cost_s) > 1e-12 else 0.0
-            flight.busy_s = flight.cost_s = 0.0
+            flight.share = flight.cost_s = 0.0
             if self._untried:
                 self._untried = {kind: it for kind, it in self._untried.items() if it is not flight}
+
+    def learn(self, item: Item, answer: Answer) -> None:
+        self._spending.learn(item.kind, item.plan, answer.cost_s, answer.size)
+        self._window.note_landed(answer.size, self._loop.time())
+
+    def can_spare(self, flight: Flight) -> bool:
+        """Whether its cost is known, and the grant has enough left to pay it twice."""
+        saved_s = self._spending.saved_s(self._loop.time(), self._picture.vitals.step_s)
+        return not self._spending.shortage(saved_s) and all([self._spending.knows(it.kind) for it in flight.items])
 
     def pump(self) -> None:
         if self._queue.size:
@@ -128,9 +139,9 @@ class Queries:
             self._queue.advance(now)
             taken: list[tuple[Flight, tree.Mark | None]] = []
 
-            def may_go(_: Account[Flight], flight: Flight) -> bool:
+            def may_go(account: Account[Flight], flight: Flight) -> bool:
                 mark = None if flight.caller.gone else self._lanes.choose(flight, now)
-                if mark and not self._take_room(flight, mark, now):
+                if mark and not self._take_room(flight, account, mark, now):
                     return False
                 taken.append((flight, mark))
                 return True
@@ -153,38 +164,43 @@ class Queries:
             return self.fail(flight, error)
         if not (mark := lanes.choose(flight, now)) or (again and now > flight.deadline):
             self._park(flight)
-        elif not self._queue.size and self._take_room(flight, mark, now):
+        elif not self._queue.size and self._take_room(flight, self._account(flight), mark, now):
             self._board(flight, mark)
         else:
-            if displaced := self._queue.put(flight.caller.account, flight, first=again):
-                self.fail(displaced, self._refusal("too many queries are waiting for their turns"))
-            if len(flight.caller.account.items) == 1:
+            account, flight.queued_at = self._account(flight), now
+            if displaced := self._queue.put(account, flight):
+                self.fail(displaced, self._refusal())
+            if len(account.items) == 1:
                 self.pump()
             self._keep_sweeping()
 
-    def _take_room(self, flight: Flight, mark: tree.Mark, now: float) -> bool:
+    def _account(self, flight: Flight) -> Account[Flight]:
+        return self._second_tries if flight.tries and flight.caller.has_room() else flight.caller.account
+
+    def _take_room(self, flight: Flight, account: Account[Flight], mark: tree.Mark, now: float) -> bool:
         """Take what it needs of the credit, the window and the memory, or else nothing."""
-        spending, queue, account, vitals = self._spending, self._queue, flight.caller.account, self._picture.vitals
-        cpu_s = size = 0
+        spending, picture, from_frame = self._spending, self._picture, mark.serial > 0
+        cpu_s, size, reply_bytes = 0.0, 0.0, 0
         for item in flight.items:
-            cpu_s += spending.estimate_s(item.kind, item.plan.cost_s)  # type: ignore[assignment]
-            size += item.plan.reply_bytes
-        work_s = cpu_s + _QUERY_S + size * _BYTE_S
-        busy_s, cost_s = (work_s, (cpu_s + _QUERY_S) * vitals.price) if mark.serial > 0 else (0.0, cpu_s + 1e-6)
+            item_s, item_size = spending.estimate(item.kind, item.plan)
+            cpu_s, size, reply_bytes = cpu_s + item_s, size + item_size, reply_bytes + item.plan.reply_bytes
+        work_s = window.work_s(cpu_s, size)
+        cost_s = work_s * picture.vitals.price if from_frame else cpu_s + _LEAST_S
         untried = [] if flight.stock else [it.kind for it in flight.items if not spending.knows(it.kind)]
+        heavy = account is self._second_tries or self._queue.is_heavy(account)
         if not self._flights.leader(flight, mark):
-            heavy = queue.is_heavy(account)
-            if len(self._flights.open) >= FLIGHTS_MAX or any([kind in self._untried for kind in untried]):
+            if len(self._flights.open) >= FLIGHTS_MAX or (untried and not self._untried.keys().isdisjoint(untried)):
                 return False
-            if busy_s and self._busy_s > (_WINDOW_S / 2 if heavy else _WINDOW_S):
+            if from_frame and not self._window.has_room(heavy):
                 return False
-            if not spending.affords(cost_s, spending.saved_s(now, vitals.step_s), heavy):
+            free = picture.vitals.ended or (from_frame and picture.stuck)  # there is no step to slow down
+            if not free and not spending.affords(cost_s, spending.saved_s(now, picture.vitals.step_s), heavy):
                 return False
-        if not flight.caller.reserve(size):
+        if not flight.caller.reserve(reply_bytes):
             return False
-        queue.charge(account, work_s)
-        flight.reserved_bytes, flight.busy_s, flight.cost_s = size, busy_s, cost_s
-        self._busy_s += busy_s
+        self._queue.charge(flight.caller.account, work_s)
+        flight.reserved_bytes, flight.work_s, flight.cost_s, flight.heavy = reply_bytes, work_s, cost_s, heavy
+        flight.share = self._window.take(work_s, size, heavy, now) if from_frame else 0.0
         spending.in_flight_s += cost_s
         for kind in untried:
             self._untried[kind] = flight
@@ -246,13 +262,13 @@ class Queries:
         for mark, flights in batches.values():
             self._flights.launch(flights, mark)
 
-    def _refusal(self, reason: str) -> Overloaded:
+    def _refusal(self) -> Overloaded:
         saved_s = self._spending.saved_s(self._loop.time(), self._picture.vitals.step_s)
         short = self._spending.shortage(saved_s) > 0 or self._picture.funds.loan_s or self._spending.in_flight_s
         cause = (
             explain_budget(self._picture.vitals) if short else "replies are being asked for faster than they are read"
         )
-        return Overloaded(f"{reason}: {cause}", self._spending.retry_s(saved_s))
+        return Overloaded(f"{_TOO_MUCH}: {cause}", self._spending.retry_s(saved_s))
 
     def _keep_sweeping(self) -> None:
         if not self._timers[2]:
@@ -261,11 +277,16 @@ class Queries:
     def _sweep(self) -> None:
         self._timers[2], now, picture = None, self._loop.time(), self._picture
         self._queue.advance(now)
-        since = now - max(constants.QUEUED_S, constants.SAVED_STEPS * picture.vitals.step_s)
-        if late := self._queue.remove(
-            lambda own, it: it.deadline < now or (it.arrived_at < since and len(own.items) > 1)
-        ):
-            refusal = self._refusal("the query waited too long for its turn")
+        steps_s = 0.0 if picture.regular else 2 * picture.vitals.step_s  # room comes only with a boundary
+
+        def is_late(account: Account[Flight], flight: Flight) -> bool:
+            if account is self._second_tries or len(account.items) == 1:
+                return flight.deadline < now
+            limit_s = constants.BACKLOG_S if len(account.items) > constants.BACKLOG else constants.QUEUED_S
+            return flight.deadline < now or flight.queued_at < now - limit_s - steps_s
+
+        if late := self._queue.remove(is_late):
+            refusal = self._refusal()
             for flight in late:
                 self.fail(flight, refusal)
         picture.watch(now)

@@ -1,4 +1,4 @@
-"""Every number of the budget. Shares are of the budget, which is itself a share of step time."""
+"""The budget's shares and prices. Shares are of the budget, which is itself a share of step time."""
 
 # What the ranks earn.
 EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
@@ -21,4 +21,5 @@ SHARED_PRICE = 0.5  # spread over several of the ranks' cores; on a single core 
 # How a gateway spends.
 HEAVY_SHARE = 0.25  # a caller with more of the recent work must leave half of the savings to the others
 RECENT_S = 5.0
-QUEUED_S = 2.0  # a caller's further queries are refused once they have queued for this long
+BACKLOG, BACKLOG_S = 32, 0.4  # a caller with more queries queued than the first loses those that have waited this long
+QUEUED_S = 2.0  # and one with fewer loses all but its last after this long

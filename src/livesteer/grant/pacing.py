@@ -9,6 +9,7 @@ from __future__ import annotations
 import math
 
 from livesteer.grant.grant import Funds
+from livesteer.model.view import Plan
 
 _KINDS_MAX = 1024
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.05
@@ -23,7 +24,7 @@ class Spending:
         self.in_flight_s = 0.0
         self._gateways = gateways
         self._funds, self._heard_at = Funds(), 0.0
-        self._ratios: dict[object, float] = {}  # of measured costs to their plans' guesses
+        self._ratios: dict[object, tuple[float, float]] = {}  # of measured times and sizes to their plans' guesses
 
     def hear(self, funds: Funds, now: float) -> None:
         if funds.ballot != self._funds.ballot:
@@ -59,16 +60,17 @@ class Spending:
     def knows(self, kind: object) -> bool:
         return kind in self._ratios
 
-    def estimate_s(self, kind: object, guess_s: float) -> float:
-        """The CPU time on the busiest node."""
-        return guess_s * self._ratios.get(kind, 1.0)
+    def estimate(self, kind: object, plan: Plan) -> tuple[float, float]:
+        """The CPU time on the busiest node, and the answer's bytes."""
+        time_ratio, size_ratio = self._ratios.get(kind, (1.0, 1.0))
+        return plan.cost_s * time_ratio, plan.reply_bytes * size_ratio
 
-    def learn(self, kind: object, guess_s: float, cost_s: float) -> None:
+    def learn(self, kind: object, plan: Plan, cost_s: float, size: int) -> None:
         if len(self._ratios) >= _KINDS_MAX:
             self._ratios.clear()
-        ratio = cost_s / max(guess_s, 1e-9)
-        usual = self._ratios.get(kind, ratio)
-        self._ratios[kind] = usual + (ratio - usual) / 4
+        time_ratio, size_ratio = cost_s / max(plan.cost_s, 1e-9), size / max(plan.reply_bytes, 1)
+        usual_time, usual_size = self._ratios.get(kind, (time_ratio, size_ratio))
+        self._ratios[kind] = usual_time + (time_ratio - usual_time) / 4, usual_size + (size_ratio - usual_size) / 4
 
 
 def frame_gap_s(step_s: float, shared: bool, nodes: int, shortage: float) -> float:

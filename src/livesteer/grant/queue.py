@@ -49,9 +49,9 @@ class FairQueue(Generic[_Item]):
         count = len(account.items)
         return count >= CALLER_QUEUED_MAX or (self.size >= QUEUED_MAX and count >= len(self._longest().items) - 1)
 
-    def put(self, account: Account[_Item], item: _Item, first: bool = False) -> _Item | None:
-        """Returns the item that lost its place to this one, if any. One that is being tried again goes `first`."""
-        (account.items.appendleft if first else account.items.append)(item)
+    def put(self, account: Account[_Item], item: _Item) -> _Item | None:
+        """Returns the item that lost its place to this one, if any."""
+        account.items.append(item)
         self._waiting[account] = None
         self.size += 1
         return self._take(self._longest(), last=True) if self.size > QUEUED_MAX else None
