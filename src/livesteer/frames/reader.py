@@ -26,6 +26,7 @@ from livesteer.frames.fence import fence
 from livesteer.frames.head import INLINE, Block, Form, Head, Ref
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Packed, Rows, Storage
+from livesteer.model.view import Abort
 from livesteer.wire import codec
 
 _decode_head, _decode_contents = codec.decoder(Head).decode, codec.decoder(head.Contents).decode
@@ -36,7 +37,7 @@ _ARRAYS_MAX = 256
 _NO_BOUNDS = (None, None)
 
 
-class FrameLost(Exception):
+class FrameLost(Abort):
     """The rank has reused a buffer of this frame, or written to it."""
 
 
