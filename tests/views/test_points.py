@@ -1,13 +1,17 @@
 """Views of point sets and parameters."""
 
+from typing import ClassVar
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from livesteer.model import params
 from livesteer.model.errors import BadRequest
 from livesteer.model.parts import ParametersPart
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
+from livesteer.model.view import View
 from tests.views.meshes import Cloud, ask, on_nodes
 
 REGIONS = [None, [2, 1, 7.5, 4], [20, 20, 30, 30], {"type": "Polygon", "coordinates": [[[0, 0], [10, 1], [3, 5]]]}]
@@ -139,3 +143,23 @@ def test_stock_views_never_sort_all_the_points(world):
     ask(nodes, "max", field="squared", region=REGIONS[3])
     ask(nodes, "rows", limit=40)
     assert not any("_index" in vars(pieces) for pieces in nodes)
+
+
+class Count(View):
+    params: ClassVar = {"region": Param(type="region")}
+
+    def evaluate(self, pieces, args):
+        return len(pieces.select(args["region"]))
+
+    def merge(self, partials, args):
+        return sum(partials)
+
+
+def test_with_no_region_a_simulations_own_views_and_commands_get_every_point():
+    cloud = Cloud(500)
+    cloud.positions[:3] = [(10, 5), (10, 0), (11, -1)]
+    nodes = on_nodes(cloud.spec, cloud.deal(4), 2)
+    assert ask(nodes, f"{__name__}:Count")["value"] == 500
+    assert ask(nodes, f"{__name__}:Count", region=[2, 1, 7.5, 4])["value"] == len(inside(cloud, [2, 1, 7.5, 4]))
+    region = params.bind(cloud.spec, Count.params, params.check(cloud.spec, Count.params, {}))["region"]
+    assert (region.contains(*cloud.positions.T).tolist(), region.bounds) == ([True] * 500, cloud.spec.domain)

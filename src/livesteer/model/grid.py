@@ -16,9 +16,6 @@ from livesteer import _native
 from livesteer.model import cover
 from livesteer.model.spec import ObjectSpec
 
-# Rows of `Grid.axes`, which is how kernels see a grid. Its columns are x, y and z.
-ORIGIN, END, DENSITY, COUNT, SPACING = range(5)
-
 Cells = tuple[int, int, int, int, int, int]  # a box of finest cells: low corner, then exclusive high corner
 Ratio = int | tuple[int, ...]
 
@@ -36,9 +33,6 @@ class Grid:
         extent = np.subtract(self.high, self.low)
         self.density = tuple((self.counts / extent).tolist())
         self.spacing = extent / np.outer(self.refinement, cells)  # (levels, dim)
-        self.axes = np.ones((SPACING + levels, 3))
-        self.axes[ORIGIN] = 0
-        self.axes[:, :dim] = [self.low, self.high, self.density, self.counts, *self.spacing]
         self.cells = (0, 0, 0, *self.counts, *(1,) * (3 - dim))  # the whole domain, as a box of finest cells
         self.area = math.prod(self.counts)
         self.areas_fit = self.area < 1 << 62

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from livesteer.model.coordinates import NUMBERS, box, brief, coordinates
 from livesteer.model.errors import BadRequest, UsageError
-from livesteer.model.region import Point, Region
+from livesteer.model.region import Everywhere, Point, Region
 from livesteer.model.spec import ObjectSpec, Param, ParamType
 
 TEXT_CHARS_MAX = 4096
@@ -108,7 +108,10 @@ def _declare_one(parameter: inspect.Parameter, hint: Any) -> Param:
 
 
 def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]) -> dict[str, Any]:
-    """Every parameter's value in wire form, defaults included. A region defaults to the whole domain."""
+    """Every parameter's value in wire form, defaults included. A region defaults to the whole domain.
+
+    No box holds points on its high edges or beyond, so for a point set that default is None until it is bound.
+    """
     check_names(params, args)
     if not spec.ids and args.get("ids") is not None:
         raise BadRequest(f"the points of {spec.name} have no ids that last from step to step; choose them by region")
@@ -121,7 +124,7 @@ def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]
             if param.required:
                 raise BadRequest(f"{name} is required: give a value of type {param.type}")
             value = param.default
-            if value is None and param.type == "region" and not param.nullable:
+            if value is None and param.type == "region" and not param.nullable and spec.kind != "points":
                 value = spec.domain
         checked[name] = None if value is None else _CHECKS[param.type](spec, name, param, value)
     return checked
@@ -148,6 +151,8 @@ def bind(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any])
             convert = _BINDS.get(params[name].type or typed(params[name]).type)
             if convert is not None:
                 bound[name] = convert(value)
+        elif spec.kind == "points" and name in params and params[name].type == "region" and not params[name].nullable:
+            bound[name] = Everywhere(spec.domain)
     return bound
 
 

@@ -178,6 +178,15 @@ class Region:
         return f"Region({'box' if self.is_box else 'polygons within'} {self.bounds})"
 
 
+class Everywhere(Region):
+    """What a point set's commands and views get if no region is given. Its bounds are only the domain's."""
+
+    __slots__ = ()
+
+    def contains(self, x: ArrayLike, y: ArrayLike, z: ArrayLike | None = None) -> np.ndarray:
+        return np.ones(np.broadcast_shapes(*map(np.shape, (x, y) if z is None else (x, y, z))), bool)
+
+
 def _of(polygons: list[geojson.Polygon], system: str = "") -> Region:
     corners = np.concatenate([ring for polygon in polygons for ring in polygon])
     return Region((*corners.min(0).tolist(), *corners.max(0).tolist()), polygons, system)
