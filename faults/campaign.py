@@ -35,6 +35,7 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "resumes": (3, scenarios.resumes, 1),
     "resumes-lone": (1, scenarios.resumes, 1),
     "resumes-stormy": (3, partial(scenarios.resumes, rounds=3, faults=20), 1),
+    "double-resume": (1, scenarios.double_resume, 1),
     "paused": (3, scenarios.paused_node, 1),
     "blackout": (3, scenarios.blackout, 1),
     "standstill": (3, scenarios.standstill, 1),

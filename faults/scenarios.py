@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import shutil
 import subprocess
 import sys
 import time
@@ -11,11 +12,13 @@ from contextlib import ExitStack, suppress
 from typing import Any
 
 import numpy as np
+import psutil
 
 import livesteer
 from bench.waits import Steps
 from bench.workload import Question, sample_points
 from faults.injuries import LOSSES, inflicted, keep_old_disks, kinds
+from faults.record import Attempt
 from faults.stage import CHECKPOINT_STEPS, RECOVERY_S, Stage, Stuck
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.placement import ranks_of_node
@@ -264,6 +267,44 @@ def resumes(stage: Stage, rounds: int = 4, faults: int = 0) -> None:
             time.sleep(stage.random.choice((0.0, 2.0)))
         _waves(stage, faults)
         stage.wait(stage.ailment)
+
+
+def double_resume(stage: Stage) -> None:
+    """Two jobs for one run. The second is refused while the first runs, and takes over while it is frozen.
+
+    The frozen job then wakes, and shares the nodes with the one that took over.
+    """
+    cluster, ranks = stage.cluster, stage.setting.nodes
+
+    def start_other_job(name: str) -> None:
+        own = stage.folder / name
+        shutil.copytree(cluster.checkpoints, own)
+        files = ["--checkpoint-dir", own, "--step-log", own / "steps", "--pid-file", own / "ranks.json"]
+        cluster.start_saltmarsh([*(cluster.saltmarsh or ()), *map(str, files)], resume=True, name=name)
+
+    start_other_job("duplicate")
+    stage.wait(lambda: "a second job runs beside the first" if cluster.simulation_running("duplicate") else None)
+    stage.expect("still running" in cluster.output("duplicate"), "a second job was not told why it was refused")
+
+    _kill_rank(stage)
+    time.sleep(0.3)
+    stage.end_attempt()
+    stage.trial.attempts.append(Attempt(ranks))
+    start_other_job("superseded")
+    stage.wait(stage.ailment)
+    time.sleep(2.0)
+    frozen = psutil.Process(cluster.pid("superseded")).children(recursive=True)
+    for process in frozen:
+        process.suspend()
+    time.sleep(0.5)
+    stage.end_attempt()
+    stage.resume(ranks + 1, [])
+    stage.wait(stage.ailment)
+    for process in frozen:
+        process.resume()
+    stage.wait(lambda: None if "no longer steered" in cluster.output("superseded") else "the old job has not been told")
+    time.sleep(3.0)
+    cluster.end_simulation(name="superseded")
 
 
 def _last_after_checkpoint(stage: Stage, newest: int) -> int:

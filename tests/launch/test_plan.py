@@ -12,10 +12,10 @@ from livesteer.cli import main
 from livesteer.front.tokens import Keyring
 from livesteer.launch import Pins
 from livesteer.launch.claims import Claims
-from livesteer.launch.hosts import expand_hosts
+from livesteer.launch.hosts import expand_hosts, hosts_in_machine_file
 from livesteer.launch.placement import crowd_settings, ranks_of_node
 from livesteer.launch.routes import seen_from
-from livesteer.model.cluster import load_cluster, split_address
+from livesteer.model.cluster import Cluster, load_cluster, split_address
 from livesteer.model.errors import Unauthorized, UsageError
 from tests.system.support import LIVESTEER
 
@@ -224,3 +224,27 @@ def test_only_a_crowd_gets_more_patient_links():
     assert crowd_settings(processes=22, cores=2) == crowd_settings(processes=200, cores=32) == {}
     crowd = crowd_settings(processes=5128, cores=32)
     assert crowd["silence_s"] > 3 * crowd["heartbeat_s"] > 3 and crowd["shared_cores"] is False
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# rack 1\r\nc001  # the new one\r\n\r\nc002\r\n",
+        "c001 slots=4 max_slots=8\nc002\tslots = 4\n",
+        "c001:4\nc002:4:ifhn=10.0.0.2\n",
+        "c001\nc001\nc002\nc002\nc001\n",
+        "c001 4 all.q@c001 UNDEFINED\nc002 4 all.q@c002 0,0:0,1\n",
+        "c001 4 c002 4\n",
+        "c001/0*4+c002/0-3\n",
+        "c[001-002]\n",
+    ],
+)
+def test_machine_files_of_mpi_and_schedulers_give_each_host_once(text):
+    assert hosts_in_machine_file(text) == ["c001", "c002"]
+
+
+@pytest.mark.parametrize(
+    ("host", "node"), [("C1.lab.org", "c1"), ("c2", "c2.lab.org"), ("c2.other.org", None), ("c10", None), ("c3", None)]
+)
+def test_a_host_is_found_with_or_without_its_domain(host, node):
+    assert Cluster("", "", [], [], ["c1", "c2.lab.org", "c3.a", "c3.b"]).find_node(host) == node

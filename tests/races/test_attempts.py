@@ -2,7 +2,15 @@
 
 from __future__ import annotations
 
+import asyncio
+from contextlib import suppress
+from unittest.mock import patch
+
+import pytest
+
 from livesteer.log import CommandLog
+from livesteer.model.errors import Unavailable
+from livesteer.rank.log_client import CLOSE_S
 from tests.races.support import acked, answered, outcome, restart_ranks
 from tests.simulator.checks import history
 from tests.simulator.scripts import split_history
@@ -193,3 +201,111 @@ def test_a_gateway_that_lags_does_not_say_that_a_resumed_run_has_ended(boot):
     world.until(lambda: gateway.picture.attempt == 2 and gateway.picture.mark, "the new attempt is not visible")
     assert gateway.log.sealed
     assert outcome(world, user.send()).status == "applied"
+
+
+def test_a_second_job_is_refused_while_the_first_runs_and_the_first_is_not_disturbed(boot):
+    world = boot()
+    user, first = world.user("ann").ready(), world.job
+    second = world.launch()
+    world.until(lambda: second.refusal or second.attempt, "the second job has no answer")
+    assert "attempt 1 of this run is still running" in second.refusal
+    world.jobs.remove(second)
+    assert outcome(world, user.send()).step == history(first)[0].step
+
+
+def test_a_second_job_is_refused_although_its_copy_of_the_folder_has_never_been_started(boot):
+    world = boot()
+    next(world.folder.glob("started-*")).unlink()
+    second = world.launch()
+    world.until(lambda: second.refusal or second.attempt, "the second job has no answer")
+    assert "still running" in second.refusal
+
+
+def test_of_two_jobs_that_resume_at_once_one_is_refused(boot):
+    world = boot()
+    world.job.kill()
+    jobs = [world.launch(), world.launch()]
+    world.until(lambda: all(job.refusal or job.attempt for job in jobs), "a job has no answer")
+    assert sorted(job.attempt for job in jobs) == [0, 2]
+
+
+def test_a_job_that_was_taken_for_dead_and_runs_on_takes_no_commands_and_says_so(boot):
+    # Its ranks share the nodes' mailboxes with those of the new attempt.
+    world = boot()
+    user, old = world.user("ann").ready(), world.job
+    thaws = [world.freeze(rank.process.name) for rank in old.ranks]
+    world.launch()
+    world.until(lambda: world.job.attempt and world.is_whole(), "the new attempt is not visible")
+    for thaw in thaws:
+        thaw()
+    step = old.step
+    assert outcome(world, user.send()).step == history(world.job)[0].step
+    world.run(3)
+    assert old.step > step + 20 and not any(rank.applied for rank in old.ranks)
+    assert any("no longer steered" in line for line in world.story)
+
+
+@pytest.mark.parametrize("shown_by", ["ticket", "next command"])
+def test_one_clients_ack_proves_a_rollback_to_all_and_the_newest_log_mends_it(boot, shown_by):
+    world = boot()
+    ann, bob = world.user("ann").ready(), world.user("bob").ready()
+    mends = [world.cut("gateway0", f"station{number}", one_way=True) for number in range(2)]
+    ticket = ann.call(lambda run: run["row"].command("stir", number=1))
+    world.kill("gateway0", quietly=True)
+    newest = list(world.disk.records)
+    world.roll_back(0)
+    for mend in mends:
+        mend()
+    world.start("gateway0")
+    world.until(world.is_whole, "the gateway has not heard from all ranks")
+
+    numbers = iter([2, 4])
+
+    async def stir(run):
+        with suppress(Unavailable):
+            return await run["row"].command("stir", number=next(numbers), timeout=3)
+
+    async def wait(run):
+        with suppress(Unavailable):
+            return await ticket.wait(timeout=3)
+
+    assert not ann.call(wait if shown_by == "ticket" else stir)
+    assert not bob.call(stir) and not world.disk.records
+    assert "rolled back" in str(bob.call(lambda run: run.status()).problems)
+    world.kill("gateway0")
+    world.disk.records[:] = newest
+    world.start("gateway0")
+    world.until(world.is_whole, "the gateway has not heard from all ranks")
+    assert ann.call(wait).status == "applied"
+
+
+def test_a_made_up_ticket_stops_nobody(boot):
+    world = boot()
+    ann = world.user("ann").ready()
+    ticket = ann.call(lambda run: run["row"].command("stir", number=1))
+    ticket._order.index, ticket._order.proof = 9, ticket._order.proof.replace(":1:", ":9:", 1)
+
+    async def wait(run):
+        with pytest.raises(Unavailable, match="no longer holds"):
+            await ticket.wait(timeout=2)
+
+    ann.call(wait)
+    assert not ann.call(lambda run: run.status()).problems
+
+
+def test_closing_waits_for_a_gateway_that_is_slow_but_alive(boot):
+    # The command never gets down the tree, so only closing can apply it.
+    world, seal = boot(), CommandLog.seal
+    user = world.user("ann").ready()
+
+    async def slow_seal(log, attempt):
+        await asyncio.sleep(CLOSE_S + 2)
+        return await seal(log, attempt)
+
+    for number in range(2):
+        world.cut("gateway0", f"station{number}", one_way=True)
+    acked(world, user.send())
+    with patch.object(CommandLog, "seal", slow_seal):
+        world.job.end()
+        world.until(lambda: world.job.ended, "the run has not ended")
+    assert [it.step for it in history(world.job)] == [world.job.step] and world.roles["gateway0"].log.saved == 1

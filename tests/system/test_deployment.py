@@ -62,7 +62,7 @@ def test_roles_run_from_copies_of_the_folder_under_supervision_and_tls(tmp_path,
             wait_for_step(run, ticket.wait().step)
             assert run["water"].min("inflow").value == 3
         last = ps(folder)["gateway0"]["pid"]
-        assert last != killed and set(ps(copy)) == {"station0", "agent0"}
+        assert last != killed and set(ps(copy)) == {"station0", "agent0", "rank0", "rank1"}
         assert list((tmp_path / "disk").rglob("*.sqlite")) and not list(folder.rglob("*.sqlite"))
 
         second = subprocess.run([*LIVESTEER, "station"], env=env, capture_output=True, text=True, timeout=TIMEOUT_S)
@@ -104,5 +104,5 @@ def test_the_slurm_script_runs_and_resumes_a_job_with_a_stand_in_for_srun(tmp_pa
             for rank in json.loads((tmp_path / "ranks.json").read_text()):
                 os.kill(rank["pid"], signal.SIGKILL)
             assert script.wait(TIMEOUT_S) != 0
-        assert len(pids) == 5 and not any(map(started_at, pids))
+        assert len(pids) == 7 and not any(map(started_at, pids))
         assert list((tmp_path / "shm").iterdir()) == []

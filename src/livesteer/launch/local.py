@@ -238,7 +238,9 @@ class LocalCluster:
         """The environment for a rank on `node`."""
         return {**os.environ, **ONE_THREAD, "LIVESTEER_DIR": str(self.folder), "LIVESTEER_NODE": node}
 
-    def start_saltmarsh(self, options: Sequence[str] = (), ranks: int | None = None, resume: bool = False) -> None:
+    def start_saltmarsh(
+        self, options: Sequence[str] = (), ranks: int | None = None, resume: bool = False, name: str = SIMULATION
+    ) -> None:
         """It runs until it is ended, unless `options` have --steps."""
         ranks = ranks or self.ranks
         argv = [*SALTMARSH, "--ranks", str(ranks), "--nodes", str(self.nodes), "--steps", "0"]
@@ -246,7 +248,7 @@ class LocalCluster:
         argv += ["--checkpoint-dir", str(self.checkpoints)] if self.keep_checkpoints or resume else []
         argv += ["--resume"] if resume else []
         argv += ["--pin", ",".join(map(str, self.pins.ranks))] if self.pins.ranks else []
-        self.start_command([*argv, *options], ranks=ranks if self.mpi else None)
+        self.start_command([*argv, *options], name, ranks=ranks if self.mpi else None)
 
     def start_command(
         self,

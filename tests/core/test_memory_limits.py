@@ -1,0 +1,33 @@
+"""Memory limits of control groups, on a made-up /proc and /sys."""
+
+import psutil
+import pytest
+
+from livesteer.model.memory import available_bytes
+
+V2 = ("0::/job/step\n", "", "memory.max", "memory.current", "inactive_file", "max")
+V1 = (
+    "5:cpu:/\n4:memory:/job/step\n",
+    "memory",
+    "memory.limit_in_bytes",
+    "memory.usage_in_bytes",
+    "total_inactive_file",
+    2**63,
+)
+
+
+@pytest.mark.parametrize(("membership", "mount", "limit", "used", "cache", "unlimited"), [V1, V2])
+def test_a_limit_on_the_whole_job_counts_and_its_cache_does_not(
+    tmp_path, membership, mount, limit, used, cache, unlimited
+):
+    (tmp_path / "proc/self").mkdir(parents=True)
+    (tmp_path / "proc/self/cgroup").write_text(membership)
+    for group, most in (("job", 9000), ("job/step", unlimited)):
+        (folder := tmp_path / "sys/fs/cgroup" / mount / group).mkdir(parents=True)
+        for name, text in ((limit, most), (used, 5000), ("memory.stat", f"anon 4000\n{cache} 1000")):
+            (folder / name).write_text(f"{text}\n")
+    assert available_bytes(tmp_path) == 5000
+
+
+def test_with_no_groups_the_machine_is_the_limit(tmp_path):
+    assert available_bytes(tmp_path) == pytest.approx(psutil.virtual_memory().available, rel=0.5)
