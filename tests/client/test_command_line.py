@@ -190,3 +190,12 @@ def test_a_command_returns_only_once_a_new_client_would_see_it(solver, monkeypat
     monkeypatch.setattr(Run, "status", lambda run: replace(found := status(run), step=found.step - lags.pop(0)))
     solver("set sweeps=5")
     assert not any(lags)
+
+
+def test_several_views_are_asked_together(served, shell):
+    answer = json.loads(shell("query-all", "water echo 'two words'", "water window level shape=1,2", "--json"))
+    assert [reply["result"]["value"] for reply in answer["replies"]] == [{"text": "two words"}, [[0, "NaN"]]]
+    assert shell("query-all", "water echo a", "water echo b").count("water.echo() at step 0") == 2
+    assert "needs an object and a view" in shell("query-all", "water", status=1)
+    shell("query", "water", "echo", "--last-kept")
+    assert served.gateway.requests[-1].last_kept

@@ -219,3 +219,28 @@ def test_connecting_loads_nothing_heavy(served):
     given = f"{served.url} {served.token}"
     loaded = subprocess.run([sys.executable, "-c", script], input=given, capture_output=True, text=True, check=True)
     assert not {"numba", "aiohttp", "xarray", "rich", "livesteer.rank"} & set(loaded.stdout.split())
+
+
+def test_query_all_gives_replies_in_order_or_one_error(served, run):
+    questions = [("water", "echo", {"text": "hi"}), ["water", "window", {"field": "level"}], ("water", "echo")]
+    served.world.step = 4
+    first, window, bare = run.query_all(iter(questions), last_kept=True)
+    assert (first.value, window.value[1, 3], window.view, bare.value) == ({"text": "hi"}, 7, "window", {})
+    assert served.gateway.requests[-1].last_kept
+    run["water"].echo()
+    assert served.gateway.requests[-1].seen.step == 4 and not served.gateway.requests[-1].last_kept
+    for wrong in (
+        [],
+        "water",
+        questions[0],
+        questions * 22,
+        [("water", "nope")],
+        [("air", "echo")],
+        [("water", "echo", 1)],
+    ):
+        with pytest.raises(BadRequest):
+            run.query_all(wrong)
+    served.world.missing = [api.Gap("node1", [2, 3], "silent")]
+    with pytest.raises(Incomplete, match="node1"):
+        run.query_all(questions)
+    assert [reply.complete for reply in run.query_all(questions, allow_partial=True)] == [False] * 3

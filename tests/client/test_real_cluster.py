@@ -109,3 +109,11 @@ def test_a_client_sees_its_commands_across_a_gateways_death(cluster, run):
         cluster.kill("gateway0")
         assert ticket.wait().status == "applied"
         assert breach.values().value["inflow"] == inflow
+
+
+async def test_views_that_are_asked_together_come_from_one_step(cluster):
+    questions = [("water", "window", {"field": "age"}), ("water", "max", {"field": "age"}), ("breach", "values")]
+    async with livesteer.aio.connect(cluster.connection, timeout=60) as run:
+        for _ in range(10):
+            window, oldest, knobs = await run.query_all(questions)
+            assert (window.value == oldest.value).all() and oldest.value == window.step == oldest.step == knobs.step

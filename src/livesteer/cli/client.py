@@ -18,6 +18,7 @@ from livesteer.cli.client_options import (
     connection_options,
     open_run,
     parse_arguments,
+    split_line,
 )
 from livesteer.cli.client_tokens import token
 from livesteer.model.errors import BadRequest, Incomplete, UsageError
@@ -32,6 +33,9 @@ def _call(what: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
 
 
 _partial = click.option("--allow-partial", is_flag=True, help="Print what arrived, even if some nodes did not answer.")
+_last_kept = click.option(
+    "--last-kept", is_flag=True, help="If the run has hung or died, answer from its last kept step."
+)
 
 
 @click.command()
@@ -59,11 +63,10 @@ def objects(run: Run, as_json: bool, names: tuple[str, ...]) -> None:
 @click.command(context_settings=FREE_ARGUMENTS)
 @_call("view")
 @_partial
+@_last_kept
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Also save it, as .npz, .nc or .tif.")
 @connected
-def query(
-    run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], allow_partial: bool, out: Path | None
-) -> None:
+def query(run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], out: Path | None, **how: bool) -> None:
     """Look at the newest finished step. `livesteer objects OBJECT` lists the views.
 
     \b
@@ -79,11 +82,38 @@ def query(
         raise UsageError(f"--out writes NumPy's .npz, NetCDF (.nc) or GeoTIFF (.tif), not {out.name}; or use --json")
     target = run[name]
     values, named = _view_arguments(target, view, words)
-    reply = target.query(view, *values, **named, allow_partial=True)
-    _check_whole(reply, allow_partial)
+    reply = target.query(view, *values, **named, allow_partial=True, last_kept=how["last_kept"])
+    _check_whole(reply, how["allow_partial"])
     if out is not None:
         output.save(reply, out) if out.suffix == ".npz" else reply.save(out, overwrite=True)
     output.print_json(output.reply_fields(reply)) if as_json else output.show_reply(reply)
+
+
+@click.command("query-all")
+@click.argument("lines", metavar="'OBJECT VIEW [ARGUMENT]...'...", nargs=-1, required=True)
+@_partial
+@_last_kept
+@connected
+def query_all(run: Run, as_json: bool, lines: tuple[str, ...], allow_partial: bool, last_kept: bool) -> None:
+    """Look at several views, all from one step. Put each in quotes.
+
+    \b
+    livesteer query-all 'water max speed region=estuary' 'water probe level at=6000,4000'
+    """
+    from livesteer.cli import client_output as output
+
+    questions = []
+    for line in lines:
+        if len(words := split_line(line)) < 2:
+            raise BadRequest(f"{line!r} needs an object and a view, as in 'water max speed'")
+        questions.append((*words[:2], parse_arguments(tuple(words[2:]), run[words[0]].view_params(words[1]))))
+    replies = run.query_all(questions, allow_partial=True, last_kept=last_kept)
+    for reply in replies:
+        _check_whole(reply, allow_partial)
+    if as_json:
+        return output.print_json({"type": "Replies", "replies": list(map(output.reply_fields, replies))})
+    for reply in replies:
+        output.show_reply(reply)
 
 
 @click.command(context_settings=FREE_ARGUMENTS)
@@ -186,7 +216,7 @@ def _command_arguments(target: Object, command: str, words: tuple[str, ...]) -> 
 
 
 def _check_whole(reply: Any, allow_partial: bool) -> None:
-    from livesteer.client.reply import shortfall
+    from livesteer.client.display import shortfall
 
     if not reply.complete and not allow_partial:
         raise Incomplete(f"{shortfall(reply)}; --allow-partial prints what arrived")
@@ -206,4 +236,4 @@ def _export(target: str | None, path: Path, data: str | None) -> None:
     click.echo(f"Wrote {path}")
 
 
-COMMANDS = [status, objects, query, watch, command, *client_schedules.COMMANDS, history, budget, token]
+COMMANDS = [status, objects, query, query_all, watch, command, *client_schedules.COMMANDS, history, budget, token]

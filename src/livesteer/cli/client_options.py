@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import shlex
 import sys
 from collections.abc import Callable, Mapping
 from functools import wraps
@@ -78,6 +79,13 @@ def open_run(target: str | None, token_file: Path | None, ca: Path | None, timeo
     return run
 
 
+def split_line(line: str) -> list[str]:
+    try:
+        return shlex.split(line)
+    except ValueError as error:
+        raise BadRequest(f"cannot read {line!r}: {error}") from None
+
+
 def parse_arguments(words: tuple[str, ...], params: Mapping[str, Param]) -> dict[str, Any]:
     """Values in the declared order, and NAME=VALUE or --NAME VALUE in any order."""
     texts: dict[str, str] = {}
@@ -110,7 +118,7 @@ def parse_arguments(words: tuple[str, ...], params: Mapping[str, Param]) -> dict
 
 def as_call(args: dict[str, Any], params: Mapping[str, Param]) -> tuple[list[Any], dict[str, Any]]:
     """Positional and named arguments for the client, which would take some names for its own options."""
-    if args.keys().isdisjoint(("timeout", "allow_partial", "every")):
+    if args.keys().isdisjoint(("timeout", "allow_partial", "last_kept", "every")):
         return [], args
     return [args.get(name, param.default) for name, param in params.items()], {}
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from livesteer.client import Reply, display
 from livesteer.client.declared import outline
-from livesteer.client.reply import spans
+from livesteer.client.display import spans
 from livesteer.model.entries import Command, Outcome
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
@@ -21,8 +21,11 @@ from livesteer.wire import api
 ROWS_SHOWN_MAX = 40
 NAMES_SHOWN_MAX = 8
 PIPE_COLUMNS = 10_000  # so that a line is never folded for grep
+_LANES = {"frames": "by the agents, from kept steps", "boundary": "by the ranks, between steps"}
 _COLOURS = {"ok": "green", "running": "green", "ended": "cyan", "waiting": "yellow", "silent": "yellow"}
-_COLOURS |= dict.fromkeys(("stalled", "lost", "never seen", "problem", "held up by", "INCOMPLETE"), "bold red")
+_COLOURS |= dict.fromkeys(
+    ("stalled", "dead", "unreachable", "lost", "never seen", "problem", "held up by", "INCOMPLETE"), "bold red"
+)
 
 
 def print_json(value: Any) -> None:
@@ -69,12 +72,15 @@ def show_status(status: api.Status, nodes: bool) -> None:
         rows.append(("step", f"{status.step}, time {status.time or 0:g}, {status.step_s * 1e3:.3g} ms a step"))
     rows += [
         ("overhead", f"{status.overhead:.1%} of step time; the budget is {status.budget:.1%}"),
+        ("made of", ", ".join(f"{name} {share:.1%}" for name, share in status.shares.items())),
+        ("answered", _LANES.get(status.lane, "")),
         ("ranks", f"{status.ranks_reachable} of {status.ranks} reachable"),
         ("nodes", _tally({node.name: node.state for node in status.nodes})),
         ("stations", _tally(status.stations)),
         ("pieces", ", ".join(f"{name} {count:,}" for name, count in status.pieces.items())),
         ("commands", f"{status.logged} logged, {status.applied} applied"),
         *(("problem", problem) for problem in status.problems),
+        ("advice", status.advice),
     ]
     table(row for row in rows if row[1])
     if nodes:

@@ -2,13 +2,12 @@
 
 from __future__ import annotations
 
-import shlex
 from typing import TYPE_CHECKING, Any
 
 import click
 
 from livesteer.cli.client_commands import command_arguments, follow, wait_option
-from livesteer.cli.client_options import FREE_ARGUMENTS, connected
+from livesteer.cli.client_options import FREE_ARGUMENTS, connected, split_line
 from livesteer.model.errors import BadRequest
 
 if TYPE_CHECKING:
@@ -66,11 +65,7 @@ def cancel(run: Run, as_json: bool, index: int, wait: bool) -> None:
 
 
 def _read_line(run: Run, line: str) -> tuple[str, str, dict[str, Any]]:
-    try:
-        words = shlex.split(line)
-    except ValueError as error:
-        raise BadRequest(f"cannot read {line!r}: {error}") from None
-    return _read_words(run, words)
+    return _read_words(run, split_line(line))
 
 
 def _read_words(run: Run, words: list[str]) -> tuple[str, str, dict[str, Any]]:

@@ -14,16 +14,15 @@ from typing import Any
 import numpy as np
 
 from livesteer.client import arguments, compound
-from livesteer.client.bulk import calls
 from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import Order
 from livesteer.client.places import Target, locate
-from livesteer.client.reply import STOCK_WINDOW, Reply, shortfall
+from livesteer.client.reply import STOCK_WINDOW, Reply, whole
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
 from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Outcome
-from livesteer.model.errors import BadRequest, Incomplete, Unauthorized, Unavailable
+from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api, blobs, codec
 
@@ -40,13 +39,20 @@ class Object(Declared):
         self.spec, self.run, self.session = spec, run, run.session
 
     async def query(
-        self, view: str, /, *args: Any, timeout: float | None = None, allow_partial: bool = False, **named: Any
+        self,
+        view: str,
+        /,
+        *args: Any,
+        timeout: float | None = None,
+        allow_partial: bool = False,
+        last_kept: bool = False,
+        **named: Any,
     ) -> Reply:
-        """Ask for a view at the newest finished step."""
-        given = self._view_args(view, args, named, timeout)
-        request = api.Query(0, self.spec.name, view, given)
+        """Ask for a view at the newest finished step. With `last_kept`, a hung or dead run may give an older one."""
+        given = compound.view_args(self, view, args, named, timeout)
+        request = api.Query(0, self.spec.name, view, given, last_kept=bool(last_kept))
         answer = await self.session.request(request, seconds(timeout, self.run.timeout))
-        return _whole(Reply(answer, self.spec, view, given), allow_partial)
+        return whole(Reply(answer, self.spec, view, given), allow_partial)
 
     def command(self, name: str, /, *args: Any, timeout: float | None = None, **named: Any) -> asyncio.Future[Ticket]:
         """Send a command. It takes its place in this client's order now; await the result for its ticket."""
@@ -67,30 +73,23 @@ class Object(Declared):
         **named: Any,
     ) -> Subscription:
         """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
-        given = self._view_args(view, args, named, timeout)
+        given = compound.view_args(self, view, args, named, timeout)
 
         def ask(step_min: int, timeout_s: float) -> Awaitable[api.Reply]:
             return self.session.request(api.Query(0, self.spec.name, view, given, step_min=step_min), timeout_s)
 
         def wrap(answer: api.Reply, skipped: int) -> Reply:
-            return _whole(Reply(answer, self.spec, view, given, skipped), allow_partial)
+            return whole(Reply(answer, self.spec, view, given, skipped), allow_partial)
 
         return Subscription(Follower(ask, every, seconds(timeout, self.run.timeout)), wrap)
 
     async def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
-        return await calls.gather(calls.Target(self.session, self.spec, self.run.timeout), field, **options)
+        return await _bulk().gather(_bulk().Target(self.session, self.spec, self.run.timeout), field, **options)
 
     def stream(self, field: str | list[str], **options: Any) -> AsyncIterator[Any]:
         """A whole field, or a list of them, from one step, in chunks of whole patches."""
-        return calls.stream(calls.Target(self.session, self.spec, self.run.timeout), field, **options)
-
-    def _view_args(self, view: str, args: tuple[Any, ...], named: dict[str, Any], timeout: Any) -> dict[str, Any]:
-        given = arguments.named(f"{self.spec.name}.{view}", self.view_params(view), args, named, timeout)
-        arguments.encoded(given)
-        if self.spec.views[view].path == STOCK_WINDOW:
-            given.setdefault("packed", True)  # Each distinct cell is sent once, and the picture is made here.
-        return given
+        return _bulk().stream(_bulk().Target(self.session, self.spec, self.run.timeout), field, **options)
 
 
 class Subscription:
@@ -132,6 +131,18 @@ class Run:
             for spec in catalogue.objects
         }
         return dict(self.known)
+
+    async def query_all(
+        self,
+        questions: Iterable[Any],
+        timeout: float | None = None,
+        *,
+        allow_partial: bool = False,
+        last_kept: bool = False,
+    ) -> list[Reply]:
+        """Ask a list of (object, view, arguments). The replies come in order and all from one step, or none does."""
+        asked = compound.Questions(self.__getitem__, questions, last_kept)
+        return asked.replies(await self._ask(asked.request, timeout), allow_partial)
 
     def command_all(self, commands: Iterable[Any], timeout: float | None = None) -> asyncio.Future[Ticket]:
         """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""
@@ -231,7 +242,7 @@ class Run:
         submit = api.Submit(0, "", 0, 0, call.object, call.command, codec.decode(data), call.incarnation)
         order = Order(submit, len(data) + size, session.loop.time() + timeout_s, session.loop.create_future())
         order.ticket = Ticket(order, session, self.timeout)
-        session.pipeline.add(order, partial(calls.upload, session, arrays, timeout_s) if arrays else None)
+        session.submit(order, partial(_bulk().upload, session, arrays, timeout_s) if arrays else None)
         return order.acked
 
     def _ask(self, request: Any, timeout: float | None) -> Awaitable[Any]:
@@ -293,18 +304,19 @@ async def open_run(
     return run
 
 
+def _bulk() -> Any:
+    """Imported when first needed, since it takes a fifth of the time in which a command line starts."""
+    from livesteer.client.bulk import calls
+
+    return calls
+
+
 def _keep_freed_pages() -> None:
     """glibc hands large freed blocks back to the kernel, so each reply would fault its buffers in anew.
 
     It raises that threshold to the largest block that it has seen freed. So free one, without ever touching it.
     """
     np.empty(RECYCLED_BYTES, np.uint8)
-
-
-def _whole(reply: Reply, allow_partial: bool) -> Reply:
-    if reply.missing and not allow_partial:
-        raise Incomplete(f"{shortfall(reply)}; allow_partial=True returns what arrived", reply)
-    return reply
 
 
 def _whole_number(name: str, value: Any) -> int:

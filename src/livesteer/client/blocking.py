@@ -22,7 +22,8 @@ import uvloop
 from livesteer.client import aio, compound, ticket
 from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.places import Target
-from livesteer.client.reply import Reply
+from livesteer.client.reply import Reply, whole
+from livesteer.client.session import seconds
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable, UsageError
 from livesteer.wire import api
@@ -51,11 +52,11 @@ class Worker:
         """Call a function in the loop's thread, and wait for its result, awaiting it there if need be."""
         if os.getpid() != self._pid:
             raise UsageError("this connection belongs to the parent process; connect again after a fork")
-        results: SimpleQueue[asyncio.Task[Any]] = SimpleQueue()
-        tasks: list[asyncio.Task[Any]] = []
+        results: SimpleQueue[asyncio.Future[Any]] = SimpleQueue()
+        tasks: list[asyncio.Future[Any]] = []
 
         def start() -> None:
-            tasks.append(self._loop.create_task(_result(function, args, named)))
+            tasks.append(_started(self._loop, function, args, named))
             tasks[0].add_done_callback(results.put)
 
         with self._lock:
@@ -83,9 +84,18 @@ class Worker:
         self._thread.join()
 
 
-async def _result(function: Callable[..., Any], args: tuple[Any, ...], named: dict[str, Any]) -> Any:
-    result = function(*args, **named)
-    return await result if isawaitable(result) else result
+def _started(
+    loop: asyncio.AbstractEventLoop, function: Callable[..., Any], args: tuple[Any, ...], named: dict[str, Any]
+) -> asyncio.Future[Any]:
+    """A function that gives a future needs no task, which saves two turns of the loop."""
+    try:
+        result = function(*args, **named)
+        if isawaitable(result):
+            return asyncio.ensure_future(result)
+        (done := loop.create_future()).set_result(result)
+    except Exception as error:
+        (done := loop.create_future()).set_exception(error)
+    return done
 
 
 def _stop_loop(loop: asyncio.AbstractEventLoop, pid: int) -> None:
@@ -154,9 +164,21 @@ class Object(Declared):
     def __init__(self, worker: Worker, inner: aio.Object) -> None:
         self.spec, self._worker, self._inner = inner.spec, worker, inner
 
-    def query(self, view: str, /, *args: Any, **named: Any) -> Reply:
-        """Ask for a view at the newest finished step. Also takes `timeout` and `allow_partial`."""
-        return self._worker.call(self._inner.query, view, *args, **named)
+    def query(
+        self,
+        view: str,
+        /,
+        *args: Any,
+        timeout: float | None = None,
+        allow_partial: bool = False,
+        last_kept: bool = False,
+        **named: Any,
+    ) -> Reply:
+        """Ask for a view at the newest finished step. With `last_kept`, a hung or dead run may give an older one."""
+        given, run = compound.view_args(self, view, args, named, timeout), self._inner.run
+        request = api.Query(0, self.spec.name, view, given, last_kept=bool(last_kept))
+        answer = self._worker.call(run.session.request, request, seconds(timeout, run.timeout))
+        return whole(Reply(answer, self.spec, view, given), allow_partial)
 
     def command(self, name: str, /, *args: Any, **named: Any) -> Ticket:
         """Send a command, and return once it is durably logged. Also takes `timeout`."""
@@ -214,6 +236,19 @@ class Run:
         self._known = {name: Object(self._worker, inner) for name, inner in listed.items()}
         self._listed_at = time.monotonic()
         return dict(self._known)
+
+    def query_all(
+        self,
+        questions: Iterable[Any],
+        timeout: float | None = None,
+        *,
+        allow_partial: bool = False,
+        last_kept: bool = False,
+    ) -> list[Reply]:
+        """Ask a list of (object, view, arguments). The replies come in order and all from one step, or none does."""
+        asked = compound.Questions(self.__getitem__, questions, last_kept)
+        answer = self._worker.call(self._inner.session.request, asked.request, seconds(timeout, self.timeout))
+        return asked.replies(answer, allow_partial)
 
     def command_all(self, commands: Iterable[Any], timeout: float | None = None) -> Ticket:
         """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""

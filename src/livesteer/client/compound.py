@@ -1,19 +1,54 @@
-"""Puts the run's own commands, which are made of other commands, into the form in which they are sent."""
+"""Puts requests that are made of several views or commands into the form in which they are sent."""
 
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Mapping
+from itertools import islice
 from numbers import Real
 from typing import Any
 
 from livesteer.client import arguments
 from livesteer.client.declared import Declared
+from livesteer.client.reply import STOCK_WINDOW, Reply, whole
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import GROUP
 from livesteer.model.errors import BadRequest
+from livesteer.wire import api
 
 Find = Callable[[str], Declared]
 _FORM = 'give each command as (object, command, arguments), such as ("breach", "set", {"inflow": 900})'
+_QUESTION = 'give each as (object, view, arguments), such as ("water", "max", {"field": "speed"})'
+
+
+def view_args(
+    target: Declared, view: str, args: tuple[Any, ...], named: dict[str, Any], timeout: Any
+) -> dict[str, Any]:
+    given = arguments.named(f"{target.spec.name}.{view}", target.view_params(view), args, named, timeout)
+    arguments.encoded(given)
+    if target.spec.views[view].path == STOCK_WINDOW:
+        given.setdefault("packed", True)  # Each distinct cell is sent once, and the picture is made here.
+    return given
+
+
+class Questions:
+    """The request of a `query_all`, and what is needed to read its answer."""
+
+    def __init__(self, find: Find, questions: Any, last_kept: bool) -> None:
+        if not isinstance(questions, Iterable) or isinstance(questions, str | Mapping):
+            raise BadRequest(f"query_all takes a list of questions; {_QUESTION}")
+        items = [_split(item, f"a question; {_QUESTION}") for item in islice(questions, api.QUESTIONS_MAX + 1)]
+        if not 0 < len(items) <= api.QUESTIONS_MAX:
+            raise BadRequest(f"query_all takes 1 to {api.QUESTIONS_MAX} questions; {_QUESTION}")
+        self._targets = {name: find(name) for name, _, _ in items}
+        asked = [
+            api.Question(name, view, view_args(self._targets[name], view, (), args, None)) for name, view, args in items
+        ]
+        arguments.encoded({"all": asked})
+        self.request = api.QueryAll(0, asked, last_kept=bool(last_kept))
+
+    def replies(self, answer: api.Replies, allow_partial: bool) -> list[Reply]:
+        pairs = zip(self.request.questions, answer.replies, strict=True)
+        return [whole(Reply(got, self._targets[it.object].spec, it.view, it.args), allow_partial) for it, got in pairs]
 
 
 def group(find: Find, commands: Any) -> dict[str, Any]:
@@ -41,14 +76,17 @@ def schedule(find: Find, target: Any, command: Any, args: Any, at_step: Any, at_
     return {"action": action, "at_step": int(at_step)}
 
 
-def _call(find: Find, item: Any) -> dict[str, Any]:
+def _split(item: Any, wanted: str) -> tuple[str, str, dict[str, Any]]:
     match item:
-        case (str(name), str(command)) | (str(name), str(command), None):
-            args: Mapping[str, Any] = {}
-        case (str(name), str(command), Mapping() as args):
-            pass
-        case _:
-            raise BadRequest(f"{brief(item)} is not a command; {_FORM}")
+        case (str(name), str(method)) | (str(name), str(method), None):
+            return name, method, {}
+        case (str(name), str(method), Mapping() as args):
+            return name, method, dict(args)
+    raise BadRequest(f"{brief(item)} is not {wanted}")
+
+
+def _call(find: Find, item: Any) -> dict[str, Any]:
+    name, command, args = _split(item, f"a command; {_FORM}")
     target = find(name)
-    given = arguments.for_command(target, command, (), dict(args))
+    given = arguments.for_command(target, command, (), args)
     return {"object": name, "command": command, "args": given, "incarnation": target.spec.incarnation}

@@ -125,7 +125,7 @@ class Declared:
 
 def _signature(params: Mapping[str, Param], is_view: bool) -> Signature | None:
     """For help() and completion. None where a declaration's names or order are not valid in Python."""
-    options = {"timeout": None} | ({"allow_partial": False} if is_view else {})
+    options = {"timeout": None} | ({"allow_partial": False, "last_kept": False} if is_view else {})
     try:
         declared = [
             Parameter(name, Parameter.POSITIONAL_OR_KEYWORD, default=Parameter.empty if p.required else p.default)

@@ -10,12 +10,32 @@ from typing import Any
 import numpy as np
 
 from livesteer.client.declared import html_table
-from livesteer.client.reply import Reply, shortfall
 
-ITEMS_SHOWN_MAX = 8
+ITEMS_SHOWN_MAX, GAPS_NAMED_MAX = 8, 5
 PIXELS_MAX = 480
 _RAMP = np.array([(68, 1, 84), (59, 82, 139), (33, 145, 140), (94, 201, 98), (253, 231, 37)])  # viridis
 _MISSING, _NOT_FINITE = (200, 200, 200), (255, 0, 80)
+
+
+def spans(numbers: list[int]) -> str:
+    """Such as `0-3, 7`."""
+    runs: list[list[int]] = []
+    for number in sorted(numbers):
+        if runs and number == runs[-1][-1] + 1:
+            runs[-1][1:] = [number]
+        else:
+            runs.append([number])
+    return ", ".join("-".join(map(str, run)) for run in runs)
+
+
+def shortfall(answer: Any) -> str:
+    """What an incomplete answer lacks, in words."""
+    gaps = [
+        f"{gap.node or 'an unknown node'} (ranks {spans(gap.ranks) or 'unknown'}: {gap.reason})"
+        for gap in answer.missing[:GAPS_NAMED_MAX]
+    ]
+    more = len(answer.missing) - len(gaps)
+    return f"step {answer.step} lacks {', '.join(gaps)}" + (f" and {more} more" if more else "")
 
 
 def summary(value: Any) -> str:
@@ -31,7 +51,7 @@ def summary(value: Any) -> str:
     return f"{value:.10g}" if isinstance(value, float) else "none" if value is None else str(value)
 
 
-def rows(reply: Reply) -> list[tuple[str, str]]:
+def rows(reply: Any) -> list[tuple[str, str]]:
     """The results that are worth a line each."""
     result = reply.result
     if isinstance(reply.value, dict):
@@ -46,7 +66,7 @@ def rows(reply: Reply) -> list[tuple[str, str]]:
     return shown if reply.complete else [*shown, ("INCOMPLETE", shortfall(reply))]
 
 
-def to_html(reply: Reply) -> str:
+def to_html(reply: Any) -> str:
     html = html_table(reply.title, rows(reply))
     if "extent" in reply.result and np.ndim(reply.value) == 2 and reply.value.size:
         picture = base64.b64encode(_png(_colours(reply.value))).decode()

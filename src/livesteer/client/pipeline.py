@@ -19,17 +19,16 @@ from __future__ import annotations
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from itertools import islice
-from typing import TYPE_CHECKING, Any
+from random import Random
+from typing import Any
 
+from livesteer.client.gateways import Gateways
 from livesteer.model.entries import WAIT_FOR_TURN_S, Blob
-from livesteer.model.errors import Overloaded, SteeringError, Unauthorized, Unavailable
+from livesteer.model.errors import Overloaded, SteeringError, Unavailable
 from livesteer.wire import api
 from livesteer.wire.link import Link
-
-if TYPE_CHECKING:
-    from livesteer.client.session import Session
 
 WAITING_MAX = 65536
 WAITING_BYTES_MAX = 1 << 30
@@ -39,6 +38,8 @@ OVERDUE_S = 1.0
 ANSWER_S = WAIT_FOR_TURN_S + 0.15
 FORGOTTEN = "forgotten"  # the code of a Failure from a log that no longer knows this client
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
+
+Upload = Callable[[], Coroutine[Any, Any, list[Blob]]]
 
 
 class Order:
@@ -60,8 +61,9 @@ class Order:
 
 
 class Pipeline:
-    def __init__(self, session: Session) -> None:
-        self._session = session
+    def __init__(self, gateways: Gateways, ids: Iterator[int], random: Random) -> None:
+        self._gateways, self._ids, self._random = gateways, ids, random
+        self._loop = asyncio.get_running_loop()
         self._waiting: deque[Order] = deque()  # not numbered yet
         self._flight: deque[Order] = deque()  # from the oldest that is unsettled
         self._copies: dict[int, Order] = {}
@@ -80,20 +82,15 @@ class Pipeline:
     def busy(self) -> bool:
         return bool(self._waiting or self._flight)
 
-    def add(self, order: Order, upload: Callable[[], Coroutine[Any, Any, list[Blob]]] | None = None) -> None:
-        session = self._session
-        session.check_open()
-        if not session.welcome.can_steer:
-            raise Unauthorized(f"{session.welcome.user}'s token may only watch; ask for one that may steer")
+    def add(self, order: Order, upload: Upload | None = None) -> None:
         if len(self._waiting) >= WAITING_MAX or self._waiting_bytes > WAITING_BYTES_MAX:
             raise Overloaded(f"this client already has {len(self._waiting)} commands queued; wait for some of them")
         if upload is not None:
-            order.upload = session.loop.create_task(upload())
+            order.upload = self._loop.create_task(upload())
             order.upload.add_done_callback(lambda _: self.pump())
         self._waiting.append(order)
         self._waiting_bytes += order.size
         self.pump()
-        session.watch()
 
     async def drain(self) -> None:
         """Wait until every command so far is acked, refused or past its deadline."""
@@ -109,7 +106,7 @@ class Pipeline:
 
     def pump(self) -> None:
         """Number and send the waiting commands that may go now."""
-        link, flight = self._session.gateways.link, self._flight
+        link, flight = self._gateways.link, self._flight
         while self._waiting:
             order = self._waiting[0]
             if self._overload and self._is_too_late(order):
@@ -117,7 +114,7 @@ class Pipeline:
             if not order.acked.done():
                 blocked = self._retry_at is not None or (flight and flight[0].acked.done())
                 blocked = blocked or (flight and flight[-1].link is None and not flight[-1].settled.is_set())
-                blocked = blocked or self._session.gateways.welcome is self._outdated
+                blocked = blocked or self._gateways.welcome is self._outdated
                 full = len(flight) >= self._window or self._flight_bytes > FLIGHT_BYTES_MAX
                 if link is None or blocked or full or (order.upload and not order.upload.done()):
                     return
@@ -132,10 +129,10 @@ class Pipeline:
 
     def rewind(self) -> None:
         """Send, oldest first, the unsettled commands that the present gateway doesn't owe an answer to."""
-        link = self._session.gateways.link
+        link = self._gateways.link
         if link is None:
             return
-        self._retry_at, self._progress_at = None, self._session.loop.time()
+        self._retry_at, self._progress_at = None, self._loop.time()
         for order in list(islice(self._flight, self._window)):
             if order.link is link or order.settled.is_set():
                 continue
@@ -168,7 +165,7 @@ class Pipeline:
         self._advance()
 
     def tick(self, now: float) -> None:
-        gateways = self._session.gateways
+        gateways = self._gateways
         for order in (*self._flight, *self._waiting):
             if now >= order.deadline and not order.acked.done():
                 self._expire(order, order.setback or Unavailable(f"no answer in time ({gateways.trouble()})"))
@@ -200,16 +197,17 @@ class Pipeline:
 
     def _is_too_late(self, order: Order) -> bool:
         """Whether a gateway that was overloaded just now may not answer by the command's deadline."""
-        now = self._session.loop.time()
+        now = self._loop.time()
         lately = self._window < api.PIPELINE_MAX and now < self._calm_at + OVERDUE_S
         return lately and order.deadline < max(now, self._calm_at) + ANSWER_S
 
     def _launch(self, order: Order, link: Link) -> None:
-        session, submit = self._session, order.submit
+        submit = order.submit
         if not self._name:
-            self._name, self._born, self._seq = session.random.randbytes(12).hex(), session.welcome.position, 0
+            assert self._gateways.welcome is not None
+            self._name, self._born, self._seq = self._random.randbytes(12).hex(), self._gateways.welcome.position, 0
         if not self._flight:
-            self._progress_at = session.loop.time()
+            self._progress_at = self._loop.time()
         self._seq += 1
         submit.client, submit.born, submit.seq = self._name, self._born, self._seq
         self._flight.append(order)
@@ -218,8 +216,8 @@ class Pipeline:
 
     def _send(self, order: Order, link: Link) -> None:
         submit = order.submit
-        submit.id, (submit.acked, submit.proof) = next(self._session.ids), self._acked
-        if len(order.ids) > len(self._session.places):
+        submit.id, (submit.acked, submit.proof) = next(self._ids), self._acked
+        if len(order.ids) > len(self._gateways.peers):
             del self._copies[order.ids.pop(0)]
         order.ids.append(submit.id)
         order.live_copies += 1
@@ -233,15 +231,15 @@ class Pipeline:
             order.setback = error
         if isinstance(error, Overloaded):
             self._window, self._overload = 1, error
-            self._calm_at = self._session.loop.time() + min(error.retry_after, OVERDUE_S)
+            self._calm_at = self._loop.time() + min(error.retry_after, OVERDUE_S)
         if order is not self._flight[0]:
             return
-        now, wait_s = self._session.loop.time(), max(self._retry_s, getattr(error, "retry_after", 0.0))
+        now, wait_s = self._loop.time(), max(self._retry_s, getattr(error, "retry_after", 0.0))
         self._retry_at = now + min(wait_s, OVERDUE_S)  # All later commands wait with it.
         again, self._retry_s = self._retry_s > RETRY_S_MIN, min(2 * self._retry_s, RETRY_S_MAX)
         if isinstance(error, Unavailable):
             if again:  # a sound gateway's copy of the log can be a moment behind this client's acks
-                self._session.gateways.shun(link)
+                self._gateways.shun(link)
         elif isinstance(error, Overloaded) and now + wait_s + ANSWER_S < order.deadline:
             pass
         elif not order.live_copies:
@@ -252,7 +250,7 @@ class Pipeline:
     def _expire(self, order: Order, error: SteeringError) -> None:
         if not order.submit.seq:
             unsent = "the command was not sent, and will never apply"
-            if self._overload and self._window < api.PIPELINE_MAX and self._session.gateways.link:
+            if self._overload and self._window < api.PIPELINE_MAX and self._gateways.link:
                 return self._settle(order, Overloaded(f"{unsent}: {self._overload}", self._overload.retry_after))
             self._settle(order, Unavailable(f"{unsent}: {error}"))
         elif order.live_copies:
@@ -271,9 +269,9 @@ class Pipeline:
         if self._flight[0].live_copies:
             for order in self._flight:
                 self._settle(order, _doubt(order, str(error)))
-        self._outdated = self._session.welcome
+        self._outdated = self._gateways.welcome
         self._rename()
-        self._session.gateways.greet()
+        self._gateways.greet()
 
     def _rename(self) -> None:
         """Put the unsettled commands, none of which can ever be logged as numbered, back at the head of the queue."""
@@ -293,7 +291,7 @@ class Pipeline:
             self._flight_bytes -= flight.popleft().size
             moved = True
         if moved:
-            self._retry_s, self._progress_at = RETRY_S_MIN, self._session.loop.time()
+            self._retry_s, self._progress_at = RETRY_S_MIN, self._loop.time()
             if self._retry_at is not None or self._window < api.PIPELINE_MAX or (flight and flight[0].link is None):
                 self._retry_at = None
                 return self.rewind()

@@ -7,33 +7,13 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.client import labelled
+from livesteer.client import display
+from livesteer.client.display import shortfall
+from livesteer.model.errors import Incomplete
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api
 
-GAPS_NAMED_MAX = 5
 STOCK_WINDOW = "livesteer.views.window:Window"
-
-
-def spans(numbers: list[int]) -> str:
-    """Such as `0-3, 7`."""
-    runs: list[list[int]] = []
-    for number in sorted(numbers):
-        if runs and number == runs[-1][-1] + 1:
-            runs[-1][1:] = [number]
-        else:
-            runs.append([number])
-    return ", ".join("-".join(map(str, run)) for run in runs)
-
-
-def shortfall(answer: api.Reply | Reply) -> str:
-    """What an incomplete answer lacks, in words."""
-    gaps = [
-        f"{gap.node or 'an unknown node'} (ranks {spans(gap.ranks) or 'unknown'}: {gap.reason})"
-        for gap in answer.missing[:GAPS_NAMED_MAX]
-    ]
-    more = len(answer.missing) - len(gaps)
-    return f"step {answer.step} lacks {', '.join(gaps)}" + (f" and {more} more" if more else "")
 
 
 class Reply:
@@ -71,10 +51,14 @@ class Reply:
 
     def to_xarray(self) -> Any:
         """A DataArray with coordinates, units, step and time, or a Dataset if `value` has several columns."""
+        from livesteer.client import labelled
+
         return labelled.to_xarray(self)
 
     def save(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
         """As NetCDF (.nc), or for a window as GeoTIFF (.tif), by the name's suffix."""
+        from livesteer.client import labelled
+
         labelled.save(self, path, overwrite)
 
     def __getattr__(self, name: str) -> Any:
@@ -87,12 +71,14 @@ class Reply:
         return sorted({*super().__dir__(), *self.result})
 
     def __repr__(self) -> str:
-        from livesteer.client.display import summary
-
         unit = f" {self.result['unit']}" if self.result.get("unit") else ""
-        return f"<Reply {self.title}: {summary(self.value)}{unit}{'' if self.complete else ', INCOMPLETE'}>"
+        return f"<Reply {self.title}: {display.summary(self.value)}{unit}{'' if self.complete else ', INCOMPLETE'}>"
 
     def _repr_html_(self) -> str:
-        from livesteer.client.display import to_html
+        return display.to_html(self)
 
-        return to_html(self)
+
+def whole(reply: Reply, allow_partial: bool) -> Reply:
+    if reply.missing and not allow_partial:
+        raise Incomplete(f"{shortfall(reply)}; allow_partial=True returns what arrived", reply)
+    return reply

@@ -20,9 +20,9 @@ from random import Random
 from typing import Any
 
 from livesteer.client.gateways import Gateways
-from livesteer.client.pipeline import Pipeline
+from livesteer.client.pipeline import Order, Pipeline, Upload
 from livesteer.client.places import Place
-from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
+from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api
 from livesteer.wire.link import Link
 
@@ -34,6 +34,7 @@ FLOOD_S = 0.02  # for three queries. A slower client is always heard by a gatewa
 CALLS_MAX = 16384
 COPIES_MAX, COPIES_SHARE = 16.0, 0.05  # of queries that may be repeated on a doubt: at once, and in the long run
 HOLD_S_MAX = 0.25  # after which the gateway is asked again, whatever it said
+_QUERIES = (api.Query, api.QueryAll)
 
 
 def seconds(timeout: Any, default_s: float) -> float:
@@ -87,7 +88,7 @@ class Session:
         self.ids = count(1)
         self.closed = False
         self.gateways = Gateways(places, token, random, self._receive, self._moved, self._fail_all)
-        self.pipeline = Pipeline(self)
+        self.pipeline = Pipeline(self.gateways, self.ids, random)
         self._calls: dict[int, Call] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._ticked_at = 0.0
@@ -115,10 +116,10 @@ class Session:
             raise Overloaded(f"this client already has {CALLS_MAX} requests unanswered; wait for some of them")
         now, id, future = self.loop.time(), next(self.ids), self.loop.create_future()
         flooding = False
-        if type(message) is api.Query:
+        if type(message) in _QUERIES:
             flooding, self._asked_at = now < self._asked_at[0] + FLOOD_S, (self._asked_at[1], now)
             self._copies = min(self._copies + COPIES_SHARE, COPIES_MAX)
-        if now < self._retry_at and type(message) is api.Query:
+        if now < self._retry_at and type(message) in _QUERIES:
             self._heedless_until = self._retry_at + HOLD_S_MAX
             if flooding and now < self._held_until:
                 error = Overloaded(
@@ -130,6 +131,14 @@ class Session:
         self._send(id, call, now)
         self.watch()
         return call.future
+
+    def submit(self, order: Order, upload: Upload | None = None) -> None:
+        """Put a command next in this client's order."""
+        self.check_open()
+        if not self.welcome.can_steer:
+            raise Unauthorized(f"{self.welcome.user}'s token may only watch; ask for one that may steer")
+        self.pipeline.add(order, upload)
+        self.watch()
 
     def note(self, attempt: int, step: int, index: int) -> None:
         """Remember what a reply showed, so that no gateway shows this client anything older."""
@@ -166,7 +175,7 @@ class Session:
         left_s = call.deadline - now
         if hasattr(message, "timeout_s"):
             message.timeout_s = max(1e-3, min(left_s - min(MARGIN_S, left_s / 10), api.TIMEOUT_S_MAX))
-        is_query = type(message) is api.Query
+        is_query = type(message) in _QUERIES
         if is_query:
             message.seen = self.seen
         if not (is_query and message.step_min >= 0):
@@ -182,8 +191,9 @@ class Session:
         kind = type(response)
         if kind is api.Failure:
             return self._failed(link, response.id, call, response.error())
-        if kind is api.Reply:
-            self.note(response.attempt, response.step, response.index)
+        if kind is api.Reply or kind is api.Replies:
+            reply = response if kind is api.Reply else response.replies[0]
+            self.note(reply.attempt, reply.step, reply.index)
         elif kind is api.Done and response.outcome.step is not None and response.outcome.status != "skipped":
             self.note(0, -1, response.outcome.index)
         self._finish(response.id, response)
@@ -198,7 +208,7 @@ class Session:
         elif (
             not isinstance(error, Unavailable) or isinstance(error, RankDied) or call.deadline - now < MARGIN_S + TICK_S
         ):
-            if isinstance(error, Overloaded) and type(call.message) is api.Query:
+            if isinstance(error, Overloaded) and type(call.message) in _QUERIES:
                 self._note_refusal(error, now)
             self._finish(id, error)
         else:

@@ -7,9 +7,11 @@ origin has none. Its requests are refused all the same, by their Origin.
 from __future__ import annotations
 
 import asyncio
+import io
 import logging
 import math
 import mimetypes
+import mmap
 import secrets
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
@@ -21,7 +23,7 @@ from aiohttp import hdrs, web
 from msgspec import Meta, Struct
 
 from livesteer.client import arguments
-from livesteer.client.reply import shortfall
+from livesteer.client.display import shortfall
 from livesteer.front import text, websocket
 from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection, Connections
 from livesteer.front.conversation import Conversation
@@ -34,6 +36,7 @@ from livesteer.wire import api
 STATIC = Path(__file__).parent.parent / "console" / "static"
 OBJECT = "/api/objects/{object:[^/]+}"  # by default, a name with a brace would not match
 BINARY, JSON = "application/octet-stream", "application/json"
+_BUFFERED_BYTES = 256 << 10
 SMALL_BYTES = 4096  # an answer that is never refused for want of memory, as an ack must not be
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
@@ -94,7 +97,7 @@ Chosen = TypeVar("Chosen", bound=Options)
 
 
 def make_app(connections: Connections) -> web.Application:
-    app = web.Application(middlewares=[_guard], client_max_size=connections.limits.request_bytes_max)
+    app = web.Application(middlewares=[_guard])
     app.on_response_prepare.append(_add_headers)
     view = OBJECT + "/views/{name:[^/]+}"
     app.add_routes(
@@ -384,13 +387,25 @@ async def _body(request: web.Request, kind: Any, what: str = "a JSON object of a
     connection = connection_of(request)
     try:
         async with asyncio.timeout(connection.all.limits.stall_s):
-            data = await request.read()
+            data = await _read(request, request.content_length or connection.all.limits.request_bytes_max)
         connection.prepaid = 0
-        return msgspec.json.decode(data.decode("utf-8-sig"), type=kind) if data.strip() else None
+        return msgspec.json.decode(data, type=kind) if data and not data.isspace() else None
     except TimeoutError:
         raise web.HTTPRequestTimeout(text="the body did not arrive") from None
     except (ValueError, msgspec.DecodeError, RecursionError, web.RequestPayloadError) as error:
         raise BadRequest(f"the body must be {what}, in UTF-8: {error}") from None
+
+
+async def _read(request: web.Request, size_max: int) -> str:
+    """Into pages that go back to the system at once. Several buffers that grew in turns took twice their size."""
+    with mmap.mmap(-1, size_max) if size_max > _BUFFERED_BYTES else io.BytesIO() as buffer:
+        async for chunk in request.content.iter_any():
+            if buffer.tell() + len(chunk) > size_max:
+                raise web.HTTPRequestEntityTooLarge(size_max, buffer.tell() + len(chunk))
+            buffer.write(chunk)
+        size = buffer.tell()
+        buffer.seek(0)
+        return buffer.read(size).decode("utf-8-sig")
 
 
 def _missing(example: str) -> Any:

@@ -14,7 +14,7 @@ from livesteer.front.connections import Connections
 from livesteer.wire import api
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-RUN_STATES = ("waiting", "running", "stalled", "ended")
+RUN_STATES = ("waiting", "running", "stalled", "dead", "unreachable", "ended")
 NODE_STATES = ("ok", "silent", "lost", "never seen")
 
 
@@ -55,6 +55,9 @@ class _Figures(Collector):
         gauge, counter = GaugeMetricFamily, CounterMetricFamily
         yield _family(gauge, "run_info", "The run that this gateway serves", "run_id", {status.run_id: 1})
         yield _family(gauge, "state", "1 for the run's present state", "state", states)
+        yield _family(gauge, "overhead_part_ratio", "What the overhead is made of", "part", status.shares)
+        lanes = {lane: int(lane == status.lane) for lane in ("frames", "boundary")}
+        yield _family(gauge, "lane", "1 for the way in which meshes are read now", "lane", lanes)
         yield _family(gauge, "nodes", "Nodes in each state", "state", nodes)
         yield _family(gauge, "stations", "Stations in each state", "state", Counter(status.stations.values()))
         yield _family(gauge, "holding_up", "Nodes that hold up the step", "node", Counter(status.holding_up))

@@ -52,6 +52,7 @@ class Front:
             keepalive_timeout=IDLE_S,
             shutdown_timeout=0.5,
             auto_decompress=False,
+            read_bufsize=16 << 10,
         )
         self._listener: secure.Listener | None = None
 

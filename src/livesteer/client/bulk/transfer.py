@@ -15,7 +15,8 @@ from typing import Protocol
 import numpy as np
 
 from livesteer.client.bulk.throttle import Throttle
-from livesteer.client.reply import Reply, shortfall
+from livesteer.client.display import shortfall
+from livesteer.client.reply import Reply
 from livesteer.export.fields import only
 from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unavailable
