@@ -43,7 +43,7 @@ def check(
     """`options` are Saltmarsh's, for the replay; with None, only what can be foreseen is checked. See oracle.replay."""
     answered, faults = promises.split_by_history(record)
     faults += [*promises.exactly_once(record), *promises.command_order(record), *promises.reply_order(record)]
-    foreseen = list(promises.foresee(record, answered))
+    foreseen = list(promises.foresee(record, answered)) if record.header.load.solver == "saltmarsh" else []
     wrong = [(asked, symptom) for asked, symptom in foreseen if symptom]
     if options is not None:
         wrong += oracle.replay(options, record.header.grid, answered, owners, steer)

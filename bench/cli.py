@@ -33,6 +33,8 @@ ELSEWHERE = {
     "crowd": "crowd",
     "crowd-plot": "crowd_plot",
     "flood": "flood",
+    "roofline": "roofline.cli",
+    "boundary": "roofline.boundary",
     "soak": "soak",
     "stage": "stage.cli",
 }

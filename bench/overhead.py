@@ -81,7 +81,7 @@ def turn_means(steps: Steps, cycle: int, spans: list[Span], steered: bool, less_
     steering does to the solver's caches, and to a core that it shares with another thread.
     """
     assert steps.steered is not None
-    begin, took_ms, flag = steps.time[:-1], np.diff(steps.time) * 1e3, steps.steered[1:]
+    begin, took_ms, flag = steps.time[:-1], np.diff(steps.time) / np.diff(steps.step) * 1e3, steps.steered[1:]
     if less_stencil and steps.stencil_ms is not None:
         took_ms = took_ms - (steps.stencil_ms[1:] - np.nanmean(steps.stencil_ms))
     kind = np.where(steps.moved[1:] > UPHEAVAL_MOVES, cycle, steps.step[1:] % cycle)
@@ -109,7 +109,7 @@ def added_time(means_ms: np.ndarray) -> dict[str, Any]:
     percents = ((steered - bare)[timed] / bare[timed].mean() * 100).tolist()
     figure = interval(percents)
     return {
-        "bare_ms": round(float(bare[timed].mean()), 2),
+        "bare_ms": round(float(bare[timed].mean()), 3),
         "added": figure["mean"],
         "within": round((figure["within"] or 0.0) * SHARED_TURN_FACTOR, 2),
         "turns_lost": int((~timed).sum()),

@@ -85,9 +85,11 @@ class Driver:
     slack_s: float = 0.0
     sent: int = 0
 
-    def steady(self, name: str, seconds: float, watch: Callable[[Header], None] | None = None) -> Phase:
+    def steady(
+        self, name: str, seconds: float, watch: Callable[[Header], None] | None = None, seed: int | None = None
+    ) -> Phase:
         """`watch` runs in a thread while the load is sent."""
-        load = msgspec.structs.replace(load_named(name, self.base), duration_s=seconds)
+        load = msgspec.structs.replace(self._load(name, seed), duration_s=seconds)
         gatherer, status = Gatherer(load.witness), {}
 
         async def beside(header: Header) -> None:
@@ -104,8 +106,8 @@ class Driver:
         if name.startswith("whole-gather") and gatherer.whole:
             end = min(end, begin + gatherer.whole[0]["seconds"])
         status.pop("nodes", None)
-        row = service(record, steps, [(begin, end)], gatherer) | {"seed": load.seed + self.sent, "status": status}
-        row["step_ms"] = round(steps.mean_ms(*steps.between(*record.header.measured)), 2)
+        row = service(record, steps, [(begin, end)], gatherer) | {"seed": load.seed, "status": status}
+        row["step_ms"] = round(steps.mean_ms(*steps.between(*record.header.measured)), 3)
         return Phase(row, record, gatherer.faults, [(begin, end)])
 
     def by_turns(self, name: str, seconds: float, step_s: float) -> Phase:
@@ -114,7 +116,7 @@ class Driver:
         timing = {"turn_s": turns.turn_s, "rest_s": turns.lead_s + turns.rest_s, "warm_up_s": turns.sending_s}
         # A refined region is more work for the solver, in both kinds of turn, and would only add noise.
         load = msgspec.structs.replace(
-            load_named(name, self.base), duration_s=turns.count * turns.sending_s, refine=False, **timing
+            self._load(name), duration_s=turns.count * turns.sending_s, refine=False, **timing
         )
         gatherer = Gatherer(load.witness)
 
@@ -139,15 +141,34 @@ class Driver:
         row["in_turns"] = service(record, steps, spans[1::2], gatherer)
         return Phase(row, record, gatherer.faults, spans[1::2], spans[::2])
 
+    def _load(self, name: str, seed: int | None = None) -> Load:
+        seed = self.base.seed + self.sent + 1 if seed is None else seed
+        return msgspec.structs.replace(load_named(name, self.base), seed=seed)
+
     def _send(self, load: Load, beside: Callable[[Header], Any], lead_s: float = 0.0) -> Record:
         if self.sent and load.solver == "saltmarsh":
             # This waits out any backlog too. Checks can foresee `inflow` only if it starts from zero.
             with livesteer.connect(self.connection, timeout=BACKLOG_S) as run:
                 run["water"].set("inflow", 0.0, region=run["water"].spec.domain).wait()
         self.sent += 1
-        load = msgspec.structs.replace(load, seed=load.seed + self.sent)
         folder = self.folder / f"load{self.sent}"
         return run_load(self.connection, load, folder, self.cores, lambda at: asyncio.run(beside(at)), lead_s=lead_s)
+
+
+def is_whole(connection: Path) -> bool:
+    """Whether the simulation runs, and every rank is reachable."""
+    with suppress(livesteer.Unavailable), livesteer.connect(connection, timeout=2) as run:
+        status = run.status()
+        return status.state == "running" and status.ranks_reachable == status.ranks > 0
+    return False
+
+
+def wait_until_whole(connection: Path) -> None:
+    deadline = time.monotonic() + CONNECT_S
+    while not is_whole(connection):
+        if time.monotonic() > deadline:
+            raise ValueError(f"after {CONNECT_S:g} s, the run is still not whole")
+        time.sleep(0.1)
 
 
 async def _stir(kind: str, run: Any, gatherer: Gatherer, begin: float, end: float) -> None:

@@ -54,7 +54,7 @@ def print_waits(summary: dict[str, Any]) -> None:
 
 
 def brief(figure: float | None) -> str:
-    return "-" if figure is None else f"{figure:.1f}" if abs(figure) < 20 else f"{figure:.0f}"
+    return "-" if figure is None else f"{figure:.{(figure < 20) + (figure < 0.3)}f}"
 
 
 def row_line(row: dict[str, Any]) -> str:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import time
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -11,15 +10,18 @@ from typing import Any
 import livesteer
 from bench import report
 from bench.check import check
-from bench.phases import Driver, Phase
+from bench.phases import Driver, Phase, is_whole, load_named
 from bench.record import Header
+from bench.roofline import compare
 from bench.stage.episodes import episodes
 from bench.stage.reports import MEET_S, Reports
 from bench.stage.script import FAULT_GAP_S, FAULT_LEAD_S, STEADY_S, TURNS_S, Run, Script, Step
 from bench.workload import Load
+from saltmarsh import Options
 
 WARM_UP_CYCLES = 2
 CLOCK_SLACK_S = 0.08
+ROOFLINE_S, ROOFLINE_TURN_S = 24.0, 6.0  # for each side
 
 
 @dataclass
@@ -34,21 +36,24 @@ class Client:
     def play(self) -> bool:
         """Returns whether every phase ended, with no wrong answer. One that fails doesn't stop the rest."""
         began, connection = time.time(), self.data / "run" / "connection.json"
-        self.reports.wait_for(lambda: _all_reachable(connection), "every rank to be reachable", MEET_S)
+        self.reports.wait_for(lambda: is_whole(connection), "every rank to be reachable", MEET_S)
         step_s, sound = self._step_s(), True
         print(f"{self.run.name}: up after {time.time() - began:.0f} s, with {step_s * 1e3:.0f} ms steps", flush=True)
         cycle = self.run.setting.regrid_every
         driver = Driver(connection, self.reports.steps, self.data, self.base, cycle, slack_s=CLOCK_SLACK_S)
         for step in self.run.steps:
             try:
-                row = self._row(driver, step, step_s)
+                row = self._roofline(driver, step) if step.kind == "roofline" else self._row(driver, step, step_s)
             except (ValueError, livesteer.SteeringError) as error:
                 print(f"{self.run.name}: {step.kind} {step.load} failed: {error}", flush=True)
                 sound = False
                 continue
             with (self.out / "results.jsonl").open("a") as results:
                 print(report.as_json(row), file=results)
-            _print(row)
+            if step.kind == "roofline":
+                print(*compare.lines(row), *row["faults"][:2], sep="\n", flush=True)
+            else:
+                _print(row)
             sound &= not row["faults"]
         return sound
 
@@ -82,6 +87,24 @@ class Client:
         row |= sizes | {"memory_mb": self.reports.memory_mb(began)}
         return row | {"check": verdict.summary(), "faults": verdict.faults[:20]}
 
+    def _roofline(self, driver: Driver, step: Step) -> dict[str, Any]:
+        """Livesteer idles in the bare tree's turns. The limit on waits is that tree's, with replies of a few bytes."""
+
+        def cpu_s(span: tuple[float, float]) -> dict[str, float]:
+            shares = self.reports.cpu_percent([span])
+            return {role: figures["all"] / 100 * (span[1] - span[0]) for role, figures in shares.items()}
+
+        script, setting = self.script, self.run.setting
+        options, token = Options(patches=setting.patches, patch_size=setting.patch_size), script.bare_token.encode()
+        comparison = compare.Comparison(driver, options, len(script.cluster.nodes), script.bare_gateway, token, cpu_s)
+        seconds, limits = step.seconds or ROOFLINE_S, comparison.messages_alone(ROOFLINE_TURN_S / 2)
+        rounds = max(2, round(seconds / ROOFLINE_TURN_S))
+        row = comparison.run(int(load_named(step.load, self.base).rate), rounds, seconds / rounds)
+        for name, limit in limits.items():
+            row["stages"][name]["limit"] = limit
+        verdict = comparison.verdict
+        return {"case": self.run.name} | row | {"check": verdict.summary(), "faults": verdict.faults[:20]}
+
     def _faults(self, driver: Driver, step: Step) -> Phase:
         """Faults that come from outside, such as a cut link, show in the same way."""
 
@@ -95,13 +118,6 @@ class Client:
         caused = [fault for fault in self.reports.faults() if fault[0] > phase.spans[0][0]]
         phase.row["episodes"] = episodes(phase.record, self.reports.steps(), caused, FAULT_LEAD_S - 1)
         return phase
-
-
-def _all_reachable(connection: Path) -> bool:
-    with suppress(livesteer.Unavailable), livesteer.connect(connection, timeout=2) as run:
-        status = run.status()
-        return status.state == "running" and status.ranks_reachable == status.ranks > 0
-    return False
 
 
 def _print(row: dict[str, Any]) -> None:

@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from bench.roofline import tree
 from bench.setting import flags
 from bench.stage.reports import Report, join
 from bench.stage.script import FREEZE_S, Fault, Script
@@ -58,6 +59,9 @@ class Machine:
                 words = ["--node", self.host] if role == "agent" else ["--index", str(hosts.index(self.host))]
                 words += ["--data", str(self._data)] * (role in ("gateway", "log"))
                 self._spawn(role, cores, "livesteer", role, "--dir", str(run), "--supervise", *words)
+        if any(step.kind == "roofline" for step in self._run.steps):
+            for role, words in self.script.bare_roles(self.host).items():
+                self._spawn(role, cores, tree.__name__, *words)
 
     def _start_ranks(self, cores: list[int]) -> list[int]:
         """Returns the cores for this machine's other roles."""
@@ -76,6 +80,7 @@ class Machine:
     def _spawn(self, role: str, cores: list[int], *words: str) -> None:
         run = self._data / "run"
         own = {"LIVESTEER_DIR": str(run), "LIVESTEER_NODE": self.host, "SALTMARSH_TOKEN": self._token.hex()}
+        own[tree.TOKEN_NAME] = self.script.bare_token
         with (self._out / f"{role}.log").open("a") as log:
             command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m", *words]
             self._started[role] = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | own)
@@ -133,12 +138,13 @@ class Machine:
         return report
 
     def _find_families(self) -> None:
-        """Each command is a parent that only watches. Listing its children reads all of /proc, so it is done seldom."""
+        """Most commands are parents that only watch. Listing children reads all of /proc, so it is done seldom."""
         self._families_at = time.monotonic()
         for role, process in self._started.items():
             self._families[role] = []
             with suppress(psutil.NoSuchProcess):
-                self._families[role] = psutil.Process(process.pid).children(recursive=True)
+                parent = psutil.Process(process.pid)
+                self._families[role] = [parent] if role.startswith("bare") else parent.children(recursive=True)
 
     def _end(self) -> None:
         self._find_families()

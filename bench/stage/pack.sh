@@ -5,7 +5,7 @@
 set -euo pipefail
 folder=$(realpath -m "${1:-.vendor}")
 python=$(python -c 'import os, sys; print(os.path.realpath(sys.executable))')
-install() { python -m pip install --quiet --disable-pip-version-check --no-compile --target "$@"; }
+install() { python -m pip install --quiet --disable-pip-version-check --quiet --no-compile --target "$@"; }
 # Copying may change files' times, so compiled files must not depend on them.
 compile() { "$python" -m compileall -q -j 0 --invalidation-mode unchecked-hash "$1" > /dev/null || true; }
 

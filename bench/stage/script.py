@@ -108,6 +108,28 @@ class Script:
     def client(self) -> tuple[str, int]:
         return self.hosts[-1], self.port
 
+    @property
+    def bare_token(self) -> str:
+        return self.token(-1).hex()
+
+    @property
+    def bare_gateway(self) -> str:
+        return f"{self.role_hosts()['gateway'][0]}:{self.port + 1}"
+
+    def bare_roles(self, host: str) -> dict[str, list[str]]:
+        """The bare tree's processes on a host, with their arguments. It has Livesteer's cells, and one gateway."""
+        hosts, nodes = self.role_hosts(), self.cluster.nodes
+        cells = [number * len(hosts["station"]) // len(nodes) for number in range(len(nodes))]
+        stations, roles = [f"{it}:{self.port + 2}" for it in hosts["station"]], {}
+        if host in nodes:
+            roles["bare agent"] = [nodes.index(host), 1, "-", stations[cells[nodes.index(host)]]]
+        if host in hosts["station"]:
+            cell = hosts["station"].index(host)
+            roles["bare station"] = [cells.index(cell), cells.count(cell), stations[cell], self.bare_gateway]
+        if host == hosts["gateway"][0]:
+            roles["bare gateway"] = [0, len(nodes), self.bare_gateway, "-"]
+        return {role: list(map(str, words)) for role, words in roles.items()}
+
     def role_hosts(self) -> dict[str, list[str]]:
         cluster = self.cluster
         return {

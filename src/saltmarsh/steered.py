@@ -23,6 +23,7 @@ from saltmarsh.turns import FOR_EVER, Timetable
 CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
 REFINES_PER_STEP = 3  # each takes a regrid, which the budget doesn't count
 
+_SPACE: dict[str, Any] = {"domain": DOMAIN, "unit": "m", "time_unit": "s"}
 _VELOCITY: dict[str, Any] = {"low": -VELOCITY_MAX, "high": VELOCITY_MAX, "effects": ("dt",)}
 _HEIGHT: dict[str, Any] = {"low": -100.0, "high": 100.0, "effects": ("dt",)}
 _WATER = {
@@ -112,14 +113,14 @@ class Steered:
             {"speed": _SPEED} if model.patches.full else {}
         )
         self._water = steering.mesh(
-            "water", domain=DOMAIN, cells=model.grid.cells, levels=LEVELS, ghosts=0, fields=fields, regions=REGIONS
+            "water", cells=model.grid.cells, levels=LEVELS, fields=fields, regions=REGIONS, **_SPACE
         )
         if isinstance(self.memory, _Lent):
             self.memory.water = self._water
         self._water.on_edit = model.patches.note_change
         if model.patches.full:
             self._water.view("volume", "saltmarsh.views:Volume")
-        self._gauges = steering.points("gauges", domain=DOMAIN, fields=_GAUGES)
+        self._gauges = steering.points("gauges", fields=_GAUGES, **_SPACE)
         self._gauges.view("series", "saltmarsh.views:Series")
         params = {
             name: Param(model.breach[name], unit, low=low, high=high, doc=doc)

@@ -1,0 +1,91 @@
+"""The CPU time of a cold boundary: all that one rank of Saltmarsh does between its stencil and its next step.
+
+That is the ballot, binding its arrays and bounds, `apply` and `publish`. Steps are long enough that each has a ballot,
+and the stencil has emptied the core's caches. With lent memory a light load keeps frames wanted. With its own memory
+and no clients, a rank has only the ballot to see to.
+"""
+
+from __future__ import annotations
+
+import json
+import statistics
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+
+from bench.desk import confined, fresh_seed, local_cluster, scratch
+from bench.load import run_load
+from bench.setting import Setting, warm_up
+from bench.workload import Load
+
+RANK = Setting(nodes=1, ranks_per_node=1, patches=488, work=8.0)
+
+
+def cold_boundaries(seconds: float) -> dict[str, dict[str, float]]:
+    """The median and the mean in microseconds, regrids included."""
+    warm_up()
+    return {"lent frame": _measure("lent", 40, seconds), "ballot only": _measure("copied", 0, seconds)}
+
+
+def _measure(frames: str, rate: float, seconds: float) -> dict[str, float]:
+    with scratch(None) as folder:
+        options = json.dumps(RANK.solver(0, frames=frames, steps=0))
+        command = ["env", "-C", str(Path(__file__).parents[2]), sys.executable, "-m", __spec__.name, options]
+        load, cores = Load(fresh_seed(), seconds, rate=rate, clients=4, command_rate=0, processes=1), RANK.cores()
+        with local_cluster(RANK, folder / "run", command=command, mpi=False) as cluster, confined(cores["load"]):
+            begin, end = run_load(cluster.connection, load, folder / "load", meanwhile=_wait_out).header.measured
+            times = cluster.end_simulation()["boundaries"]
+    used_us = [used_s * 1e6 for at, used_s in times if begin <= at < end]
+    return {"median": round(statistics.median(used_us)), "mean": round(statistics.fmean(used_us))}
+
+
+def _wait_out(header: Any) -> None:
+    time.sleep(max(header.measured[1] - time.time(), 0))
+
+
+def _be_rank(options: dict[str, Any]) -> None:
+    import saltmarsh
+    from saltmarsh.steered import Steered
+
+    boundaries, spent_s = [], [0.0]
+
+    def timed(call: Callable[..., Any]) -> Callable[..., Any]:
+        def timing(*args: Any) -> Any:
+            began = time.thread_time()
+            result = call(*args)
+            spent_s[0] += time.thread_time() - began
+            return result
+
+        return timing
+
+    class Timed(Steered):
+        def declare(self, model: Any) -> None:
+            super().declare(model)
+            self.agree, self.apply_and_publish = timed(self.agree), timed(self.apply_and_publish)
+
+    def note(_boundary: Any) -> None:
+        boundaries.append((time.time(), spent_s[0]))
+        spent_s[0] = 0.0
+
+    saltmarsh.steered.Steered = Timed
+    saltmarsh.run(saltmarsh.Options(**options | {"gauges": 0}), note)
+    print(json.dumps({"boundaries": boundaries}))
+
+
+def line(found: dict[str, dict[str, float]]) -> str:
+    each = (f"{name}: median {it['median']} us, mean {it['mean']}" for name, it in found.items())
+    return f"A cold boundary's CPU. {'; '.join(each)}."
+
+
+@click.command(help=__doc__)
+@click.option("--seconds", type=click.FloatRange(1), default=6.0, help="For each of the two cases.")
+def boundary(seconds: float) -> None:
+    print(line(cold_boundaries(seconds)))
+
+
+if __name__ == "__main__":
+    _be_rank(json.loads(sys.argv[1]))
