@@ -81,11 +81,13 @@ def test_an_entry_dearer_than_a_steps_budget_applies_and_its_debt_is_repaid(boot
     # Waiting for enough credit would hold it, and all behind it, for ever.
     world = boot(toy=Heavy)
     user = world.user("ann").ready()
-    dear = steer(user, "row", "toil", cpu_s=0.1)
+    dear = [steer(user, "row", "toil", cpu_s=0.1) for _ in range(2)]
     world.run(0.2)
-    later = outcome(world, user.send())
-    assert dear.status == "applied"
-    assert (later.step - dear.step) * world.shape.step_s > 0.1 / world.cluster.budget
+    step, later = world.job.step, user.send(timeout_s=20)
+    acked(world, later)
+    assert (world.job.step - step) * world.shape.step_s > 0.1 / world.cluster.budget / 2
+    step = world.job.step
+    assert outcome(world, later).step <= step + 2 and {it.status for it in dear} == {"applied"}
 
 
 def test_an_oversized_entry_is_refused_before_the_ack(boot, monkeypatch):

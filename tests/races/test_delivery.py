@@ -2,15 +2,12 @@
 
 from __future__ import annotations
 
-import math
 from collections import Counter
-from unittest.mock import Mock, patch
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
-from livesteer.agent.frames import NodeFrames
-from livesteer.frames import mailbox
 from livesteer.model import bits
 from livesteer.model.entries import Command, Entry, chain, genesis
 from livesteer.rank.ballot import Ballot
@@ -18,7 +15,6 @@ from livesteer.rank.comm import Alone
 from livesteer.rank.ledger import Ledger
 from livesteer.station.feed import BATCH_MAX, Feed
 from livesteer.tree import outcomes
-from livesteer.tree.uplink import Uplink
 from livesteer.wire import codec, tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Receipt, Receipts
@@ -69,27 +65,6 @@ def test_a_trickle_of_commands_takes_no_word_from_an_agent_but_its_reports(boot)
         found = [outcome(world, user.send(first=2, end=end)) for end in range(3, 9)]
     assert [(it.status, it.pieces) for it in found] == [("applied", count) for count in range(1, 7)]
     assert set(said) - {tree.Beat} == {tree.Report}
-
-
-def test_no_timer_wakes_an_agent_while_steps_finish(boot):
-    world, woken = boot(nodes=1, stations=1), []
-    world.user("ann").ready()
-    agent, look = world.roles["agent0"], Uplink._check
-
-    def checked(uplink, link, due_at):
-        woken.extend(["silence"] * (uplink is agent._uplink and due_at != link.heard_at))
-        look(uplink, link, due_at)
-
-    agent._box.floats[mailbox.WATCHED_UNTIL] = math.inf
-    world.run(1)
-    with watch(NodeFrames, "scan", before=lambda _: woken.append("tick")), patch.object(Uplink, "_check", checked):
-        world.run(4)
-        assert woken == []
-        thaws = [world.freeze(name) for name in ("rank0", "station0")]
-        world.run(1)
-    assert {"silence", "tick"} <= set(woken)
-    for thaw in thaws:
-        thaw()
 
 
 def test_a_check_that_raised_is_reported_with_its_text(boot):

@@ -8,7 +8,8 @@ import pytest
 
 from livesteer.agent.meter import Meter
 from livesteer.agent.staging import Stager
-from livesteer.frames.mailbox import ENTRIES_S, Mailbox
+from livesteer.frames import board
+from livesteer.frames.mailbox import Mailbox
 from tests.races.support import acked, outcome
 from tests.simulator.seams import watch
 
@@ -45,6 +46,6 @@ def test_the_wakes_of_a_trickle_do_not_hold_its_commands_up(boot):
 def test_a_storms_entries_are_charged_to_commands(boot):
     world, totals = boot(nodes=1, stations=1, shared_cores=True), set()
     user = world.user("ann").ready()
-    with watch(Meter, "charge", before=lambda _, total: totals.add(total)):
+    with watch(Meter, "charge", before=lambda _, *total: totals.update(total)):
         outcome(world, [user.send() for _ in range(50)][-1])
-    assert ENTRIES_S in totals
+    assert board.AGENT_COMMANDS_S in totals

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from collections import Counter
 
 import pytest
 
-from livesteer.gateway.turnstile import CALM_OPEN
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded
 from tests.races.support import acked, outcome
@@ -86,10 +86,11 @@ def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot):
     world = boot()
     pressing, modest = world.user("ann").ready(), world.user("bob").ready()
     thaw = world.freeze("rank0")
-    flood = [pressing.send(timeout_s=1.5) for _ in range(CALM_OPEN + 20)]
+    flood = [pressing.send(timeout_s=1.5) for _ in range(200)]
     world.run(2)
-    assert [bool(it.index) for it in flood] == [True] * CALM_OPEN + [False] * 20
-    assert all(isinstance(it.error, Overloaded) for it in flood[CALM_OPEN:])
+    funds, count = world.roles["gateway0"].picture.funds, sum(bool(it.index) for it in flood)
+    assert count == math.ceil(funds.full_s / 2 / funds.command_s) < 180 and all(it.index for it in flood[:count])
+    assert all(isinstance(it.error, Overloaded) for it in flood[count:])
     sent = acked(world, modest.send())
     assert sent.acked_at - sent.began < WAIT_FOR_TURN_S / 10
     thaw()

@@ -11,10 +11,10 @@ from typing import TYPE_CHECKING
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.bodies import Bodies
 from livesteer.gateway.caller import Caller, Respond
+from livesteer.gateway.command_queue import CommandQueue, Request
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.tickets import Tickets
-from livesteer.gateway.turnstile import Entrant, Turnstile
 from livesteer.log import Refusal, Refused, Submission
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api, codec
@@ -37,8 +37,8 @@ class Commands:
     ) -> None:
         self._bodies, self._tickets = Bodies(log, picture, blobs), tickets
         self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
-        self._turnstile = Turnstile(log, picture)
-        recorder.on_poke = self._turnstile.log_changed
+        self._queue = CommandQueue(log, picture)
+        recorder.on_poke = self._queue.log_changed
         self._refresh: asyncio.Future[None] | None = None
 
     def submit(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
@@ -74,7 +74,7 @@ class Commands:
             logged.add_done_callback(partial(self._answer, request, respond))
             return logged
 
-        self._turnstile.offer(caller, Entrant(enter, refuse, size))
+        self._queue.offer(caller, Request(enter, refuse, size))
 
     def _check_log(self, request: api.Submit) -> None:
         """A log that is behind the tree or a client would give an index out twice."""

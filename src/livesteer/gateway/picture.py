@@ -47,7 +47,7 @@ class Picture:
         self.published = False
         self.regular = False  # frames are fresh, so the agents answer
         self.stuck = self.dead = self._stalled = False  # no step finishes; and a rank has died, so none will
-        self.stepped_at = self.lasting_at = self.answered_at = self._clock()
+        self.stepped_at = self.funds_at = self.lasting_at = self.answered_at = self._clock()
 
     @property
     def members(self) -> list[tree.Member]:
@@ -223,7 +223,7 @@ class Picture:
 
     def _take_step(self, step: int, time: float, funds: Funds, now: float) -> None:
         if funds.ballot > self.funds.ballot:
-            self.funds = funds
+            self.funds, self.funds_at = funds, now
         if self.mark and self.mark.step > step:
             step, time = self.mark.step, self.mark.time
         if step > self.step:

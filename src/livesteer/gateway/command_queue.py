@@ -1,0 +1,144 @@
+"""Lets commands into the log only while the ranks' grant can pay for them, so an acked command never waits for credit.
+
+A command is open from when it is let in until its outcome is saved. A new one is let in if the commands' balance is
+more than the open ones will cost. A caller that has several open, or has lately sent more than
+were let in, must leave half of the savings to the others.
+
+Other commands wait here for a moment, and users take turns, as do each user's callers. One that has waited too long is
+refused, with those behind it, and nothing is logged: the client may send them again.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import TYPE_CHECKING, NamedTuple
+from weakref import WeakKeyDictionary
+
+from livesteer.gateway.caller import Caller
+from livesteer.gateway.picture import Picture
+from livesteer.grant import constants
+from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
+from livesteer.model.errors import Overloaded, SteeringError
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+_FEW_OPEN = 4  # of one caller
+_OPEN_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
+_OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
+_WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
+_TICK_S, _RETRY_AFTER_S, _PRESSING_S = 0.01, 0.05, 1.0
+_TOO_FAST = "commands are coming faster than the budget lets them apply, and many are waiting"
+
+
+class Request(NamedTuple):
+    """One of the two functions is called, once. `enter` gives the log's answer, or None if it wasn't asked."""
+
+    enter: Callable[[], asyncio.Future[int] | None]
+    refuse: Callable[[SteeringError], None]
+    size: int
+
+
+class _Share:
+    def __init__(self) -> None:
+        self.waiting: deque[tuple[float, Request]] = deque()  # with when each is refused
+        self.open = 0
+        self.turn = 0  # its last, counted among all callers'
+        self.pressing_until = self.refused_until = -math.inf
+
+
+class CommandQueue:
+    def __init__(self, log: CommandLog, picture: Picture) -> None:
+        self._log, self._picture = log, picture
+        self._loop = asyncio.get_running_loop()
+        self._shares: WeakKeyDictionary[Caller, _Share] = WeakKeyDictionary()
+        self._queued: dict[Caller, _Share] = {}
+        self._user_turns: dict[str, int] = {}  # since the queue was last empty
+        self._unsaved: deque[tuple[int, _Share]] = deque()  # by index
+        self._committing = self._turns = self._waiting = self._waiting_bytes = 0
+        self._timer: asyncio.TimerHandle | None = None
+
+    def offer(self, caller: Caller, request: Request) -> None:
+        share, now = self._shares.get(caller) or self._shares.setdefault(caller, _Share()), self._loop.time()
+        if now < share.refused_until:  # it was on its way, and the log would find that its predecessor is missing
+            return request.refuse(Overloaded(_TOO_FAST, _RETRY_AFTER_S))
+        share.waiting.append((now + WAIT_FOR_TURN_S, request))
+        self._queued[caller] = share
+        self._waiting += 1
+        self._waiting_bytes += request.size
+        if self._waiting > _WAITING_MAX or self._waiting_bytes > _WAITING_BYTES_MAX:
+            self._turn_away(caller)
+        elif len(share.waiting) == 1:
+            self._serve()
+        if share.waiting and share.open + len(share.waiting) > 1:
+            share.pressing_until = now + _PRESSING_S
+
+    def log_changed(self) -> None:
+        while self._unsaved and self._unsaved[0][0] <= self._log.saved:
+            self._unsaved.popleft()[1].open -= 1
+        if self._queued:
+            self._serve()
+
+    def _has_room(self, share: _Share) -> bool:
+        log, picture, funds = self._log, self._picture, self._picture.funds
+        count = log.head + self._committing - log.saved
+        if log.sealed or not funds.ballot:
+            return log.sealed or count < _OPEN_UNPRICED_MAX
+        now = self._loop.time()
+        balance_s = funds.commands_s + (now - picture.funds_at) * funds.income * constants.COMMANDS_SHARE
+        reserve_s = funds.full_s / 2 if share.open >= _FEW_OPEN or now < share.pressing_until else 0.0
+        return count < _OPEN_MAX and count * funds.command_s + reserve_s < min(balance_s, funds.full_s)
+
+    def _serve(self) -> None:
+        """One command at a time, from the user and then the caller that has gone longest without."""
+        callers, turns = list(self._queued), self._user_turns
+        while callers := [it for it in callers if it in self._queued and self._has_room(self._queued[it])]:
+            caller = min(callers, key=lambda it: (turns.get(it.user, 0), self._queued[it].turn))
+            if caller.gone:
+                self._turn_away(caller)
+            else:
+                self._let_in(caller, self._queued[caller])
+        if not self._queued:
+            turns.clear()
+        elif not self._timer:
+            self._timer = self._loop.call_later(_TICK_S, self._tick)
+
+    def _let_in(self, caller: Caller, share: _Share) -> None:
+        if (logged := self._next_of(caller).enter()) is None:
+            return
+        share.open += 1
+        share.turn = self._user_turns[caller.user] = self._turns = self._turns + 1
+        self._committing += 1
+        logged.add_done_callback(partial(self._answered, share))
+
+    def _answered(self, share: _Share, logged: asyncio.Future[int]) -> None:
+        self._committing -= 1
+        if logged.cancelled() or logged.exception() or logged.result() <= self._log.saved:
+            share.open -= 1
+        else:
+            self._unsaved.append((logged.result(), share))
+
+    def _next_of(self, caller: Caller) -> Request:
+        waiting = self._queued[caller].waiting
+        _, request = waiting.popleft()
+        if not waiting:
+            del self._queued[caller]
+        self._waiting -= 1
+        self._waiting_bytes -= request.size
+        return request
+
+    def _tick(self) -> None:
+        self._timer, now = None, self._loop.time()
+        for caller in [caller for caller, share in self._queued.items() if share.waiting[0][0] <= now + _TICK_S]:
+            self._turn_away(caller)
+        self._serve()
+
+    def _turn_away(self, caller: Caller) -> None:
+        self._queued[caller].refused_until = self._loop.time() + _RETRY_AFTER_S
+        error = Overloaded(_TOO_FAST, _RETRY_AFTER_S)
+        while caller in self._queued:
+            self._next_of(caller).refuse(error)
