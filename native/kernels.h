@@ -269,6 +269,7 @@ int selection_visit(const Selection *selection, const Patch *patch, Visit *visit
 int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep);
 bool selection_has(const Selection *selection, const Patch *patch);
 PyObject *py_select(PyObject *module, PyObject *args);
+PyObject *py_cut(PyObject *module, PyObject *args);
 PyObject *py_uncover(PyObject *module, PyObject *args);
 
 /* ---- outlines.c ---- */

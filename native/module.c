@@ -18,11 +18,23 @@
 SHIELDED(answer)
 SHIELDED(condense)
 SHIELDED(cover_points)
+SHIELDED(cut)
 SHIELDED(join)
 SHIELDED(paint)
 SHIELDED(select)
 SHIELDED(tally_points)
 SHIELDED(trace)
+
+/* Commands change the solver's state, so they keep its rounding. */
+static PyObject *py_without_traps(PyObject *module, PyObject *args) {
+    PyObject *function, *given;
+    if (!PyArg_ParseTuple(args, "OO!", &function, &PyTuple_Type, &given)) return NULL;
+    fenv_t solvers;
+    feholdexcept(&solvers);
+    PyObject *result = PyObject_Call(function, given, NULL);
+    fesetenv(&solvers);
+    return result;
+}
 
 static PyMethodDef functions[] = {
     {"answer", shielded_answer, METH_VARARGS},
@@ -31,6 +43,7 @@ static PyMethodDef functions[] = {
     {"copy_rows", py_copy_rows, METH_VARARGS},
     {"cover", py_cover, METH_O},
     {"cover_points", shielded_cover_points, METH_VARARGS},
+    {"cut", shielded_cut, METH_VARARGS},
     {"fingerprint", py_fingerprint, METH_O},
     {"grid", py_grid, METH_VARARGS},
     {"join", shielded_join, METH_O},
@@ -42,6 +55,7 @@ static PyMethodDef functions[] = {
     {"tally_points", shielded_tally_points, METH_VARARGS},
     {"trace", shielded_trace, METH_VARARGS},
     {"uncover", py_uncover, METH_VARARGS},
+    {"without_traps", py_without_traps, METH_VARARGS},
     {NULL},
 };
 

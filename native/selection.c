@@ -192,3 +192,57 @@ PyObject *py_uncover(PyObject *module, PyObject *args) {
     PyBuffer_Release(&boxes), PyBuffer_Release(&keep), PyBuffer_Release(&lo.view);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
+
+static PyObject *cut_patches(const Grid *grid, const Array *levels, const Array *corners, const double *box) {
+    int64_t range[LEVELS_MAX][3][2];
+    for (int number = 0; number < grid->levels; number++)
+        for (int axis = 0; axis < grid->dim; axis++)
+            for (int side = 0; side < 2; side++) {
+                const Level *level = &grid->level[number];
+                int64_t count = coarsen(level, axis, grid->count[axis]);
+                range[number][axis][side] = first_from(grid, level, axis, box[axis + 3 * side], 0, count);
+            }
+    PyObject *found = PyList_New(0);
+    for (Py_ssize_t patch = 0; found && patch < levels->view.shape[0]; patch++) {
+        long long level = LOAD(int64_t, (char *)levels->view.buf + patch * levels->view.strides[0]), cut[6] = {0};
+        if (level < 0 || level >= grid->levels) {
+            usage_error("a patch is not on one of the declared levels");
+            Py_CLEAR(found);
+            break;
+        }
+        int axis = 0;
+        for (; axis < grid->dim; axis++) {
+            const Py_buffer *lo = &corners[0].view, *hi = &corners[1].view;
+            int64_t first = LOAD(int64_t, (char *)lo->buf + patch * lo->strides[0] + axis * lo->strides[1]);
+            int64_t end = LOAD(int64_t, (char *)hi->buf + patch * hi->strides[0] + axis * hi->strides[1]);
+            int64_t from = most(range[level][axis][0], first), to = least(range[level][axis][1], end);
+            if (from >= to) break;
+            cut[2 * axis] = from - first, cut[2 * axis + 1] = to - first;
+        }
+        if (axis < grid->dim) continue;
+        const char *format = grid->dim == 2 ? "n(LLLLL)" : "n(LLLLLLL)";
+        PyObject *item = Py_BuildValue(format, patch, level, cut[0], cut[1], cut[2], cut[3], cut[4], cut[5]);
+        if (!item || PyList_Append(found, item)) Py_CLEAR(found);
+        Py_XDECREF(item);
+    }
+    return found;
+}
+
+/* For a write: it reads a rank's layout as it is, since making a table would cost more than the search. */
+PyObject *py_cut(PyObject *module, PyObject *args) {
+    PyObject *capsule, *level, *lo, *hi, *found = NULL;
+    double box[6];
+    Array levels = {0}, corners[2] = {0};
+    if (!PyArg_ParseTuple(args, "OOOO(dddddd)", &capsule, &level, &lo, &hi, box, box + 1, box + 2, box + 3, box + 4, box + 5))
+        return NULL;
+    const Grid *grid = grid_of(capsule);
+    if (grid && !array_open_as(&levels, level, I8, 1, -1) && !array_open_as(&corners[0], lo, I8, 2, levels.view.shape[0]) &&
+        !array_open_as(&corners[1], hi, I8, 2, levels.view.shape[0])) {
+        if (corners[0].view.shape[1] == grid->dim && corners[1].view.shape[1] == grid->dim)
+            found = cut_patches(grid, &levels, corners, box);
+        else
+            malformed();
+    }
+    PyBuffer_Release(&levels.view), PyBuffer_Release(&corners[0].view), PyBuffer_Release(&corners[1].view);
+    return found;
+}

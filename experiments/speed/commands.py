@@ -1,7 +1,7 @@
 """What a stock command costs one rank: `python -m experiments.speed.commands`. It also runs at 61162b4.
 
-The commands come from a script, as in a replay, so the budget plays no part. Each figure is the CPU time of `apply` and
-`publish` less that of a boundary with no command. "Cold" is one command a step after 100 MB of other work, which also
+The commands are due as in a replay, so the budget plays no part. Each figure is the CPU time of taking them, `apply` and
+`publish`, less that of a boundary with no command. "Cold" is one command a step after 100 MB of other work, which also
 changes the layout, and "warm" is 50 in one step.
 """
 
@@ -27,8 +27,9 @@ def cost_us(command: Command, count: int) -> float:
     """Steps with and without commands alternate."""
     digest, body = genesis("run"), codec.encode(command)
     entries = [Entry(index + 1, body, digest := chain(digest, body)) for index in range(ROUNDS * count)]
-    script = Script("run", entries, [2 * (index // count) + 1 for index in range(len(entries))])
-    steering = livesteer.Steering(Alone(), Opening(script), Source(None, None), "n")
+    steering = livesteer.Steering(Alone(), Opening(Script("run")), Source(None, None), "n")
+    owner = getattr(steering, "_commands", None) or steering._applier
+    due = owner.due if hasattr(owner, "due") else owner._saved_steps
     fields = {"level": livesteer.Field("m", low=-1e6, high=1e6)}
     water = steering.mesh("water", domain=(0, 0, 88, 88), cells=(88 * CELLS, 88 * CELLS), fields=fields)
     steering.parameters("knobs", gain=livesteer.Param(0.0))
@@ -39,6 +40,9 @@ def cost_us(command: Command, count: int) -> float:
         OTHER_WORK[...] += 1
         steering.agree(1.0)
         started = time.thread_time()
+        if step % 2:
+            owner.ledger.take(entries[owner.ledger.have : owner.ledger.have + count])
+            due.extend([step] * count)
         steering.apply(step)
         steering.publish(step, 0.0)
         spent_s.append(time.thread_time() - started)

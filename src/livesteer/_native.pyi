@@ -64,3 +64,11 @@ def overlap(boxes: _Buffer, /) -> tuple[int, int] | None:
 
 def copy_rows(to: np.ndarray, source: np.ndarray, chosen: _Buffer | None, /) -> None:
     """Between contiguous arrays of one size and order, past the caches. `chosen` has a bool for each row."""
+
+def cut(
+    grid: object, level: np.ndarray, lo: np.ndarray, hi: np.ndarray, box: Sequence[float], /
+) -> list[tuple[int, tuple[int, ...]]]:
+    """Each patch that has a centre in a box, with its level and then its first and end cells along each axis."""
+
+def without_traps(function: Callable[..., Any], args: tuple[Any, ...], /) -> Any:
+    """Calls a function while floating-point errors raise no signal. The solver's flags are left as they were."""

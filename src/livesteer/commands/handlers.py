@@ -27,6 +27,9 @@ def _write_cells(target: Target, field: str, region: Region, change: Change, val
     if rows:
         storage = target.edit(field, np.array(rows))
         for block in found:
+            if change is put and block.mask is True and len(block.rows) > 1:
+                block.write(storage, values(block))  # with no need to read them
+                continue
             cells = block.read(storage)
             change(spec.fields[field], cells, values(block), block.mask)
             block.write(storage, cells)

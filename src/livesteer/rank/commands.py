@@ -10,13 +10,14 @@ from __future__ import annotations
 import logging
 import math
 from binascii import crc_hqx
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Sequence
 from time import monotonic, thread_time
 from typing import Any, NamedTuple
 
 import msgspec
 
+from livesteer import _native
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import CANCEL, SCHEDULE, Command, Progress, Script, genesis, short_hash
 from livesteer.model.errors import SteeringError, UsageError
@@ -60,7 +61,7 @@ class Commands:
         self._saved_steps: deque[int] = deque()  # of the first pending entries
         self._skipped = set(resumed.skipped)
         self._reactions: dict[str, tuple[Callable[[], Any], int]] = {}
-        self._reacted: Counter[str] = Counter()  # in this batch
+        self._reacted: dict[str, int] = {}  # in this batch
         self._effects: set[str] = set()  # that `apply` has yet to return
         self._applying = self._batch_full = self._sealed = False
         self._actions = self._count = 0
@@ -95,7 +96,7 @@ class Commands:
             fates.settle(self.ledger.batches_everywhere)
             self._cpu_s += thread_time() - started
         if self._schedules.due(self._now) or self._has_next(last):
-            self._run_batch(lambda: self._apply_entries(last, reductions_max))
+            self._run_batch(last, reductions_max)
         if not self._effects:
             return NOTHING
         effects, self._effects = frozenset(self._effects), set()
@@ -109,7 +110,7 @@ class Commands:
         if self._now.time is None:
             self._now = Moment(self._now.step, time)
             if self._schedules.due(self._now):
-                self._run_batch(lambda: None)
+                self._run_batch(0)
         if not self._fates.unwritten:
             return False
         started = thread_time()
@@ -150,7 +151,7 @@ class Commands:
         if self._attempt and self._now.step > self.resumed.step and (script := self._seal()):
             self._sealed = True
             self._load(script)
-            self._run_batch(self._apply_remaining)
+            self._run_batch(self.ledger.have)
         self._fates.settle(self.ledger.batches)
         self._fates.write(self._now.time)
         if self._saved_steps and self._comm.rank == 0:
@@ -199,31 +200,27 @@ class Commands:
             )
         return self._saved_steps[0] == step
 
-    def _run_batch(self, apply_entries: Callable[[], None]) -> None:
+    def _run_batch(self, last: int, reductions_max: float = math.inf) -> None:
         started, ledger, comm = thread_time(), self.ledger, self._comm
         ledger.batches += 1
         self.changes += 1
         self._reacted.clear()
         self._applying, self._batch_full = True, False
-        self._run_actions()
-        apply_entries()
+        _native.without_traps(self._run_all, (last, reductions_max))
         self._applying = False
         blocked_at, compared_at = monotonic(), thread_time()
         if self._fates.compare(ledger.batches):
             comm.count(monotonic() - blocked_at, thread_time() - compared_at)
         self._cpu_s += thread_time() - started
 
-    def _apply_entries(self, last: int, reductions_max: float) -> None:
+    def _run_all(self, last: int, reductions_max: float) -> None:
         comm = self._comm
         reductions_max += comm.reductions
+        self._run_actions()
         while self._has_next(last):
             self._apply_entry()
-            if self._batch_full or comm.reductions > reductions_max:
+            if (self._batch_full and not self._sealed) or comm.reductions > reductions_max:
                 last = 0
-
-    def _apply_remaining(self) -> None:
-        while self._has_next(self.ledger.have):
-            self._apply_entry()
 
     def _apply_entry(self) -> None:
         entry = self.ledger.advance()
@@ -237,7 +234,9 @@ class Commands:
         elif not command.key and command.name == CANCEL:
             result = self._cancel(command.args["index"])
         else:
-            result = self._applier.run(command, self._payloads.take(index, command.uploads))
+            result = self._applier.run(
+                command, self._payloads.take(index, command.uploads) if command.blob or command.parts else {}
+            )
         self._count += 1
         self._fates.note(Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step), self._now.time, *result))
         if not command.key:
@@ -281,11 +280,11 @@ class Commands:
         self._fates.note(Receipt(ACTIONS, self._actions, index, 0, int(self._now.step), self._now.time, *result))
 
     def _react(self, declared: Sequence[str]) -> None:
-        for effect in dict.fromkeys(("applied", *declared)):
-            self._effects.add(effect)
+        self._effects.update(effects := ("applied", *declared))
+        for effect in dict.fromkeys(effects) if self._reactions else ():
             if effect in self._reactions:
                 (reaction, per_step), started = self._reactions[effect], thread_time()
                 reaction()
                 self._cpu_s -= thread_time() - started
-                self._reacted[effect] += 1
+                self._reacted[effect] = self._reacted.get(effect, 0) + 1
                 self._batch_full |= self._reacted[effect] >= per_step

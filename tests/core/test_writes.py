@@ -1,5 +1,10 @@
 """The writes of one batch keep the log's order, and their own outcomes."""
 
+import platform
+import subprocess
+import sys
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -54,3 +59,20 @@ def test_a_write_that_misses_this_rank_does_not_fail_with_the_others(tmp_path):
     advance(steering)
     rings = steering._writer.control.receipts
     assert [rings.read(0, index).fate for index in range(1, 5)] == ["missed", "failed"] * 2
+
+
+_TRAPPING = """
+import ctypes, pathlib, sys, numpy as np
+from tests.core.test_writes import advance, scene
+steering, meshes = scene(pathlib.Path(sys.argv[1]), ("water", "add", "a", 1e308), ("water", "add", "a", 1e308))
+cells, libm = meshes["water"]["a"], ctypes.CDLL("libm.so.6")
+cells[0, 0, 0] = np.nan
+libm.feenableexcept(traps := 1 | 4 | 8)  # invalid, division by zero and overflow
+advance(steering)
+assert libm.fedisableexcept(traps) == traps and np.isnan(cells).sum() == 1 and cells[0, 1, 1] == np.finfo(float).max
+"""
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="other processors need not trap")
+def test_a_write_does_not_end_a_solver_that_traps_floating_point_errors(tmp_path):
+    subprocess.run([sys.executable, "-c", _TRAPPING, tmp_path], check=True, cwd=Path(__file__).parents[2], timeout=60)
