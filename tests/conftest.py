@@ -12,7 +12,7 @@ from typing import Any
 import pytest
 
 from livesteer.launch import LocalCluster
-from livesteer.launch.keeper import tail
+from livesteer.launch.supervisor_process import tail
 from livesteer.launch.system import ONE_THREAD
 
 ROOT = Path(__file__).parent.parent

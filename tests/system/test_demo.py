@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 import livesteer
-from livesteer.launch.roster import started_at
+from livesteer.launch.process_list import started_at
 from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
 from tests.system.support import CHURN, LIVESTEER, TIMEOUT_S, ps, running, saltmarsh, wait_for_step

@@ -13,7 +13,7 @@ import pytest
 
 import livesteer
 from livesteer.launch.claims import Claims
-from livesteer.launch.roster import started_at
+from livesteer.launch.process_list import started_at
 from livesteer.model.cluster import load_cluster, split_address
 from tests.support import wait_until
 from tests.system.support import CHURN, LIVESTEER, TIMEOUT_S, ps, running, wait_for_step

@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from livesteer.cli import launch_options as options
-from livesteer.launch import roles, roster, system
+from livesteer.launch import process_list, roles, system
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
     CONNECTION,
@@ -28,8 +28,8 @@ from livesteer.launch.folder import (
     write_private,
 )
 from livesteer.launch.hosts import expand_hosts, hosts_in_machine_file
-from livesteer.launch.nursery import Job, Nursery
 from livesteer.launch.plan import PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
+from livesteer.launch.supervisor import Job, Supervisor
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster, same_host, split_address
 from livesteer.model.errors import UsageError
 
@@ -168,18 +168,20 @@ def _which(kind: str, cluster: Cluster, index: int | None) -> int:
 
 def _run(kind: str, index: int, folder: Path, supervise: bool, **given: Any) -> None:
     role = roles.Role(kind, index, str(folder), **{name: str(value) for name, value in given.items() if value})
-    if kind in ("agent", "log") and (pid := roster.live_pid(folder, role.name)):  # a lock decides, but names no pid
+    if kind in ("agent", "log") and (
+        pid := process_list.live_pid(folder, role.name)
+    ):  # a lock decides, but names no pid
         raise UsageError(f"{role.name} is already running, as process {pid}; end that first")
     system.prepare()
     roles.log_as(f"{role.name} supervisor")
     roles.preload(kind)
     if not supervise:
-        roster.enrol(folder, role.process(os.getpid()))
+        process_list.register(folder, role.process(os.getpid()))
         return roles.run(role)
-    nursery = Nursery()
-    nursery.start(Job(role.name, role, restart=True))
-    nursery.serve()
-    if nursery.gave_up:
+    supervisor = Supervisor()
+    supervisor.start(Job(role.name, role, restart=True))
+    supervisor.serve()
+    if supervisor.gave_up:
         raise click.exceptions.Exit(2)
 
 
@@ -241,7 +243,7 @@ def ps(folder: Path, as_json: bool) -> None:
     """List the run's live processes on this machine."""
     if not folder.is_dir():
         raise UsageError(f"there is no folder {folder}; name the run's with --dir")
-    processes = roster.live_processes(folder)
+    processes = process_list.live_processes(folder)
     if as_json:
         return click.echo(msgspec.json.encode(processes))
     width = max((len(process.node) for process in processes), default=4)

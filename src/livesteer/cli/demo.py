@@ -22,7 +22,7 @@ from livesteer.launch import LaunchError, LocalCluster, Pins
 from livesteer.launch.hosts import expand_numbers
 from livesteer.launch.local import load_saved
 from livesteer.launch.placement import Cores
-from livesteer.launch.roster import SIMULATION
+from livesteer.launch.process_list import SIMULATION
 from livesteer.launch.system import WARNING_SIGNALS
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -111,7 +111,7 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
     if given["resume"] or given["run_id"]:
         given |= _as_last_time(folder, given["run_id"], given["saltmarsh"])
     cluster = LocalCluster(folder, pins=pins, settings=settings, **given)
-    click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes. The first start compiles the kernels.")
+    click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes.")
     with suppress(_Interrupted), _started(cluster) as signals:
         _announce(cluster)
         _watch(cluster, math.inf if duration is None else duration, signals)
@@ -144,7 +144,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *beside]))
     given["saltmarsh"] = None
     cluster = LocalCluster(folder, settings={"shm_dir": str(shm_dir)}, tentative=True, **given)
-    click.echo("Starting the steering processes. The first start compiles the kernels.")
+    click.echo("Starting the steering processes.")
     with suppress(_Interrupted), _started(cluster) as signals:
         _follow(cluster, command, signals)
         click.echo(f"The command log is {cluster.log_path}")

@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.launch import roster
+from livesteer.launch import process_list
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
     CONNECTION,
@@ -33,14 +33,14 @@ from livesteer.launch.folder import (
     write_connection,
     write_json,
 )
-from livesteer.launch.keeper import Keeper, tail
-from livesteer.launch.nursery import Child, End, Job, Look, Start, describe_exit
 from livesteer.launch.placement import Pins, crowd_settings
 from livesteer.launch.plan import CELL_SIZE_DEFAULT, cell_leaders, plan_cluster
+from livesteer.launch.process_list import SIMULATION, Process
 from livesteer.launch.roles import Role
-from livesteer.launch.roster import SIMULATION, Process
 from livesteer.launch.routes import Route, seen_from
 from livesteer.launch.simulation import SALTMARSH, ranks_below, under_mpi
+from livesteer.launch.supervisor import End, Job, JobState, Look, Start, describe_exit
+from livesteer.launch.supervisor_process import SupervisorProcess, tail
 from livesteer.launch.system import ONE_THREAD, WARNING_SIGNALS, raise_descriptor_limit
 from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
 from livesteer.model.errors import SteeringError, UsageError
@@ -153,8 +153,8 @@ class LocalCluster:
         saved = load_saved(self.folder, self.run_id) if self.resume else None
         self.cluster = self._plan(saved.cluster if saved else None)
         self.connection.unlink(missing_ok=True)
-        roster.clear(self.folder)
-        private_folder(self.folder / roster.FOLDER)
+        process_list.clear(self.folder)
+        private_folder(self.folder / process_list.FOLDER)
         self.run_folder = run_folder(self.folder, self.cluster)
         self.logs = private_folder(self.run_folder / "output")
         self.checkpoints = private_folder(self.run_folder / "checkpoints")
@@ -213,8 +213,8 @@ class LocalCluster:
                 self._add_job(Role(kind, index, str(self.folder), cluster.nodes[index] if kind == "agent" else None))
         for name in self._held:
             self._job(name)
-        self._light = self._new_keeper([kind for kind, count in counts.items() if count])
-        self._warm = self._new_keeper(["agent"])
+        self._main_supervisor = self._new_supervisor([kind for kind, count in counts.items() if count])
+        self._agent_supervisor = self._new_supervisor(["agent"])
         for name in self._jobs:
             if name not in self._held:
                 self.release(name)
@@ -227,10 +227,10 @@ class LocalCluster:
         cores = self.pins.cores(role.kind, role.index, self.ranks, self.nodes)
         self._jobs[role.name] = Job(role.name, role, cores=cores, output=str(self._output(role.name)), restart=True)
 
-    def _new_keeper(self, kinds: list[str]) -> Keeper:
-        keeper = Keeper(kinds, self.cluster.shm_dir, self._claims.locks, self._output("supervisor"))
-        self._claims.callback(keeper.close)
-        return keeper
+    def _new_supervisor(self, kinds: list[str]) -> SupervisorProcess:
+        supervisor = SupervisorProcess(kinds, self.cluster.shm_dir, self._claims.locks, self._output("supervisor"))
+        self._claims.callback(supervisor.close)
+        return supervisor
 
     # The simulation
 
@@ -244,7 +244,7 @@ class LocalCluster:
         """It runs until it is ended, unless `options` have --steps."""
         ranks = ranks or self.ranks
         argv = [*SALTMARSH, "--ranks", str(ranks), "--nodes", str(self.nodes), "--steps", "0"]
-        argv += ["--pid-file", str(self.folder / roster.FOLDER / roster.RANKS)]
+        argv += ["--pid-file", str(self.folder / process_list.FOLDER / process_list.RANKS)]
         argv += ["--checkpoint-dir", str(self.checkpoints)] if self.keep_checkpoints or resume else []
         argv += ["--resume"] if resume else []
         argv += ["--pin", ",".join(map(str, self.pins.ranks))] if self.pins.ranks else []
@@ -266,8 +266,8 @@ class LocalCluster:
             words = under_mpi(words, ranks, self.cluster.nodes)
         environment = self.env(node) | dict(env or {})
         self._jobs[name] = Job(name, None, words, environment, list(self.pins.ranks), str(self._output(name)))
-        if pid := self._light.ask(Start(self._jobs[name]))[name].pid:
-            roster.enrol(self.folder, Process(SIMULATION, name, node, pid))
+        if pid := self._main_supervisor.ask(Start(self._jobs[name]))[name].pid:
+            process_list.register(self.folder, Process(SIMULATION, name, node, pid))
 
     def simulation_running(self, name: str = SIMULATION) -> bool:
         return name in self._jobs and self._child(name).pid is not None
@@ -352,7 +352,7 @@ class LocalCluster:
 
     def check(self) -> None:
         """Raise LaunchError if the simulation has failed, or a steering process fails each time that it starts."""
-        for name, child in (self._light.ask(Look()) | self._warm.ask(Look())).items():
+        for name, child in (self._main_supervisor.ask(Look()) | self._agent_supervisor.ask(Look())).items():
             if child.failures >= FAILURES_MAX and name not in self._held and self._jobs[name].restart:
                 raise LaunchError(f"{name} fails each time that it starts. {tail(self._output(name))}")
         if SIMULATION in self._jobs:
@@ -369,7 +369,7 @@ class LocalCluster:
 
     def processes(self) -> list[Process]:
         """The live ones, as `livesteer ps` lists them."""
-        return roster.live_processes(self.folder)
+        return process_list.live_processes(self.folder)
 
     def names(self, role: str | None = None) -> list[str]:
         """Steering processes, also while they are down, and live ranks."""
@@ -441,7 +441,7 @@ class LocalCluster:
 
     def release(self, name: str) -> None:
         self._held.discard(name)
-        self._keeper(name).ask(Start(self._job(name)))
+        self._supervisor(name).ask(Start(self._job(name)))
 
     def restart(self, name: str) -> None:
         """End it cleanly and start it again."""
@@ -450,10 +450,10 @@ class LocalCluster:
 
     def _end(self, name: str, number: int) -> None:
         pid = self.pid(name)
-        self._keeper(name).ask(End(name, number))
+        self._supervisor(name).ask(End(name, number))
         self.cont(name)
         self._wait(lambda: f"{name} is still running" if self._child(name).pid else None, 60.0, name)
-        self._wait(lambda: f"{name} is still running" if pid and roster.started_at(pid) else None, 60.0, name)
+        self._wait(lambda: f"{name} is still running" if pid and process_list.started_at(pid) else None, 60.0, name)
 
     def _wait_gone(self, name: str, pid: int | None) -> None:
         self._wait(lambda: f"{name} is still running" if pid and self.pid(name) == pid else None, 60.0, name)
@@ -463,12 +463,12 @@ class LocalCluster:
             raise UsageError(f"no process is named {name!r}; names are like gateway0, station0, agent0 and rank0")
         return self._jobs[name]
 
-    def _keeper(self, name: str) -> Keeper:
+    def _supervisor(self, name: str) -> SupervisorProcess:
         role = self._job(name).role
-        return self._warm if role and role.kind == "agent" else self._light
+        return self._agent_supervisor if role and role.kind == "agent" else self._main_supervisor
 
-    def _child(self, name: str) -> Child:
-        return self._keeper(name).ask(Look(name))[name]
+    def _child(self, name: str) -> JobState:
+        return self._supervisor(name).ask(Look(name))[name]
 
     def _output(self, name: str) -> Path:
         return self.logs / f"{name}.log"

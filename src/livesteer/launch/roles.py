@@ -20,7 +20,7 @@ from typing import Any
 import uvloop
 from msgspec import Struct
 
-from livesteer.launch import roster, system
+from livesteer.launch import process_list, system
 from livesteer.launch.folder import private_folder, run_folder
 from livesteer.log.disk import try_lock
 from livesteer.model.cluster import Cluster, load_cluster, split_address
@@ -55,8 +55,8 @@ class Role(Struct, frozen=True):
     def name(self) -> str:
         return f"{self.kind}{self.index}"
 
-    def process(self, pid: int) -> roster.Process:
-        return roster.Process(self.kind, self.name, self.node or socket.gethostname(), pid)
+    def process(self, pid: int) -> process_list.Process:
+        return process_list.Process(self.kind, self.name, self.node or socket.gethostname(), pid)
 
     def data_folder(self, cluster: Cluster) -> Path:
         return run_folder(Path(self.folder), cluster, Path(self.data) if self.data else None) / self.name

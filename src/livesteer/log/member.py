@@ -55,7 +55,7 @@ REPORT_PATH = "/livesteer/member"
 logger = logging.getLogger(__name__)
 
 
-class Report(Struct, frozen=True):
+class MemberReport(Struct, frozen=True):
     state: Literal["waiting", "running", "unreachable"]
     term: int = 0  # of the last entry on its disk
     index: int = 0
@@ -144,15 +144,19 @@ class Member:
             await self._found(best, term=1 + max(max(other.term, other.term_seen) for other in reports.values()))
 
     @asynccontextmanager
-    async def _waiting(self) -> AsyncIterator[tuple[Report, tuple[Path, wal.Tail] | None]]:
+    async def _waiting(self) -> AsyncIterator[tuple[MemberReport, tuple[Path, wal.Tail] | None]]:
         """Holds etcd's client port, which also shows that no earlier etcd of this member is alive."""
         self._disk.home.mkdir(mode=0o700, parents=True, exist_ok=True)
         try:
             best = await asyncio.to_thread(self._disk.best)
-            report = Report("waiting", best[1].term, best[1].index, best[1].term_seen) if best else Report("waiting")
+            report = (
+                MemberReport("waiting", best[1].term, best[1].index, best[1].term_seen)
+                if best
+                else MemberReport("waiting")
+            )
         except wal.UnknownFormat as error:  # it may be the furthest disk, so only a quorum of the others can go on
             logger.error("log member %d: %s; move its data folder away to do without it", self._index, error)
-            best, report = None, Report("unreachable")
+            best, report = None, MemberReport("unreachable")
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if request.path == REPORT_PATH:
@@ -168,15 +172,15 @@ class Member:
         finally:
             await runner.cleanup()
 
-    async def _reports(self) -> dict[str, Report]:
-        async def ask(url: str) -> Report:
+    async def _reports(self) -> dict[str, MemberReport]:
+        async def ask(url: str) -> MemberReport:
             try:
                 async with asyncio.timeout(ASK_S), self._client.session.get(url + REPORT_PATH) as response:
                     if response.status != 200:  # etcd itself, which has no such page
-                        return Report("running")
-                    return msgspec.json.decode(await response.read(), type=Report)
+                        return MemberReport("running")
+                    return msgspec.json.decode(await response.read(), type=MemberReport)
             except (aiohttp.ClientError, OSError):
-                return Report("unreachable")
+                return MemberReport("unreachable")
 
         return dict(zip(self._others, await asyncio.gather(*map(ask, self._others)), strict=True))
 
@@ -195,7 +199,7 @@ class Member:
             return []
         return _decode_seats(await self._call(url, "cluster/member/list", {}))
 
-    async def _take_seat(self, reports: dict[str, Report]) -> list[Seat]:
+    async def _take_seat(self, reports: dict[str, MemberReport]) -> list[Seat]:
         """Tries to become a learner. Returns the new membership if it has."""
         for url in (url for url, report in reports.items() if report.state == "running"):
             if not (seats := await self._seats(url)):
@@ -210,7 +214,7 @@ class Member:
             return _decode_seats(await self._call(url, "cluster/member/add", request, CHANGE_S))
         return []
 
-    def _must_defer(self, reports: dict[str, Report], seats: list[Seat]) -> bool:
+    def _must_defer(self, reports: dict[str, MemberReport], seats: list[Seat]) -> bool:
         """Members join one by one: etcd allows one learner, and silently drops a change made during another."""
         place = self._cluster.log
         others = [seat.peers[0] for seat in seats if seat.learner and self._peer not in seat.peers]

@@ -30,7 +30,7 @@ class Refusal(Struct, frozen=True, array_like=True):
     retry_after_s: float | None = None
 
 
-class Verdict(Struct, frozen=True, array_like=True):
+class Decision(Struct, frozen=True, array_like=True):
     """One sequence number of one client, used up: by the body of the next entry, or by a refusal."""
 
     client: str
@@ -64,18 +64,18 @@ class Record(Struct, frozen=True, array_like=True):
     writer: int
     head: int  # entries before this record
     saved: int  # outcomes before this record
-    hash: bytes  # the hash at `head`; empty if the record has no verdicts
-    verdicts: list[Verdict]
+    hash: bytes  # the hash at `head`; empty if the record has no decisions
+    decisions: list[Decision]
     outcomes: list[Outcome]
     control: Control | None = None
     actions: list[Outcome] = []  # each replaces what was known of the action that its entry scheduled
 
     def entries(self) -> Iterator[Entry]:
         index, hash = self.head, self.hash
-        for verdict in self.verdicts:
-            if isinstance(verdict.result, bytes):
-                index, hash = index + 1, chain(hash, verdict.result)
-                yield Entry(index, verdict.result, hash)
+        for decision in self.decisions:
+            if isinstance(decision.result, bytes):
+                index, hash = index + 1, chain(hash, decision.result)
+                yield Entry(index, decision.result, hash)
 
 
 def tag(data: bytes) -> bytes:

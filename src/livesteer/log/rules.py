@@ -14,8 +14,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import records
-from livesteer.log.records import Record, Refusal, Verdict
-from livesteer.log.state import Receipt, State
+from livesteer.log.records import Decision, Record, Refusal
+from livesteer.log.state import State, StoredAnswer
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 
@@ -71,21 +71,21 @@ class Draft:
     def __init__(self, state: State) -> None:
         self.state = state
         self.head, self.saved, self.control = state.head, state.saved, state.control
-        self._verdicts: list[Verdict] = []
+        self._decisions: list[Decision] = []
         self._outcomes: list[Outcome] = []
         self.actions: dict[int, Outcome] = {}
         self._seqs: dict[str, int] = {}
-        self._receipts: dict[tuple[str, int], Receipt] = {}
+        self._receipts: dict[tuple[str, int], StoredAnswer] = {}
 
     def record(self, writer: int, even_if_empty: bool = False) -> bytes | None:
         state = self.state
         control = None if self.control == state.control else self.control
-        if not (self._verdicts or self._outcomes or self.actions or control or even_if_empty):
+        if not (self._decisions or self._outcomes or self.actions or control or even_if_empty):
             return None
-        hash = state.hash if self._verdicts else b""
+        hash = state.hash if self._decisions else b""
         actions = list(self.actions.values())
         return records.seal_bytes(
-            Record(state.link, writer, state.head, state.saved, hash, self._verdicts, self._outcomes, control, actions)
+            Record(state.link, writer, state.head, state.saved, hash, self._decisions, self._outcomes, control, actions)
         )
 
     def submit(self, submission: Submission) -> int:
@@ -99,7 +99,7 @@ class Draft:
             raise Unavailable(f"command {seq} came before command {last + 1} of the same client; send that one first")
         if seq == last + 1:
             result = self._judge(submission)
-            self._verdicts.append(Verdict(client, seq, digest, result))
+            self._decisions.append(Decision(client, seq, digest, result))
             self.head += isinstance(result, bytes)
             self._seqs[client] = seq
             self._receipts[client, seq] = digest, self.head if isinstance(result, bytes) else result

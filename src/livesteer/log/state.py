@@ -13,7 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from livesteer.log import records
-from livesteer.log.records import TAG_BYTES, Control, Record, Refusal, Verdict
+from livesteer.log.records import TAG_BYTES, Control, Decision, Record, Refusal
 from livesteer.model.entries import Entry, Outcome, genesis
 from livesteer.wire.api import PIPELINE_MAX
 
@@ -24,29 +24,29 @@ SNAPSHOT_EVERY_BYTES = 4 << 20
 RECORD_WEIGHT = 1024  # what a record counts for beyond its bytes: a snapshot at least every 4,096 records
 
 _RECEIPT = struct.Struct(f"<{TAG_BYTES}sQ")  # digest, index (0 for a refusal)
-Receipt = tuple[bytes, int | Refusal]
+StoredAnswer = tuple[bytes, int | Refusal]
 
 
-class Client(Struct, array_like=True, gc=False):
+class ClientState(Struct, array_like=True, gc=False):
     seq: int = 0
     position: int = 0  # of its last record
     receipts: bytearray = msgspec.field(default_factory=bytearray)  # the last is for `seq`
     refusals: dict[int, Refusal] = {}
     refusal_bytes: int = 0
 
-    def receipt(self, seq: int) -> Receipt | None:
+    def receipt(self, seq: int) -> StoredAnswer | None:
         offset = len(self.receipts) - (self.seq - seq + 1) * _RECEIPT.size
         if offset < 0:
             return None
         digest, index = _RECEIPT.unpack_from(self.receipts, offset)
         return digest, index or self.refusals[seq]
 
-    def add(self, verdict: Verdict, index: int) -> None:
-        self.seq = verdict.seq
-        self.receipts += _RECEIPT.pack(verdict.digest, index)
-        if isinstance(verdict.result, Refusal):
-            self.refusals[self.seq] = verdict.result
-            self.refusal_bytes += _weight(verdict.result)
+    def add(self, decision: Decision, index: int) -> None:
+        self.seq = decision.seq
+        self.receipts += _RECEIPT.pack(decision.digest, index)
+        if isinstance(decision.result, Refusal):
+            self.refusals[self.seq] = decision.result
+            self.refusal_bytes += _weight(decision.result)
         del self.receipts[: -PIPELINE_MAX * _RECEIPT.size]
         if dropped := self.refusals.pop(self.seq - PIPELINE_MAX, None):
             self.refusal_bytes -= _weight(dropped)
@@ -72,7 +72,7 @@ class State(Struct):
     horizon: int = 0
     client_bytes: int = 0
     unsnapped_bytes: int = 0  # 0 just after a record whose writer owes a snapshot
-    clients: dict[str, Client] = {}  # an OrderedDict, least recently active first
+    clients: dict[str, ClientState] = {}  # an OrderedDict, least recently active first
     scheduled: set[int] = set()  # entries whose actions have yet to run
     actions: dict[int, Outcome] = {}  # of the others, by entry, oldest first
 
@@ -96,10 +96,10 @@ class State(Struct):
         entries = list(record.entries())
         self.position += 1
         self.link = records.tag_of(stored)
-        for verdict in record.verdicts:
-            accepted = isinstance(verdict.result, bytes)
+        for decision in record.decisions:
+            accepted = isinstance(decision.result, bytes)
             self.head += accepted
-            self._remember(verdict, self.head if accepted else 0)
+            self._remember(decision, self.head if accepted else 0)
         if entries:
             self.hash = entries[-1].hash
         self.saved += len(record.outcomes)
@@ -121,13 +121,13 @@ class State(Struct):
         if len(self.actions) > ACTIONS_MAX:
             del self.actions[next(iter(self.actions))]
 
-    def _remember(self, verdict: Verdict, index: int) -> None:
-        client = self.clients.pop(verdict.client, None) or Client()
+    def _remember(self, decision: Decision, index: int) -> None:
+        client = self.clients.pop(decision.client, None) or ClientState()
         self.client_bytes -= client.size
-        client.add(verdict, index)
+        client.add(decision, index)
         client.position = self.position
         self.client_bytes += client.size
-        self.clients[verdict.client] = client
+        self.clients[decision.client] = client
         while len(self.clients) > CLIENTS_MAX or self.client_bytes > CLIENT_BYTES_MAX:
             oldest = self.clients.pop(next(iter(self.clients)))
             self.client_bytes -= oldest.size

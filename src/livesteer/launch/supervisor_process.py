@@ -1,4 +1,4 @@
-"""The owner's end of a nursery. The nursery is a fresh interpreter, so it inherits no threads and no modules."""
+"""The owner's end of a supervisor. The supervisor is a fresh interpreter, so it inherits no threads and no modules."""
 
 from __future__ import annotations
 
@@ -12,22 +12,22 @@ from pathlib import Path
 import msgspec
 
 from livesteer.launch.folder import LaunchError
-from livesteer.launch.nursery import Answer, Brief, Child, Order
+from livesteer.launch.supervisor import Answer, Instruction, JobState, Setup
 
-_PROGRAM = "from livesteer.launch.nursery import main; main()"
+_PROGRAM = "from livesteer.launch.supervisor import main; main()"
 
 
-class Keeper:
+class SupervisorProcess:
     def __init__(self, kinds: list[str], shm_dir: str, locks: list[int], output: Path) -> None:
         self._output = output
         self._turn = threading.Lock()
         self._control, theirs = socket.socketpair()
         self._answers = self._control.makefile("rb")
-        brief = msgspec.json.encode(Brief(theirs.fileno(), locks, kinds, shm_dir)).decode()
+        setup = msgspec.json.encode(Setup(theirs.fileno(), locks, kinds, shm_dir)).decode()
         with theirs, output.open("ab") as file:
             # In its own session, it survives a signal to the owner's whole process group, and cleans up.
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-c", _PROGRAM, brief],
+                [sys.executable, "-P", "-c", _PROGRAM, setup],
                 stdin=subprocess.DEVNULL,
                 stdout=file,
                 stderr=file,
@@ -35,7 +35,7 @@ class Keeper:
                 start_new_session=True,
             )
 
-    def ask(self, order: Order) -> dict[str, Child]:
+    def ask(self, order: Instruction) -> dict[str, JobState]:
         line = b""
         with self._turn, suppress(ConnectionError):
             self._control.sendall(msgspec.json.encode(order) + b"\n")
@@ -48,10 +48,10 @@ class Keeper:
         return answer
 
     def close(self) -> None:
-        """Returns when the nursery and all its descendants have ended."""
+        """Returns when the supervisor and all its descendants have ended."""
         with suppress(OSError):
             self._control.shutdown(socket.SHUT_RDWR)  # which reaches it even if we have forked since
-        self._process.terminate()  # it doesn't read the socket while it compiles
+        self._process.terminate()  # it doesn't read the socket until its imports are done
         self._process.wait()
         self._answers.close()
         self._control.close()

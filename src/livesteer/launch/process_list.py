@@ -41,7 +41,7 @@ class _Rank(Struct):
     pid: int
 
 
-def enrol(folder: Path, process: Process) -> None:
+def register(folder: Path, process: Process) -> None:
     """A second start by mistake doesn't hide the first. A folder that can't be written to costs only the listing."""
     path = folder / FOLDER / f"{process.name}.process"
     with suppress(OSError):
@@ -57,7 +57,7 @@ def live_pid(folder: Path, name: str) -> int | None:
 
 
 def clear(folder: Path) -> None:
-    """Only the roster's own files: the user may have given a folder that has `processes` in it already."""
+    """Only our own files: the user may have given a folder that has `processes` in it already."""
     for path in [*(folder / FOLDER).glob("*.process"), folder / FOLDER / RANKS]:
         path.unlink(missing_ok=True)
 

@@ -1,11 +1,11 @@
-"""A nursery forks processes from itself, warm, and starts them again when they die.
+"""A supervisor forks processes from itself, and starts them again when they die.
 
-A child has its imports and compiled kernels from the first moment, and shares their pages with its siblings. So a
-dead agent is back in milliseconds, and a thousand fit on one machine. The nursery has one thread, which makes
+A child has its imports from the first moment, and shares their pages with its siblings. So a
+dead agent is back in milliseconds, and a thousand fit on one machine. The supervisor has one thread, which makes
 forking safe.
 
 Nothing outlives its owner. The owner holds one end of a socket; when that closes, however the owner died, the
-nursery ends all its descendants and removes their shared memory. If the nursery is killed, the kernel kills its
+supervisor ends all its descendants and removes their shared memory. If the supervisor is killed, the kernel kills its
 children. A child that is only stopped is left alone.
 """
 
@@ -29,7 +29,7 @@ import msgspec
 import psutil
 from msgspec import Struct
 
-from livesteer.launch import roles, roster, system
+from livesteer.launch import process_list, roles, system
 from livesteer.model.errors import SteeringError
 
 GRACE_S = 3.0  # from SIGTERM to SIGKILL
@@ -52,7 +52,7 @@ class Job(Struct, frozen=True):
     restart: bool = False
 
 
-class Child(Struct):
+class JobState(Struct):
     pid: int | None = None
     exit_code: int | None = None  # of the last to end; negative for a signal
     failures: int = 0  # in a row, each soon after its start
@@ -73,14 +73,14 @@ class Look(Struct, tag=True):
     name: str | None = None  # None for all
 
 
-Order = Start | End | Look
-Answer = dict[str, Child] | str  # the children concerned, or what went wrong
+Instruction = Start | End | Look
+Answer = dict[str, JobState] | str  # the children concerned, or what went wrong
 
 
-class Nursery:
+class Supervisor:
     def __init__(self, control: socket.socket | None = None, private: Sequence[int] = ()) -> None:
         """`private` are descriptors that children must not keep open."""
-        self.children: dict[str, Child] = {}
+        self.children: dict[str, JobState] = {}
         self.gave_up = False
         self._control = control
         self._jobs: dict[str, Job] = {}
@@ -118,13 +118,13 @@ class Nursery:
             self._end_all()
 
     def start(self, job: Job) -> None:
-        child = self.children.setdefault(job.name, Child())
+        child = self.children.setdefault(job.name, JobState())
         self._jobs[job.name] = job
         self._due.pop(job.name, None)
         if child.pid is not None:
             return
         parent = os.getpid()
-        # Blocked across the fork, so that a signal meant for the child never runs the nursery's handler there.
+        # Blocked across the fork, so that a signal meant for the child never runs the supervisor's handler there.
         signal.pthread_sigmask(signal.SIG_BLOCK, roles.END_SIGNALS)
         try:
             child.pid = os.fork() or self._become(job, parent)
@@ -132,7 +132,7 @@ class Nursery:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, roles.END_SIGNALS)
         self._running[child.pid] = (job.name, time.monotonic())
         if job.role:
-            roster.enrol(Path(job.role.folder), job.role.process(child.pid))
+            process_list.register(Path(job.role.folder), job.role.process(child.pid))
 
     def _start_again(self, name: str) -> None:
         try:
@@ -190,12 +190,12 @@ class Nursery:
             data = control.recv(1 << 16)
             *lines, self._unread = (self._unread + data).split(b"\n")
             for line in lines:
-                control.sendall(msgspec.json.encode(self._obey(msgspec.json.decode(line, type=Order))) + b"\n")
+                control.sendall(msgspec.json.encode(self._obey(msgspec.json.decode(line, type=Instruction))) + b"\n")
         except ConnectionError:
             data = b""
         self._ending |= not data
 
-    def _obey(self, order: Order) -> Answer:
+    def _obey(self, order: Instruction) -> Answer:
         if isinstance(order, Start):
             try:
                 self.start(order.job)
@@ -204,7 +204,7 @@ class Nursery:
         name = order.job.name if isinstance(order, Start) else order.name
         if name is None:
             return self.children
-        child = self.children.get(name, Child())
+        child = self.children.get(name, JobState())
         if isinstance(order, End) and name in self._jobs:
             self._jobs[name] = msgspec.structs.replace(self._jobs[name], restart=False)
             self._due.pop(name, None)
@@ -248,22 +248,22 @@ def describe_exit(code: int) -> str:
     return f"was ended by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with code {code}"
 
 
-class Brief(Struct):
-    """What an owner tells a new nursery."""
+class Setup(Struct):
+    """What an owner tells a new supervisor."""
 
     control: int
     locks: list[int]
-    kinds: list[str]  # the roles to be warm for
+    kinds: list[str]  # the roles whose modules to import
     shm_dir: str
 
 
 def main() -> None:
-    brief = msgspec.json.decode(sys.argv[1], type=Brief)
+    setup = msgspec.json.decode(sys.argv[1], type=Setup)
     try:
         system.prepare()
         roles.log_as("supervisor")
-        for kind in brief.kinds:
+        for kind in setup.kinds:
             roles.preload(kind)
-        Nursery(socket.socket(fileno=brief.control), brief.locks).serve()
+        Supervisor(socket.socket(fileno=setup.control), setup.locks).serve()
     finally:
-        shutil.rmtree(brief.shm_dir, ignore_errors=True)
+        shutil.rmtree(setup.shm_dir, ignore_errors=True)

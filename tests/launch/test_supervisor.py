@@ -11,10 +11,10 @@ from contextlib import closing
 import psutil
 import pytest
 
-from livesteer.launch import LaunchError, claims, roster
+from livesteer.launch import LaunchError, claims, process_list
 from livesteer.launch.claims import Claims
-from livesteer.launch.keeper import Keeper
-from livesteer.launch.nursery import End, Job, Look, Start
+from livesteer.launch.supervisor import End, Job, Look, Start
+from livesteer.launch.supervisor_process import SupervisorProcess
 from livesteer.model.cluster import split_address
 from tests.support import wait_until
 
@@ -22,54 +22,54 @@ SLEEP = ["sleep", "600"]
 
 
 @pytest.fixture
-def keeper(tmp_path):
+def supervisor(tmp_path):
     (tmp_path / "shm").mkdir()
-    with closing(Keeper([], str(tmp_path / "shm"), [], tmp_path / "supervisor.log")) as keeper:
-        yield keeper
+    with closing(SupervisorProcess([], str(tmp_path / "shm"), [], tmp_path / "supervisor.log")) as supervisor:
+        yield supervisor
 
 
-def start(keeper, argv, **options):
-    return keeper.ask(Start(Job("job", argv=argv, env=dict(os.environ), **options)))["job"].pid
+def start(supervisor, argv, **options):
+    return supervisor.ask(Start(Job("job", argv=argv, env=dict(os.environ), **options)))["job"].pid
 
 
-def child(keeper):
-    return keeper.ask(Look("job"))["job"]
+def child(supervisor):
+    return supervisor.ask(Look("job"))["job"]
 
 
-def test_a_dead_child_comes_back_and_a_stopped_or_held_one_does_not(keeper):
-    first = start(keeper, SLEEP, restart=True)
+def test_a_dead_child_comes_back_and_a_stopped_or_held_one_does_not(supervisor):
+    first = start(supervisor, SLEEP, restart=True)
     os.kill(first, signal.SIGKILL)
-    second = wait_until(lambda: child(keeper).pid != first and child(keeper).pid)
+    second = wait_until(lambda: child(supervisor).pid != first and child(supervisor).pid)
     os.kill(second, signal.SIGSTOP)
     wait_until(lambda: psutil.Process(second).status() == psutil.STATUS_STOPPED)
-    assert child(keeper).pid == second
-    keeper.ask(End("job", signal.SIGKILL))
-    wait_until(lambda: child(keeper).pid is None)
-    assert (child(keeper).pid, child(keeper).exit_code) == (None, -signal.SIGKILL)
+    assert child(supervisor).pid == second
+    supervisor.ask(End("job", signal.SIGKILL))
+    wait_until(lambda: child(supervisor).pid is None)
+    assert (child(supervisor).pid, child(supervisor).exit_code) == (None, -signal.SIGKILL)
 
 
-def test_a_child_that_cannot_start_says_why_and_is_counted(keeper, tmp_path):
-    start(keeper, [str(tmp_path / "absent")], restart=True, output=str(tmp_path / "out"))
-    wait_until(lambda: child(keeper).failures >= 3)
+def test_a_child_that_cannot_start_says_why_and_is_counted(supervisor, tmp_path):
+    start(supervisor, [str(tmp_path / "absent")], restart=True, output=str(tmp_path / "out"))
+    wait_until(lambda: child(supervisor).failures >= 3)
     assert "No such file" in (tmp_path / "out").read_text()
 
 
-def test_closing_ends_even_a_stopped_orphan_in_another_session(keeper, tmp_path):
+def test_closing_ends_even_a_stopped_orphan_in_another_session(supervisor, tmp_path):
     script = f"setsid sh -c 'echo $$ > {tmp_path}/pid.new; mv {tmp_path}/pid.new {tmp_path}/pid; kill -STOP $$' & wait"
-    parent = start(keeper, ["sh", "-c", script])
+    parent = start(supervisor, ["sh", "-c", script])
     wait_until((tmp_path / "pid").exists)
     orphan = int((tmp_path / "pid").read_text())
-    keeper.close()
-    assert roster.started_at(parent) is None and roster.started_at(orphan) is None
+    supervisor.close()
+    assert process_list.started_at(parent) is None and process_list.started_at(orphan) is None
     assert not (tmp_path / "shm").exists()
 
 
-def test_children_die_with_a_killed_nursery(keeper):
-    pid = start(keeper, SLEEP)
-    keeper._process.kill()
-    wait_until(lambda: roster.started_at(pid) is None)
+def test_children_die_with_a_killed_supervisor(supervisor):
+    pid = start(supervisor, SLEEP)
+    supervisor._process.kill()
+    wait_until(lambda: process_list.started_at(pid) is None)
     with pytest.raises(LaunchError, match="supervisor has died"):
-        child(keeper)
+        child(supervisor)
 
 
 def test_clusters_that_start_at_once_never_share_a_port(monkeypatch):
@@ -108,13 +108,13 @@ def test_a_folder_holds_one_cluster_at_a_time(tmp_path, monkeypatch):
 
 def test_the_roster_drops_the_dead_and_reused_pids(tmp_path):
     with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as process:
-        agent = roster.Process("agent", "agent0", "node0", process.pid)
-        roster.enrol(tmp_path, agent)
-        assert roster.live_processes(tmp_path) == [agent]
-        record = tmp_path / roster.FOLDER / "agent0.process"
+        agent = process_list.Process("agent", "agent0", "node0", process.pid)
+        process_list.register(tmp_path, agent)
+        assert process_list.live_processes(tmp_path) == [agent]
+        record = tmp_path / process_list.FOLDER / "agent0.process"
         text = record.read_text()
         record.write_text(text.replace(f'"pid": {process.pid}', '"pid": 1'))
-        assert roster.live_processes(tmp_path) == []
+        assert process_list.live_processes(tmp_path) == []
         record.write_text(text)
         process.kill()
-        wait_until(lambda: roster.live_processes(tmp_path) == [])  # not yet reaped: a zombie is dead too
+        wait_until(lambda: process_list.live_processes(tmp_path) == [])  # not yet reaped: a zombie is dead too
