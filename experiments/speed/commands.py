@@ -1,8 +1,8 @@
 """What a stock command costs one rank: `python -m experiments.speed.commands`. It also runs at 61162b4.
 
-The commands are due as in a replay, so the budget plays no part. Each figure is the CPU time of taking them, `apply` and
-`publish`, less that of a boundary with no command. "Cold" is one command a step after 100 MB of other work, which also
-changes the layout, and "warm" is 50 in one step.
+The commands are due as in a replay, so the budget plays no part. Each figure is the CPU time of taking them, `apply`
+and `publish`, less that of a boundary with no command. "Cold" is one command a step after 100 MB of other work, with a
+new layout, and "warm" is 50 in one step.
 """
 
 from __future__ import annotations

@@ -18,10 +18,10 @@ def applied(ticket):
 
 
 def steer_water(water):
-    applied(water.command("refine", region=TOWN))  # held, or it could coarsen before the next command
-    before = water.layout(region=TOWN).value["level"].min()
-    applied(water.command("refine", region=TOWN, levels=2))
-    assert water.layout(region=TOWN).value["level"].min() >= min(before + 2, 4)
+    """Returns the outcome of a refinement by two levels, and the town's coarsest level after it."""
+    applied(water.command("refine", region=TOWN))
+    refined = applied(water.command("refine", region=TOWN, levels=2))
+    level = water.layout(region=TOWN).value["level"].min()
     applied(water.command("release", region=TOWN))
     applied(water.command("upheaval", fraction=0.5, regrids=3))
 
@@ -33,6 +33,19 @@ def steer_water(water):
     assert water.max("speed").value > 0
     age = water.window("age", shape=(20, 30))
     assert (age.value == age.step).all()
+    return refined, level
+
+
+def level_without(outcome, log, note):
+    """The town's coarsest level at a command's step, in a replay that skips it. Regrids change it at every step."""
+
+    def look(boundary):
+        if boundary.model.step == outcome.step:
+            in_town = boundary.model._patches_in(livesteer.Region.parse(TOWN))
+            note.write_text(str(boundary.model.patches.table["level"][in_town].min()))
+
+    launch(small(steps=outcome.step, steering=True, replay=log, skip_command=(outcome.index,)), look)
+    return int(note.read_text())
 
 
 def steer_gauges(gauges):
@@ -61,16 +74,18 @@ def measurements_are_current(boundary):
 
 
 @pytest.mark.parametrize("frames", ["lent", "copied"])
-def test_a_replay_on_other_ranks_reproduces_a_steered_run(start_cluster, frames):
+def test_a_replay_on_other_ranks_reproduces_a_steered_run(start_cluster, frames, tmp_path):
     cluster = start_cluster(nodes=2, ranks=3, saltmarsh=[*COMMAND[3:], f"--frames={frames}"])
     with cluster.connect() as client:
-        steer_water(client["water"])
+        refined, level = steer_water(client["water"])
         steer_gauges(client["gauges"])
         applied(client["breach"].command("set", inflow=900.0, wind=5.0))
         assert client["gauges"].command("create", at=(5.0, 5.0), id=77).wait(timeout=60).status == "rejected"
         assert client["gauges"].command("create", at=(-5.0, 5.0)).wait(timeout=60).status == "rejected"
     steered = cluster.end_simulation()
-    replay = small(ranks=2, placement="scattered", steps=steered["steps"], steering=True, replay=cluster.export_log())
+    log = cluster.export_log()
+    assert level >= min(level_without(refined, log, tmp_path / "level") + 2, 4)
+    replay = small(ranks=2, placement="scattered", steps=steered["steps"], steering=True, replay=log)
     assert result(launch(replay, measurements_are_current)) == result(steered)
     assert launch(small(steps=steered["steps"]))["checksum"] != steered["checksum"]
 
