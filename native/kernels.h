@@ -50,6 +50,7 @@ void scratch_free(Scratch **scratch);
 int usage_error(const char *format, ...);
 int malformed(void);
 PyObject *py_copy_rows(PyObject *module, PyObject *args);
+PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given);
 
 /* ---- arrays.c ---- */
 

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from livesteer._native import copy_rows
 from livesteer.frames import copying
 
 MARGIN = 192
@@ -19,7 +20,7 @@ def test_only_the_chosen_rows_change_at_any_alignment(skew, row_bytes):
     first, chosen, expected = -block.ctypes.data % 64 + skew, noise(40, 3) < 128, block.copy()
     chosen[[0, -1]] = True
     expected[first : first + source.size].reshape(40, -1)[chosen] = source[chosen]
-    copying.copy_rows(block[first : first + source.size].reshape(40, -1), source, chosen)
+    copy_rows(block[first : first + source.size].reshape(40, -1), source, chosen)
     assert np.array_equal(block, expected)
 
 

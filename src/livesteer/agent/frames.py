@@ -12,6 +12,7 @@ from typing import Any
 
 from livesteer.agent.pieces import read_pieces
 from livesteer.frames import control
+from livesteer.frames.fence import fence
 from livesteer.frames.head import Ref
 from livesteer.frames.reader import Contents, FrameLost, RankFrame, RankReader, Reads
 from livesteer.model import bits, cover
@@ -50,24 +51,36 @@ class Inventory:
 
 
 class NodeFrame:
-    """It covers the ranks whose frames could be read, which need not be all of the node's."""
+    """It covers the ranks whose frames could be read, which need not be all of the node's.
 
-    __slots__ = ("_latest", "_pieces", "frames", "inventory", "keys", "mark", "ranks", "reads", "specs")
+    `fleeting` is whether some of it is read in place, and will be lost when the solver next writes. If the ranks'
+    words show that nothing but values has changed, only the first rank's frame is read until a query needs `frames`.
+    """
 
-    def __init__(
-        self, serial: int, frames: list[RankFrame], inventory: Inventory, latest: dict[str, Any], reads: Reads
-    ) -> None:
+    __slots__ = (
+        *("_frames", "_latest", "_pieces", "fleeting", "inventory", "keys"),
+        *("mark", "ranks", "reads", "specs", "unread"),
+    )
+
+    def __init__(self, frames: list[RankFrame], fleeting: bool, inventory: Inventory, latest: dict[str, Any]) -> None:
         first = frames[0]
-        self.mark = tree.Mark(serial, first.step, first.time, first.index)
-        self.frames, self.inventory, self.reads = frames, inventory, reads
+        self.mark = tree.Mark(first.serial, first.step, first.time, first.index)
+        self._frames, self.fleeting, self.inventory, self.reads = frames, fleeting, inventory, Reads()
         self.ranks, self.keys, self.specs = inventory.ranks, inventory.keys, inventory.specs
+        self.unread: list[RankReader] | None = []  # None once the frame of one of them has proved to be gone
         self._pieces: dict[str, Any] = {}
         self._latest = latest
 
     @property
-    def fleeting(self) -> bool:
-        """Whether some of it is read in place, and will be lost when the solver next writes."""
-        return any([frame.fleeting for frame in self.frames])
+    def frames(self) -> list[RankFrame]:
+        """Raises FrameLost."""
+        if self.unread:
+            found = [frame for reader in self.unread if (frame := reader.frame(self.mark.serial))]
+            self.unread = [] if len(found) == len(self.unread) else None
+            self._frames += found
+        if self.unread is None:
+            raise FrameLost
+        return self._frames
 
     def pieces(self, key: str) -> Any:
         """The object's pieces on this node, or None if no rank here has the object."""
@@ -111,7 +124,9 @@ class NodeFrames:
         self.readers: list[RankReader] = []
         self.ranks = b""
         self._folder, self._removed, self._absence = folder, False, ""
+        self._words: list[Any] = []  # each reader's `ints`
         self._frames: dict[int, NodeFrame] = {}
+        self._last: NodeFrame | None = None  # the last that was made, if it has every rank
         self._latest: dict[str, Any] = {}
         self._routing: dict[str, tuple[list[Any], bytes, int]] = {}
         self._inventory = Inventory([])
@@ -140,14 +155,14 @@ class NodeFrames:
     def outlive(self, attempt: int) -> None:
         """Let go of attempts before this one, even if it has no rank here. The next scan removes their files."""
         if attempt > self.attempt:
-            self.attempt, self.readers, self.ranks = attempt, [], b""
+            self.attempt, self.readers, self.ranks, self._words, self._last = attempt, [], b"", [], None
             self._frames, self._latest, self._routing, self._inventory = {}, {}, {}, Inventory([])
 
     def least(self, word: int) -> int:
-        return min([reader.ints[word] for reader in self.readers], default=0)
+        return min([ints[word] for ints in self._words], default=0)
 
     def most(self, word: int) -> int:
-        return max([reader.ints[word] for reader in self.readers], default=0)
+        return max([ints[word] for ints in self._words], default=0)
 
     def problem(self) -> str:
         """What the first rank here with something to tell clients says, or nothing."""
@@ -156,26 +171,41 @@ class NodeFrames:
     def frame(self, attempt: int, serial: int) -> NodeFrame | None:
         if attempt != self.attempt:
             return None
-        if serial in self._frames:
-            return self._frames[serial]
+        if known := self._frames.get(serial):
+            if known.unread is not None:
+                return known
+            self._last = None
         if not self._frames:
             self.scan()
-        whole, frames, contents = True, [], []
-        for reader in self.readers:
-            whole &= reader.ints[control.NEWEST] >= serial
-            if frame := reader.frame(serial):
-                frames.append(frame)
-                contents.append(frame.contents)
-        if not frames or attempt != self.attempt:
+        if attempt != self.attempt:
             return None
-        if contents != self._inventory.contents:
-            self._inventory = Inventory(contents)
-        made = NodeFrame(serial, frames, self._inventory, self._latest, Reads())
-        if whole:
+        whole = all([ints[control.NEWEST] >= serial for ints in self._words])
+        made = (whole and self._like_last(serial)) or self._read(serial)
+        if made and whole:
             self._frames[serial] = made
+            self._last = made if made.ranks == self.ranks else None
             if len(self._frames) > control.FRAME_RING:
                 del self._frames[min(self._frames)]
         return made
+
+    def _like_last(self, serial: int) -> NodeFrame | None:
+        last = self._last
+        fence()
+        if not last or not max([ints[control.STEADY] for ints in self._words]) <= last.mark.serial < serial:
+            return None
+        if not (first := self.readers[0].frame(serial)):
+            return None
+        made = NodeFrame([first], last.fleeting, last.inventory, self._latest)
+        made.unread = self.readers[1:]
+        return made
+
+    def _read(self, serial: int) -> NodeFrame | None:
+        frames = [frame for reader in self.readers if (frame := reader.frame(serial))]
+        if not frames:
+            return None
+        if (contents := [frame.contents for frame in frames]) != self._inventory.contents:
+            self._inventory = Inventory(contents)
+        return NodeFrame(frames, any([frame.fleeting for frame in frames]), self._inventory, self._latest)
 
     def discard(self, frame: NodeFrame) -> None:
         """Forget a frame that was partly overwritten. Its other fields may still be good."""
@@ -198,7 +228,7 @@ class NodeFrames:
                 try:
                     pieces = frame.pieces(key)
                     self._routing[key] = (tables, bits.pack(pieces.cover()), pieces.count)
-                except Exception:  # a bad table: take every query, so that each is told what is wrong
+                except (Exception, FrameLost):  # a bad table: take every query, so that each is told what is wrong
                     self._routing[key] = (tables, bits.pack(cover.ALL), 0)
             routing[key] = self._routing[key]
         self._routing = routing
@@ -211,4 +241,5 @@ class NodeFrames:
             return path.unlink()
         self.readers = sorted([*self.readers, RankReader(path, rank)], key=lambda reader: reader.rank)
         self.ranks = bits.pack(bits.of(reader.rank for reader in self.readers))
+        self._words, self._last = [reader.ints for reader in self.readers], None
         self._frames.clear()

@@ -2,16 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
 from functools import lru_cache
-from operator import itemgetter
 from typing import Any
 
 import numpy as np
 from msgspec import Raw, Struct, msgpack
 
 INLINE = -1  # the slot of an array that is small enough to be in the header itself
-_UNSIGNED = {size: np.dtype(f"u{size}") for size in (1, 2, 4, 8)}
 
 
 class Form(Struct, array_like=True, gc=False):
@@ -25,16 +22,15 @@ class Form(Struct, array_like=True, gc=False):
     strides: tuple[int, ...] | None
 
 
-class Ref(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
-    """A field's array. It is valid while its slot's generation is unchanged, and its sampled cells are too."""
+class Ref(Struct, frozen=True, array_like=True, gc=False):
+    """A field's array. It is valid while its slot's generation is unchanged, and any sample, which that seeds."""
 
     slot: int
     generation: int
     form: bytes
     data: bytes = b""  # of an inline array
     starts: bytes | None = None  # int64, if the array is patches end to end
-    places: bytes = b""  # if it is read in place: the encoded indices of a few cells
-    checksum: int = 0  # of those
+    sample: tuple[bytes, int, int] | None = None  # if it is read in place: rows, ghosts, and their checksum
 
 
 class Block(Struct, frozen=True, array_like=True, gc=False):
@@ -71,16 +67,3 @@ def encode_form(
     slot: int, room: int, offset: int, dtype: np.dtype, shape: tuple[int, ...], strides: tuple[int, ...] | None
 ) -> bytes:
     return msgpack.encode(Form(slot, room, offset, dtype.str, shape, strides))
-
-
-def bits_of(array: np.ndarray) -> Any:
-    """The array's cells as integers, which compare and hash alike in every process, even where they are NaN."""
-    if array.itemsize not in _UNSIGNED:
-        return np.broadcast_to(np.uint8(0), array.shape)  # long doubles have padding, and views can't read them
-    bits = np.ndarray.view(array, _UNSIGNED[array.itemsize], np.ndarray)
-    return bits.data if bits.flags.aligned else bits
-
-
-def picker(places: Sequence[tuple[int, ...]]) -> Callable[[Any], Any]:
-    """`hash(picker(places)(bits_of(array)))` is a checksum."""
-    return itemgetter(*places) if places else len

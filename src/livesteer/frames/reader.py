@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
+from livesteer._native import checksum
 from livesteer.frames import head
 from livesteer.frames.arena import Arena
 from livesteer.frames.control import FRAME_RING, FRAME_ROW, Control
@@ -30,7 +31,6 @@ from livesteer.model.view import Abort
 from livesteer.wire import codec
 
 _decode_head, _decode_contents = codec.decoder(Head).decode, codec.decoder(head.Contents).decode
-_decode_places = codec.decoder(list[tuple[int, ...]]).decode
 _decode_form = lru_cache(4096)(codec.decoder(Form).decode)
 _TABLES: dict[int, Any] = {4: Layout, 3: Rows}
 _ARRAYS_MAX = 256
@@ -93,7 +93,6 @@ class RankReader:
         self.generations, self._ring, self._serials = self.control.generations, self.control.ring, self.control.serials
         self._memories: dict[int, memoryview] = {}  # by slot
         self._arrays: dict[bytes, np.ndarray] = {}  # by form
-        self._bits: dict[bytes, Any] = {}
         self._contents, self._revision = Contents(rank, (), {}), 0
         self._catalogue: Block | None = None
         self._tables: dict[str, tuple[Block, bytes, Any]] = {}
@@ -130,7 +129,7 @@ class RankReader:
             if ref.slot == INLINE:
                 return np.ndarray(form.shape, form.dtype, ref.data)
             if len(self._arrays) >= _ARRAYS_MAX:
-                self._arrays, self._bits = {}, {}
+                self._arrays = {}
             memory = self._memory(ref.slot, form.room)
             array = self._arrays[ref.form] = np.ndarray(form.shape, form.dtype, memory, form.offset, form.strides)
         return array
@@ -142,12 +141,10 @@ class RankReader:
     def holds(self, ref: Ref) -> bool:
         if self.generations[ref.slot] != ref.generation:
             return False
-        if not ref.places:
+        if ref.sample is None:
             return True
-        bits = self._bits.get(ref.form)
-        if bits is None:
-            bits = self._bits[ref.form] = head.bits_of(self.array(ref))
-        return hash(_picker(ref.places)(bits)) == ref.checksum
+        rows, ghosts, expected = ref.sample
+        return checksum(self.array(ref), rows, ghosts, ref.generation) == expected
 
     def copy(self, slot: int, generation: int, size: int) -> bytes:
         """Raises FrameLost."""
@@ -187,11 +184,6 @@ def _table(block: Block, data: bytes) -> Any:
         columns.append(np.ndarray(shape, dtype, data, offset))
         offset += math.prod(shape) * columns[-1].itemsize
     return _TABLES[len(columns)](*columns)
-
-
-@lru_cache(1024)
-def _picker(places: bytes) -> Callable[[Any], Any]:
-    return head.picker(_decode_places(places))
 
 
 class Reads:

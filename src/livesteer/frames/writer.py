@@ -34,6 +34,7 @@ class FrameWriter:
         self.folder = NodeFolder(folder)
         self.rank, self._attempt, self._warned = rank, attempt, False
         self.shared = False
+        self._steady: tuple[int, ...] = ()
         self._path = folder / f"draft-{attempt}-{rank}"
         try:
             self.control = Control(None)
@@ -79,6 +80,8 @@ class FrameWriter:
         FRAME_ROW.pack_into(self.control.ring, at * FRAME_ROW.size, 0, *row, buffer.slot, buffer.generation, len(head))
         fence()
         serials[at] = serial
+        if row[3:] != self._steady or serial != pool.kept.newest + 1:
+            self.ints[control.STEADY], self._steady = serial, row[3:]
         fence()
         self.ints[control.NEWEST] = serial
         pool.kept.finish(serial, lasting)
@@ -87,6 +90,8 @@ class FrameWriter:
     def sit_out(self, serial: int) -> None:
         """This rank has no such frame. Its earlier ones stay."""
         self.pool.kept.abandon()
+        self.ints[control.STEADY], self._steady = serial + 1, ()
+        fence()
         self.ints[control.NEWEST] = serial
 
     def announce(self, applied: int) -> bool:

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from livesteer._native import copy_rows
 from livesteer.frames import copying
 from livesteer.frames.pool import Buffer, Pool
 from livesteer.rank.objects import Fielded
@@ -92,7 +93,7 @@ class Editor:
         for place in reversed(range(len(spares))):
             fresh = self._pool.lend_again(spares[place].buffer, array)
             if fresh is not None:
-                copying.copy_rows(fresh, array, spares.pop(place).behind)
+                copy_rows(fresh, array, spares.pop(place).behind)
                 self.spent_s += thread_time() - started
                 return fresh
         fresh = self._empty(array.shape, array.dtype)

@@ -3,13 +3,9 @@
 from __future__ import annotations
 
 import inspect
-import math
 import sys
 from collections.abc import Callable, Sequence
 from copy import copy
-from functools import lru_cache
-from itertools import cycle
-from operator import add
 from sys import getrefcount
 from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple
 
@@ -30,7 +26,7 @@ from livesteer.wire import codec
 if TYPE_CHECKING:
     from livesteer.rank.publisher import Publisher
 
-_SAMPLES = 32
+_SAMPLED_ROWS = 64
 _DROPPED = (
     "is bound to an array that the solver has let go of, so it would never change. If the solver makes new arrays, "
     "bind each one, or a function that returns the current one: {} = lambda: u. Declare a constant as static"
@@ -41,6 +37,8 @@ _SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every fram
 def _in_rows(given: Any, dtype: type, count: int, dim: int) -> np.ndarray:
     """A copy as (count, dim). Raises ValueError for (dim, count), which reshaping would scramble."""
     array: np.ndarray = np.array(given, dtype, order="C")
+    if array.shape == (count, dim):
+        return array
     if count and array.ndim > 1 and array.shape[-1] != dim:
         raise ValueError(f"the shape is {array.shape}, not {(count, dim)}")
     return array.reshape(count, dim)
@@ -58,15 +56,8 @@ def _as_ids(given: Any) -> np.ndarray:
     return ids.reshape(-1)
 
 
-@lru_cache(256)
-def _spread(shape: tuple[int, ...], ghosts: int) -> list[tuple[int, ...]]:
-    """Indices that are spread evenly, and with no pattern, over an array's interior."""
-    inside = [extent - 2 * ghosts for extent in shape]
-    steps = [math.sqrt(prime) for prime in (2, 3, 5, 7)]
-    return [
-        tuple([ghosts + int((0.5 + turn * step) % 1 * extent) for extent, step in zip(inside, cycle(steps))])
-        for turn in range(_SAMPLES if min(inside) > 0 else 0)
-    ]
+def _some(rows: np.ndarray) -> bytes:
+    return rows[:: len(rows) // _SAMPLED_ROWS + 1].tobytes()
 
 
 def _is_same(array: Any, other: Any) -> bool:
@@ -140,6 +131,7 @@ class Steerable:
 
     def _counted(self, handler: Callable[..., int | None]) -> Callable[..., int | None]:
         def counted(target: Steerable, /, **arguments: Any) -> int | None:
+            self._publisher.writing(())  # it may write to any array, and the frames that name them are a step old
             pieces = handler(target, **arguments)
             try:
                 return self._PIECES_UNSAID if pieces is None else int(pieces)
@@ -294,12 +286,8 @@ class Fielded(Steerable):
         """The table's, each in C order."""
         raise NotImplementedError
 
-    def sample_places(self, array: np.ndarray, whole: bool) -> list[tuple[int, ...]]:
-        """The indices of a few cells that are not ghosts, in a field's whole array or in its `stand_in`."""
-        raise NotImplementedError
-
-    def stand_in(self, field: str) -> np.ndarray:
-        """One patch of a listed field."""
+    def rows_to_sample(self) -> bytes:
+        """A few rows of the fields' arrays that this rank owns, as int64."""
         raise NotImplementedError
 
     def misfit(self, field: str, problem: str) -> UsageError:
@@ -399,15 +387,8 @@ class Mesh(Fielded):
         inside = (slice(self.spec.ghosts, -self.spec.ghosts or None),) * self.spec.dim
         return [self.arrays[field][row][inside] for row in self.layout.row.tolist()]
 
-    def sample_places(self, array: np.ndarray, whole: bool) -> list[tuple[int, ...]]:
-        cells = _spread(array.shape[whole:], self.spec.ghosts)
-        if not whole:
-            return list(cells)
-        rows = self.layout.row[:: -(-len(self.layout.row) // _SAMPLES)].tolist()
-        return list(map(add, cycle(zip(rows)), cells))
-
-    def stand_in(self, field: str) -> np.ndarray:
-        return self.arrays[field][self.layout.row[len(self.layout.row) // 2]]
+    def rows_to_sample(self) -> bytes:
+        return _some(self.layout.row)
 
     def _part(self, bounds: dict[str, Any]) -> MeshPart:
         return MeshPart(self._rank, self.layout, self.arrays, bounds)
@@ -471,8 +452,8 @@ class Points(Fielded):
     def columns(self) -> list[np.ndarray]:
         return [self.rows.ids, self.rows.positions, self.rows.ghost]
 
-    def sample_places(self, array: np.ndarray, whole: bool) -> list[tuple[int, ...]]:
-        return [place for place in _spread(array.shape, 0) if not self.rows.ghost[place[0]]]
+    def rows_to_sample(self) -> bytes:
+        return _some((~self.rows.ghost).nonzero()[0])
 
     def _part(self, bounds: dict[str, Any]) -> PointsPart:
         return PointsPart(self._rank, self.rows, self.arrays)

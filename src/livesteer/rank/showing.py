@@ -16,8 +16,9 @@ from typing import Any
 import numpy as np
 from msgspec import Raw, Struct, msgpack
 
+from livesteer._native import checksum
 from livesteer.frames import copying
-from livesteer.frames.head import INLINE, Block, Ref, Share, bits_of, encode_form, picker
+from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
 from livesteer.model.errors import UsageError
 from livesteer.rank.objects import Fielded, Mesh
@@ -31,12 +32,11 @@ _FLOAT64, _to_bytes = np.dtype(np.float64), np.ndarray.tobytes  # some subclasse
 class Sample(Struct, gc=False):
     """It holds while its buffer's generation does, or with no buffer, while the field counts as unchanged."""
 
-    array: Any
-    bits: Any
-    pick: Callable[[Any], Any]
-    checksum: int
+    array: np.ndarray
+    rows: bytes
     buffer: Buffer | None
     generation: int
+    checksum: int
 
 
 class Showing:
@@ -51,7 +51,7 @@ class Showing:
         self._fields: tuple[str, ...] = ()  # none, if the table is empty
         self._held: dict[str, Buffer] = {}  # copies of static fields, and under "" that of the table
         self._samples: dict[str, Sample] = {}
-        self._pickers: dict[tuple[int, ...], tuple[Callable[[Any], Any], bytes]] = {}  # for this table, by shape
+        self._rows, self._ghosts = b"", owner.spec.ghosts  # to sample
         self._frames = 0
 
     def update(self, serial: int, lasting: bool) -> None:
@@ -94,7 +94,7 @@ class Showing:
         for field, it in list(self._samples.items()):
             if it.buffer.generation != it.generation if it.buffer else field not in self._owner.unchanged:
                 continue
-            if hash(it.pick(it.bits)) != it.checksum:
+            if checksum(it.array, it.rows, self._ghosts, it.generation) != it.checksum:
                 self._distrust(field, it.buffer)
             elif it.buffer and not it.buffer.in_place and field not in self._owner.static:
                 del self._samples[field]
@@ -126,7 +126,7 @@ class Showing:
             buffer.last = serial
         if buffer.in_place:
             self.fleeting = True
-            return Ref(buffer.slot, buffer.generation, form, b"", None, *self._sample(field, array, buffer))
+            return Ref(buffer.slot, buffer.generation, form, b"", None, self._sample(field, array, buffer))
         if field in self._owner.static:
             buffer.last = UNTIL_DROPPED
             self._settle(field, array, buffer, None)
@@ -192,23 +192,17 @@ class Showing:
             buffer.slot, buffer.generation, len(data), tuple([(it.dtype.char, it.shape) for it in columns])
         )
         self.shown_table, self._fields = owner.table, tuple(owner.stored) if len(columns[0]) else ()
-        self._pickers.clear()
+        self._rows = owner.rows_to_sample()
         if not self._fields:
             self.share.fields.clear()
 
-    def _sample(self, field: str, array: Any, buffer: Buffer | None) -> tuple[bytes, int]:
-        """Returns the places, encoded, and their checksum."""
-        stack = array if isinstance(array, np.ndarray) else self._owner.stand_in(field)
-        if stack is not array or not (found := self._pickers.get(stack.shape)):
-            places = self._owner.sample_places(stack, whole=stack is array)
-            found = picker(places), msgpack.encode(places)
-            if stack is array:
-                self._pickers[stack.shape] = found
-        last = self._samples.get(field)
-        bits = last.bits if last and last.array is stack else bits_of(stack)
-        checksum = hash(found[0](bits))
-        self._samples[field] = Sample(stack, bits, found[0], checksum, buffer, buffer.generation if buffer else 0)
-        return found[1], checksum
+    def _sample(self, field: str, array: Any, buffer: Buffer | None) -> tuple[bytes, int, int]:
+        rows, generation = self._rows, buffer.generation if buffer else 0
+        if not isinstance(array, np.ndarray):  # one patch stands for a list
+            array, rows = array[memoryview(rows).cast("q")[0]][None], bytes(8)
+        found = checksum(array, rows, self._ghosts, generation)
+        self._samples[field] = Sample(array, rows, buffer, generation, found)
+        return rows, self._ghosts, found
 
     def _distrust(self, field: str, buffer: Buffer | None) -> None:
         owner = self._owner
