@@ -1,6 +1,6 @@
 """The ranks' one grant of time for steering.
 
-Every rank holds a copy, and all copies are equal: they count in whole microseconds, and learn only from ballots. So the
+Every rank holds a copy, and all copies are equal: they count in whole microseconds, and learn only from votes. So the
 ranks take the same decisions about commands and frames with no further collective.
 
 Income is a fixed share of the time that passes. Upkeep is paid first. The rest fills two balances, one for commands
@@ -10,7 +10,7 @@ balance can ever hold becomes a loan, repaid from part of the income, so that it
 
 from __future__ import annotations
 
-from enum import IntEnum
+import math
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -18,23 +18,15 @@ from msgspec import Struct
 from livesteer.grant import constants
 
 KINDS = ("upkeep", "commands", "frames", "answers", "agents")
-_PAUSE_STEPS, _PAUSE_US_MIN = 4, 50_000  # a longer time between ballots is a pause, which earns no more
+_PAUSE_STEPS, _PAUSE_US_MIN = 3, 200_000  # a period that is longer than usual by more had a pause, which earns nothing
 _FRAME_GAP_US = 15_000  # frames that came faster would be gone before a query reached them
 _SPARE_FRAME_GAP_US = 500_000
 _HYSTERESIS = 1.25
-_FIRST_COMMAND_US = 200
-
-
-class Frame(IntEnum):
-    """The two kinds differ only for arrays that are read in place, which a lasting frame copies."""
-
-    NONE = 0
-    FRESH = 1
-    LASTING = 2
+_FIRST_COMMAND_US, _FIRST_PERIODS = 200, 4
 
 
 class Usage(NamedTuple):
-    """What a ballot says of the time since the one before. Each cost is that of the busiest core anywhere."""
+    """What the ranks have agreed on for one period. Each cost is that of the busiest core anywhere."""
 
     elapsed_us: int
     upkeep_us: int = 0
@@ -43,6 +35,7 @@ class Usage(NamedTuple):
     answers_us: int = 0
     agents_us: int = 0
     frame_us: int = 0  # what one frame takes, if one was kept
+    lasting_us: int = 0  # and one that outlasts the solver's next writes, which differs for arrays read in place
     watched: int = 0  # somebody has used the run lately
     wanted: int = 0  # a request is waiting for a frame
     cramped: int = 0  # some rank can't keep frames
@@ -51,7 +44,7 @@ class Usage(NamedTuple):
 class Funds(Struct, frozen=True, array_like=True, gc=False):
     """The grant as gateways see it. Amounts are seconds of step time."""
 
-    ballot: int = 0  # grows, so that the newest can be told; 0 if there is no step to protect
+    ballot: int = 0  # counts the periods, so that the newest can be told; 0 before the first
     income: float = 0.0  # a share of the time that passes
     full_s: float = 0.0  # what a balance can hold
     queries_s: float = 0.0
@@ -67,21 +60,25 @@ class Grant:
         self.queries_us = self.commands_us = self.full_us = int(budget * constants.EARNED_SHARE * 1e6)
         self.command_us = _FIRST_COMMAND_US
         self.regular = True  # fresh frames are kept, so agents answer; otherwise the ranks do
-        self.wanted = False
-        self._upkeep_us = 0  # of one ballot
-        self._unframed_us = 0  # since the last frame
-        self._unlasting_us: int | None = None  # and since the last lasting one
+        self.frame_steps = 1  # how many steps apart they are
+        self.lasting_due = True
+        self._promised_us = 0  # to commands, in this period
+        self._unlasting_us = 0  # since the last lasting frame
         self._recent_us = [0] * (1 + len(KINDS))  # time passed and time spent, both fading
 
     @property
-    def ballot_gap_s(self) -> float:
-        """How far apart ballots must be, for upkeep to stay within its share."""
-        return self._upkeep_us / (self.budget * constants.BALLOTS_SHARE * 1e6)
+    def period_s(self) -> float:
+        """The accounts are settled this often, or at every step if steps are longer."""
+        return constants.PERIOD_S if self.ballots >= _FIRST_PERIODS else 0.0
+
+    @property
+    def rich(self) -> bool:
+        return 2 * self.queries_us >= self.full_us and not self.loan_us
 
     @property
     def commands_affordable(self) -> int:
         """How many the next boundary may apply. An acked command never waits behind a debt, so it is at least 1."""
-        return max(self.commands_us // self.command_us, 1)
+        return max((self.commands_us - self._promised_us) // self.command_us, 1)
 
     @property
     def shares(self) -> list[float]:
@@ -102,45 +99,28 @@ class Grant:
         )
 
     def settle(self, usage: Usage, steps: int, commands: int) -> None:
-        """Take in a ballot. So many steps have passed and so many commands have applied since the last."""
-        self.ballots += 1
+        """End a period, in which so many steps have passed and so many commands have applied."""
+        self.ballots, self._promised_us = self.ballots + 1, 0
         elapsed_us = usage.elapsed_us
-        self._unframed_us += elapsed_us
-        if self._unlasting_us is not None:
-            self._unlasting_us += elapsed_us
         if self.step_us:
-            elapsed_us = min(elapsed_us, max(_PAUSE_STEPS * self.step_us * (steps or 1), _PAUSE_US_MIN))
+            elapsed_us = min(elapsed_us, max((steps + _PAUSE_STEPS) * self.step_us * 5 // 4, _PAUSE_US_MIN))
         if steps:
-            self.step_us = _follow(self.step_us, elapsed_us // steps + 1, 4)
+            self.step_us = _follow(self.step_us, elapsed_us // steps + 1, 3)
         if commands:
             self.command_us = _follow(self.command_us, usage.commands_us // commands + 1, 4)
-        self._upkeep_us = _follow(self._upkeep_us, min(usage.upkeep_us, 2 * self._upkeep_us + 20), 8)
         self._earn(elapsed_us, usage.upkeep_us)
         self._charge(usage.commands_us, usage.frames_us + usage.answers_us + usage.agents_us)
         self._choose_lane(usage)
+        self._plan_frames(usage, usage.elapsed_us // (steps or 1) + 1)
         kept = max(1 - elapsed_us / (constants.RECENT_S * 1e6), 0.5)
         spent_us = (elapsed_us, *usage[1 : 1 + len(KINDS)])
         self._recent_us = [int(old * kept) + new for old, new in zip(self._recent_us, spent_us, strict=True)]
 
-    def frame_due(self, news: bool) -> Frame:
-        """What to keep of this step. `news` says that commands have applied since the last frame."""
-        if self._unlasting_us is None:
-            return Frame.LASTING
-        rich = 2 * self.queries_us >= self.full_us and not self.loan_us
-        waited_us, cost_us = self._unlasting_us * self.budget, self.lasting_us
-        if self.wanted and (rich or waited_us * constants.WANTED_FRAMES_SHARE >= cost_us):
-            return Frame.LASTING
-        if self._unlasting_us >= _SPARE_FRAME_GAP_US and waited_us * constants.SPARE_FRAMES_SHARE >= cost_us:
-            return Frame.LASTING
-        if not self.regular:
-            return Frame.NONE
-        gap_us = max(self.frame_us / (self.budget * constants.FRAMES_SHARE * _HYSTERESIS), _FRAME_GAP_US)
-        return Frame.FRESH if max(self._unframed_us, self.step_us) >= gap_us or (news and rich) else Frame.NONE
+    def note_commands(self, count: int) -> None:
+        self._promised_us += count * self.command_us
 
-    def note_frame(self, frame: Frame) -> None:
-        self._unframed_us = 0
-        if frame is Frame.LASTING:
-            self._unlasting_us, self.wanted = 0, False
+    def note_lasting_frame(self) -> None:
+        self._unlasting_us, self.lasting_due = 0, False
 
     def _earn(self, elapsed_us: int, upkeep_us: int) -> None:
         share = self.budget * constants.EARNED_SHARE
@@ -175,7 +155,18 @@ class Grant:
         over_us = max(self.step_us, constants.FRESH_S * 1e6) if usage.watched else self.step_us
         affordable_us = self.budget * share * over_us * (_HYSTERESIS if self.regular else 1)
         self.regular = self.frame_us <= affordable_us and not usage.cramped
-        self.wanted = bool(usage.wanted)
+
+    def _plan_frames(self, usage: Usage, step_us: int) -> None:
+        gap_us = max(self.frame_us / (self.budget * constants.FRAMES_SHARE * _HYSTERESIS), _FRAME_GAP_US)
+        self.frame_steps = math.ceil(gap_us / max(step_us, self.step_us))
+        self.lasting_us = usage.lasting_us or self.lasting_us
+        self._unlasting_us += usage.elapsed_us
+        earned_us = self._unlasting_us * self.budget
+        wanted = usage.wanted and (self.rich or earned_us * constants.WANTED_FRAMES_SHARE >= self.lasting_us)
+        spare = (
+            self._unlasting_us >= _SPARE_FRAME_GAP_US and earned_us * constants.SPARE_FRAMES_SHARE >= self.lasting_us
+        )
+        self.lasting_due = bool(self.lasting_due or wanted or spare)
 
 
 def _follow(usual: int, reading: int, slowness: int) -> int:

@@ -15,6 +15,7 @@ from __future__ import annotations
 
 import math
 from bisect import bisect_right
+from collections.abc import Sequence
 
 from livesteer.model.entries import Entry
 from livesteer.model.errors import UsageError
@@ -50,7 +51,7 @@ class Ballot:
                 votes += (there, -there)
         return votes + _ABSTAIN[len(votes) :]
 
-    def count(self, votes: list[float]) -> bool:
+    def count(self, votes: Sequence[float]) -> bool:
         """Move the frontier. True if all ranks must now call `relay`."""
         if votes[2] != -votes[3]:
             raise UsageError(

@@ -8,13 +8,13 @@ boundary has not done, because the solver didn't publish there, stays due.
 from __future__ import annotations
 
 import math
+from enum import IntEnum
 from time import monotonic, thread_time
 
 import numpy as np
 
 from livesteer.frames import control
 from livesteer.frames.writer import FrameWriter
-from livesteer.grant.grant import Frame
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
 from livesteer.rank.commands import Commands
@@ -25,8 +25,19 @@ from livesteer.rank.opening import Opening
 from livesteer.rank.publisher import Publisher
 from livesteer.rank.voter import Voter
 
-_SKIPPED_S = 5e-6  # what a boundary with no ballot is charged; timing it would cost as much again
+_CALLS_S = 1e-5  # what `apply` and `publish` are charged when they have nothing to do; timing that would double it
 _FIRST_FRAMES = 3  # they fault their pages in, so their times say nothing of those to come
+
+
+class Frame(IntEnum):
+    """The two kinds differ only for arrays that are read in place, which a lasting frame copies."""
+
+    NONE = 0
+    FRESH = 1
+    LASTING = 2
+
+
+_NONE, _FRESH, _LASTING = Frame
 
 
 class Boundary:
@@ -47,19 +58,19 @@ class Boundary:
         self._voter = Voter(commands, comm, writer, self._costs, self._lane, objects)
         self._node: Node | None = None
         self._agreed = False  # since the last `apply`
-        self._counted = False  # a ballot has been, since the last `publish`
-        self._last, self._frame = self._ledger.applied, Frame.NONE  # as the last ballot settled
-        self._keeping, self._answering = Frame.NONE, False  # from `apply` to `publish`
+        self._settled = False  # the accounts have been, since the last `publish`
+        self._last, self._frame = self._ledger.applied, _NONE  # as the last ballot settled
+        self._keeping, self._answering = _NONE, False  # from `apply` to `publish`
         self._applied_at: tuple[float, bool] | None = None  # and whether commands had effects
         self._shown = 0  # the commands' changes, as the last frame had them
-        self._regular_from = self._announced = 0
+        self._regular_from = self._announced = self._unframed_steps = 0
         self._join_node()
 
     @property
     def looking(self) -> bool:
         return (
             not self._agreed
-            or self._frame is not Frame.NONE
+            or self._frame is not _NONE
             or self._lane.due
             or self._last > self._ledger.applied
             or self._commands.expecting
@@ -70,22 +81,20 @@ class Boundary:
         if voter.under_way:
             voter.finish()
             self._settle()
-        if not voter.called:
-            costs.upkeep_s += _SKIPPED_S
-            return voter.skip(value, step)
         started = thread_time()
         votes = voter.cast(value, step)
-        costs.upkeep_s += thread_time() - started
+        cast_s = thread_time() - started
         self._comm.minimum(votes)
         started = thread_time()
         value = voter.count()
         self._settle()
-        costs.upkeep_s += thread_time() - started
+        costs.upkeep_s += thread_time() - started + cast_s + _CALLS_S
         return value
 
     def apply(self, step: int, time: float | None) -> frozenset[str]:
         costs, commands, voter = self._costs, self._commands, self._voter
         costs.steps += 1
+        self._unframed_steps += 1
         if not self._agreed and voter.vote_alone(step):
             self._settle()
         self._agreed, self._keeping, self._answering = False, self._frame, self._lane.begin()
@@ -100,7 +109,7 @@ class Boundary:
         if commands.changes != changes:
             self._publisher.take_editing_s()  # what commands copied is in their own time
             self._charge_commands()
-        if self._counted:
+        if self._settled or effects:
             self._applied_at = monotonic(), len(effects) > 1
         return effects
 
@@ -111,7 +120,7 @@ class Boundary:
             self._applied_at = None
         news = self._commands.publish(time)
         objects.check()
-        if self._counted or news or self._keeping or self._answering or objects.unshown:
+        if self._settled or news or self._keeping or self._answering or objects.unshown:
             self._show(step, time, news)
         for it in objects.own.values():
             it.touched()
@@ -122,7 +131,7 @@ class Boundary:
         self._commands.close()
         self._objects.check()
         if begun and self._attempt:
-            self._keep_frame(Frame.LASTING, step, time)
+            self._keep_frame(_LASTING, step, time)
             self._comm.minimum(np.zeros(1))
         if writer:
             self._show_state(step, time)
@@ -134,48 +143,55 @@ class Boundary:
 
     def _settle(self) -> None:
         """After a ballot."""
-        grant, applied, self._counted = self._grant, self._ledger.applied, True
-        self._last = min(self._voter.ballot.frontier, applied + grant.commands_affordable)
-        if self._gateways:
-            self._frame = grant.frame_due(self._last > applied or self._commands.changes != self._shown)
+        grant, applied, frontier = self._grant, self._ledger.applied, self._voter.ballot.frontier
+        self._settled |= self._voter.settled
+        if frontier > applied:
+            self._last = min(frontier, applied + grant.commands_affordable)
+        if grant.lasting_due:
+            self._frame = _LASTING if self._gateways else _NONE
+        elif grant.regular and (
+            self._unframed_steps + 1 >= grant.frame_steps
+            or ((frontier > applied or self._commands.changes != self._shown) and grant.rich)
+        ):
+            self._frame = _FRESH
 
     def _charge_commands(self) -> None:
         costs, spent = self._costs, self._commands.take_spent()
         costs.commands += spent.commands
-        costs.commands_s += spent.cpu_s
+        self._grant.note_commands(spent.commands)
+        costs.add_commands(self._node, spent.cpu_s)
         costs.collectives += spent.reductions
         self._voter.blocked_s += spent.blocked_s
 
     def _show(self, step: int, time: float, news: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
-        costs, writer, node, started = self._costs, self._writer, self._node, thread_time()
+        costs, writer, started = self._costs, self._writer, thread_time()
+        framing_s, listed = 0.0, False
         if news:
             self._charge_commands()
         if self._answering:
-            self._lane.answer(node, self._objects.by_query_key, int(step), time, self._ledger.applied)
-            answered = thread_time()
-            costs.answers_s += answered - started
-            started, news = answered, True
+            self._lane.answer(self._node, self._objects.by_query_key, int(step), time, self._ledger.applied)
         if self._keeping:
-            self._keep_frame(self._keeping, step, time)
-            started, news, node = thread_time(), True, self._node
+            framing_s = self._keep_frame(self._keeping, step, time)
         regular_from = (self._regular_from or self._voter.published * bool(self._keeping)) * self._grant.regular
-        news |= regular_from != self._regular_from
-        self._regular_from, self._announced = regular_from, self._announced + news
-        self._counted, self._keeping, self._answering = False, Frame.NONE, False
-        if writer:
+        changed, self._regular_from, node = regular_from != self._regular_from, regular_from, self._node
+        if news := bool(news or changed or self._answering or self._keeping):
+            self._announced += 1
+        if self._settled or changed or self._objects.unshown:
             listed = self._show_state(step, time)
-            if (news or listed) and writer.announce(self._ledger.applied):
-                if node and news:
-                    node.finish(self._announced)
-                if listed or not node:
-                    writer.folder.ring()
-        if news:  # waking the agent is part of the work that it is woken for
-            costs.frames_s += self._publisher.take_editing_s()
-            costs.answers_s += thread_time() - started
+        if writer and (news or listed) and writer.announce(self._ledger.applied):
+            if node and news:
+                node.finish(self._announced)
+            if listed or not node:
+                writer.folder.ring()
+        spent_s = thread_time() - started - framing_s
+        if self._answering:
+            costs.add_answers(node, spent_s)
+        elif self._keeping:
+            costs.frames_s += spent_s
         else:
-            costs.upkeep_s += thread_time() - started
-        costs.end_boundary(node)
+            costs.upkeep_s += spent_s
+        self._settled, self._keeping, self._answering = False, _NONE, False
 
     def _show_state(self, step: int, time: float) -> bool:
         """True if the list of objects has changed."""
@@ -188,25 +204,30 @@ class Boundary:
         self._objects.show(node)
         return node is not None
 
-    def _keep_frame(self, kind: Frame, step: int, time: float) -> None:
+    def _keep_frame(self, kind: Frame, step: int, time: float) -> float:
+        """Returns the time that it has taken, and charged."""
         costs, voter, publisher, objects = self._costs, self._voter, self._publisher, self._objects.own.values()
         pool = self._writer.pool if self._writer else None
-        started, allocating_s, lasting = thread_time(), pool.allocating_s if pool else 0.0, kind is Frame.LASTING
+        started, allocating_s, lasting = thread_time(), pool.allocating_s if pool else 0.0, kind is _LASTING
         voter.published += 1
         kept = publisher.publish(voter.published, int(step), time, self._ledger.applied, objects, lasting)
-        self._shown, self._frame = self._commands.changes, Frame.NONE
-        self._grant.note_frame(kind)
+        self._shown, self._frame = self._commands.changes, _NONE
+        self._unframed_steps = 0
+        if lasting:
+            self._grant.note_lasting_frame()
         if not self._node:
             self._join_node()
         costs.cramped = not kept
-        spent_s = thread_time() - started + publisher.take_editing_s()
+        own_s = thread_time() - started
+        spent_s = own_s + publisher.take_editing_s()
         frame_s, lasting_s = spent_s - (pool.allocating_s - allocating_s if pool else 0.0), 0.0
         if lasting or voter.published <= _FIRST_FRAMES:
             fresh_s, copied_s = publisher.estimate_s(objects), publisher.estimate_s(objects, lasting=True)
             early = voter.published <= _FIRST_FRAMES
             frame_s, lasting_s = (fresh_s, copied_s) if early else (frame_s * fresh_s / (copied_s or 1.0), spent_s)
-        costs.note_frame(self._node, frame_s, lasting_s * lasting)
+        costs.note_frame(frame_s, lasting_s * lasting)
         costs.frames_s += spent_s * (voter.published > 1)  # the first is part of starting up
+        return own_s
 
     def _join_node(self) -> None:
         writer, comm = self._writer, self._comm

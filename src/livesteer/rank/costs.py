@@ -1,113 +1,124 @@
 """What steering costs one rank, and its node, as votes for the grant.
 
 Costs are CPU time of the calling thread, outside collectives. Ranks that share cores pay in turn, so they add theirs
-up on the board. The ballot then takes the greatest of each kind, which is the busiest core's.
+up on the board. The ranks then take the greatest of each kind, which is the busiest core's. For queries they do that at
+every step, since the step waits for whichever node was busiest in it.
 """
 
 from __future__ import annotations
 
 import math
 import os
+from collections.abc import Sequence
 from time import monotonic
 
 from livesteer.frames import board, outbox
 from livesteer.grant.grant import Grant, Usage
 from livesteer.rank.node import Node
 
-_BUDGET, _AFTERMATH, _LASTING, _USAGE = range(4)
+_COMMANDS, _ANSWERS = range(board.COSTS)
 _LANE_TURN_S = 3.0
 
 
 class Costs:
-    """The four costs are seconds since the last boundary that did any work."""
+    """The costs are seconds since the accounts were last settled. `queries_s` is the ranks' common figure."""
 
-    WIDTH = _USAGE + len(Usage._fields)
+    WIDTH = 12
 
     def __init__(self, budget: float, first: bool) -> None:
         self.grant = Grant(budget)
-        self.upkeep_s = self.commands_s = self.frames_s = self.answers_s = 0.0
-        self.steps = self.commands = self.collectives = 0  # since the last ballot; the same on all ranks
+        self.upkeep_s = self.commands_s = self.frames_s = self.queries_s = 0.0
+        self.steps = self.commands = self.collectives = 0  # the same on all ranks
         self.cramped = False  # this rank could not keep its last frame
+        self.wanted = 0  # the agent's count of requests for a frame, as last seen
         self._first, self._cast_at = first, monotonic()
-        self._own = [0.0] * board.COSTS
-        self._group_seen: list[float] = []
-        self._agent_seen: tuple[float, float] | None = None
-        self._frame_s = self._lasting_s = self._aftermath_s = self._plain_s = 0.0
-        self._wanted = self._served = 0
+        self._answers_s = self._step_answers_s = 0.0
+        self._seen = [0.0] * board.COSTS  # the group's totals
+        self._group = self._served = 0
+        self._agent_s: float | None = None
+        self._agent_commands_s: float | None = None
+        self._frames: list[float] = []
+        self._lasting_s = self._aftermath_s = self._plain_s = 0.0
         self._counts = (0, 0)
         self._lane = os.environ.get("LIVESTEER_LANE", "")
 
-    def note_frame(self, node: Node | None, frame_s: float, lasting_s: float) -> None:
-        """What a frame takes this rank, and what one that outlasts the solver's next writes does, if that is known."""
-        words = node.outbox.ints if node else None
-        crowding = words[outbox.SHARERS] / words[outbox.CORES] if words and words[outbox.GROUP] else 1
-        self._frame_s, self._lasting_s = frame_s * crowding, lasting_s * crowding
+    def note_frame(self, frame_s: float, lasting_s: float) -> None:
+        """What a fresh frame takes this rank, and what a lasting one does, if that is what it has kept."""
+        self._frames.append(frame_s)
         if lasting_s:
-            self._served = self._wanted
+            self._lasting_s, self._served = lasting_s, self.wanted
 
     def note_aftermath(self, seconds: float, effects: bool) -> None:
         """Time from `apply` to `publish`. What commands' effects add to it, such as a new dt, is charged."""
         if effects:
             self._aftermath_s += max(seconds - self._plain_s, 0.0)
         else:
-            self._plain_s += (seconds - self._plain_s) / 8
+            self._plain_s += (seconds - self._plain_s) / 4
 
-    def end_boundary(self, node: Node | None) -> None:
-        spent = (self.upkeep_s, self.commands_s, self.frames_s, self.answers_s)
-        self.upkeep_s = self.commands_s = self.frames_s = self.answers_s = 0.0
-        group = node.outbox.ints[outbox.GROUP] if node else 0
-        for kind, seconds in enumerate(spent):
-            self._own[kind] += seconds
-            if group and node:  # an addition that is lost in a race does no harm
-                node.board.costs[(group - 1) * board.COSTS + kind] += seconds
+    def add_commands(self, node: Node | None, seconds: float) -> None:
+        self.commands_s += seconds
+        if self._group and node:  # an addition that is lost in a race does no harm
+            node.board.costs[self._group - board.COSTS + _COMMANDS] += seconds
+
+    def add_answers(self, node: Node | None, seconds: float) -> None:
+        self._step_answers_s += seconds
+        if self._group and node:
+            node.board.costs[self._group - board.COSTS + _ANSWERS] += seconds
+
+    def take_queries_s(self, node: Node) -> float:
+        """What queries have cost this rank's core since the last call, with the agent's work."""
+        answers_s, self._step_answers_s = self._step_answers_s, 0.0
+        if self._group:
+            answers_s = max(answers_s, self._take_shared_s(node, _ANSWERS))
+        self._answers_s += answers_s
+        before, self._agent_s = self._agent_s, node.board.floats[board.AGENT_S]
+        return answers_s + (0.0 if before is None else self._agent_s - before)
 
     def cast(self, node: Node | None, now: float, wait_s: float) -> tuple[float, ...]:
-        """Votes, to be combined by minimum. The least `wait_s` in the last ballot is what a collective takes."""
-        (upkeep_s, commands_s, frames_s, answers_s), self._own = self._busiest(node), [0.0] * board.COSTS
-        budget, agent_s, watched = math.inf, 0.0, False
+        """Votes, to be combined by minimum. `wait_s` is what a collective takes."""
+        budget, watched, crowding, commands_s = math.inf, False, 1.0, self.commands_s
         if node:
-            floats = node.board.floats
-            totals = floats[board.AGENT_S], floats[board.AGENT_COMMANDS_S]
-            before, self._agent_seen = self._agent_seen or totals, totals
-            agent_s, commands_s = totals[0] - before[0], commands_s + totals[1] - before[1]
+            floats, words = node.board.floats, node.outbox.ints
+            if (group := words[outbox.GROUP] * board.COSTS) != self._group:
+                self._group, self._seen = group, list(node.board.costs[group - board.COSTS : group])
+            if group:
+                crowding = words[outbox.SHARERS] / words[outbox.CORES]
+                commands_s = max(commands_s, self._take_shared_s(node, _COMMANDS))
+            before, self._agent_commands_s = self._agent_commands_s, floats[board.AGENT_COMMANDS_S]
+            commands_s += 0.0 if before is None else self._agent_commands_s - before
             budget, watched = floats[board.BUDGET] or math.inf, floats[board.WATCHED_UNTIL] > now
-            self._wanted = node.board.ints[board.WANTED]
+            self.wanted = node.board.ints[board.WANTED]
         votes = (
             budget,
             self._aftermath_s + self.collectives * wait_s,
-            -self._lasting_s,
             (self._cast_at - now) * self._first,  # one rank's times add up to the clock; the longest would not
-            -upkeep_s,
+            -self.upkeep_s * crowding,
             -commands_s,
-            -frames_s,
-            -answers_s,
-            -agent_s,
-            -self._frame_s,
+            -self.frames_s * crowding,
+            -self._answers_s,
+            -sum(self._frames) / (len(self._frames) or 1) * crowding,
+            -self._lasting_s * crowding,
             -watched,
-            -(self._wanted != self._served),
+            -(self.wanted != self._served),
             -(self.cramped or (self._lane != "" and self._keeps_no_frames(now))),
         )
-        self._counts = (self.steps, self.commands)
-        self._cast_at, self.steps, self.commands, self.collectives = now, 0, 0, 0
-        self._frame_s = self._lasting_s = self._aftermath_s = 0.0
+        self._counts, self._cast_at, self._frames = (self.steps, self.commands), now, []
+        self.steps = self.commands = self.collectives = 0
+        self.upkeep_s = self.commands_s = self.frames_s = self._answers_s = self._lasting_s = self._aftermath_s = 0.0
         return votes
 
-    def count(self, votes: list[float]) -> None:
-        grant, (steps, commands) = self.grant, self._counts
-        if votes[_BUDGET] < math.inf:
-            grant.budget = votes[_BUDGET]
-        if votes[_LASTING]:
-            grant.lasting_us = int(-1e6 * votes[_LASTING])
-        votes[_USAGE + 2] -= votes[_AFTERMATH]  # the least of any rank's, since the others' include their waits
-        grant.settle(Usage(*[int(-1e6 * vote) for vote in votes[_USAGE:]]), steps, commands)
+    def count(self, votes: Sequence[float]) -> None:
+        budget, aftermath_s, *rest = votes  # the second is the least of any rank's, since the others' include waits
+        elapsed, upkeep, commands, frames, answers, *more = [int(-1e6 * vote) for vote in rest]
+        agents, self.queries_s = max(int(1e6 * self.queries_s) - answers, 0), 0.0
+        if budget < math.inf:
+            self.grant.budget = budget
+        usage = Usage(elapsed, upkeep, commands + int(1e6 * aftermath_s), frames, answers, agents, *more)
+        self.grant.settle(usage, *self._counts)
 
-    def _busiest(self, node: Node | None) -> list[float]:
-        if not node or not (group := node.outbox.ints[outbox.GROUP]):
-            return self._own
-        totals, cores = list(node.board.costs[(group - 1) * board.COSTS :][: board.COSTS]), node.outbox.ints
-        before, self._group_seen = self._group_seen or totals, totals
-        shared = [(total - seen) / cores[outbox.CORES] for total, seen in zip(totals, before, strict=True)]
-        return list(map(max, self._own, shared))
+    def _take_shared_s(self, node: Node, kind: int) -> float:
+        before, self._seen[kind] = self._seen[kind], node.board.costs[self._group - board.COSTS + kind]
+        return (self._seen[kind] - before) / node.outbox.ints[outbox.CORES]
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

@@ -1,7 +1,8 @@
 """One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
 
-A reduction carries a ballot, unless steps are too short to pay for one each. Then it carries only the solver's value
-and a few words, in one of which any rank can call for a ballot at the next.
+Every reduction has the same words, but most steps have nothing to decide, and a rank's caches are cold by then. So the
+rest of the votes is filled in from a copy, and is read only if the first few words say so: the ballot when some rank
+has news of commands, and the costs when the reduction before has called for the accounts.
 """
 
 from __future__ import annotations
@@ -13,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.frames import control, mailbox
+from livesteer.frames import board, control, mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.grant import constants
@@ -27,13 +28,12 @@ from livesteer.rank.costs import Costs
 from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 
-# Every reduction carries four words: the value, the least and the greatest step, and the call.
-_DECLARED, _BLOCKED, _WAIT, _KEPT, _COSTS = range(4, 9)
-_LANE = _COSTS + Costs.WIDTH
-_ALWAYS = struct.Struct(f"{_DECLARED}d")
+# The value, the least and the greatest step, the call, the news, new declarations, the step's queries, the last frame.
+# The lane's votes follow, and how long a rank was blocked.
+_HEAD = 8
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
-_DRIFT_STEPS_MAX = 64.0
+_BALLOT_GAP_US, _DRIFT_STEPS_MAX = 10_000, 64.0  # of ballots that the library has to run itself
 
 
 class Voter:
@@ -49,81 +49,89 @@ class Voter:
         self.ballot = Ballot(commands.ledger, comm)
         self.node: Node | None = None
         self.published = 0  # the serial of the newest frame
-        self.called = True  # the next reduction carries a ballot
+        self.settled = False  # the last reduction has settled the accounts
         self.under_way = False  # one that `vote_alone` has begun
         self.compare_due = False  # some rank has declarations that the ranks have not compared
-        self.collective_s = 0.0  # the least wait of any rank in a ballot, which is what a reduction takes
-        self.blocked_s = 0.0  # waits for other ranks since the last ballot was cast
+        self.collective_s = 0.0  # the least wait of any rank in a reduction, which is what one takes
+        self.blocked_s = 0.0  # waits for other ranks since the last votes were cast
         self._commands, self._ledger, self._comm, self._writer = commands, commands.ledger, comm, writer
         self._costs, self._lane, self._objects = costs, lane, objects
-        self._ballot_at = _LANE + lane.width
-        self._votes = np.zeros(self._ballot_at + Ballot.WIDTH)
-        self._all = struct.Struct(f"{len(self._votes)}d")
-        self._words: Any = self._votes.data
-        self._short_votes = self._votes[:_DECLARED]
+        self._head = struct.Struct(f"{_HEAD + lane.width + 1}d")
+        self._accounts = struct.Struct(f"{1 + Costs.WIDTH}d")
+        self._ballot = struct.Struct(f"{Ballot.WIDTH}d")
+        self._ballot_at = self._head.size + self._accounts.size
+        self._votes = np.zeros((self._ballot_at + self._ballot.size) // 8)
+        self._words: Any = self._votes.data.cast("B")
+        self._copy = bytearray(len(self._words))
+        self._called, self._cast = True, (-1, -1)
         self._cast_at = self._call_at = monotonic()
-        self._wait_s = self._drift_steps = self._take_at = 0.0
-        self._relayed = self._calls = self._calls_left = 0
+        self._wait_s = self._drift_steps = self._take_at = self._blocked_most_s = 0.0
+        self._reductions = self._relayed = self._calls = self._calls_left = 0
         self._request: Any = None
-
-    def skip(self, value: float, step: int) -> float:
-        """A whole reduction with no ballot. Collective."""
-        place, ints = step * _HABITS + self._commands.habits, self._writer.ints if self._writer else None
-        value = value if value == value else -math.inf
-        _ALWAYS.pack_into(self._words, 0, value, place, -place, -(monotonic() >= self._call_at))
-        if ints:
-            ints[control.VOTING] = 1
-        self._comm.minimum(self._short_votes)
-        if ints:
-            ints[control.VOTING] = 0
-            ints[control.BALLOTS] += 1  # the agent's sign of life
-        return self._take(*_ALWAYS.unpack_from(self._words))
 
     def cast(self, value: float, step: int) -> np.ndarray:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
-        ledger, costs, grant, node = self._ledger, self._costs, self._costs.grant, self.node
+        ledger, costs, node, now = self._ledger, self._costs, self.node, monotonic()
         if writer := self._writer:
-            if (box := writer.mailbox) and box.ints[mailbox.STAGED] > ledger.have:
-                self._take_staged(box)
+            if writer.mailbox.ints[mailbox.STAGED] > ledger.have:
+                self._take_staged(writer.mailbox, now)
             writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
-        place, now = step * _HABITS + self._commands.habits, monotonic()
-        # The call is for the boundary after this one, which is about a step away.
-        self._cast_at, self._call_at = now, now + grant.ballot_gap_s - 1.5e-6 * grant.step_us
-        self._all.pack_into(
+        if news := ledger.have > self.ballot.frontier or self._cast != (ledger.have, ledger.batches):
+            self._cast = ledger.have, ledger.batches
+            self._ballot.pack_into(self._copy, self._ballot_at, *self.ballot.cast())
+        self._words[:] = self._copy
+        if self._called:
+            self._cast_accounts(now)
+        self._reductions += 1
+        place = step * _HABITS + self._commands.habits
+        self._head.pack_into(
             self._words,
             0,
             value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
             place,
             -place,
-            -(now >= self._call_at or self._objects.changed),
+            -(now >= self._call_at or (node is not None and node.board.ints[board.WANTED] != costs.wanted)),
+            -news,
             -self._objects.changed,
-            -self.blocked_s,
-            self._wait_s,
+            -costs.take_queries_s(node) if node else 0.0,
             0 if costs.cramped else self.published,
-            *costs.cast(node, now, self.collective_s),
-            *self._lane.cast(node, grant.ballots + 1, now, not grant.regular),
-            *self.ballot.cast(),
+            *self._lane.cast(node, self._reductions, now, not costs.grant.regular),
+            -self.blocked_s,
         )
-        self.blocked_s = 0.0
+        self._cast_at, self.blocked_s = now, 0.0
         return self._votes
 
     def count(self, blocking: bool = True) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
-        votes, now = self._words.tolist(), monotonic()
-        value = self._take(*votes[:_DECLARED])
-        self.compare_due |= votes[_DECLARED] < 0
-        self.collective_s, self._wait_s = votes[_WAIT], now - self._cast_at if blocking else 0.0
-        self._costs.count(votes[_COSTS:_LANE])
-        self._lane.count(votes[_LANE : self._ballot_at], now)
-        if self.ballot.count(votes[self._ballot_at :]):
+        value, first, last, call, news, declared, queries_s, kept, *lane = self._head.unpack_from(self._words)
+        if first != -last:
+            first, last = int(first // _HABITS), int(-last // _HABITS)
+            raise UsageError(
+                "ranks have called react for different effects; call it alike on all of them"
+                if first == last
+                else f"ranks gave apply steps from {first} to {last} at one boundary"
+            )
+        self._blocked_most_s = -lane.pop()
+        self._costs.queries_s -= queries_s
+        self._lane.count(lane, self._cast_at)
+        self.settled, self._called = self._called, call < 0
+        if declared:
+            self.compare_due = True
+        if self.settled:
+            self.collective_s, *votes = self._accounts.unpack_from(self._words, self._head.size)
+            self._wait_s = monotonic() - self._cast_at if blocking else 0.0
+            self._costs.count(votes)
+        if news and self.ballot.count(self._ballot.unpack_from(self._words, self._ballot_at)):
             self._relay()
         if writer := self._writer:
             ints = writer.ints
-            ints[control.HELD_ANYWHERE], ints[control.FORKED] = self.ballot.highest, self.ballot.forked
-            ints[control.PROVED], ints[control.VOTING] = max(ints[control.PROVED], int(votes[_KEPT])), 0
-            ints[control.BALLOTS] += 1
-            writer.floats[control.STEP_S] = self._costs.grant.step_us / 1e6
-        return value
+            if news:
+                ints[control.HELD_ANYWHERE], ints[control.FORKED] = self.ballot.highest, self.ballot.forked
+            if kept:
+                ints[control.PROVED] = int(kept)
+            ints[control.VOTING] = 0
+            ints[control.BALLOTS] += 1  # the agent's sign of life
+        return value if value > -math.inf else math.nan
 
     def vote_alone(self, step: int) -> bool:
         """For a solver with no reduction of its own: run a ballot over a few steps. True when one is counted.
@@ -134,7 +142,7 @@ class Voter:
         start, costs = getattr(self._comm, "start_minimum", None), self._costs
         if not self._calls_left:
             grant = costs.grant
-            steps = max(round(self._drift_steps), int(1e6 * grant.ballot_gap_s / grant.step_us)) if grant.step_us else 0
+            steps = max(round(self._drift_steps), int(_BALLOT_GAP_US / grant.step_us)) if grant.step_us else 0
             self._calls = self._calls_left = 1 + min(steps, 2 * self._calls, 10_000)  # early steps may mislead
             if start:
                 self._request, self.under_way = start(self._timed_cast(step)), True
@@ -160,16 +168,15 @@ class Voter:
             self._request, self.under_way = None, False
             self._timed_count(started, blocking=False)
 
-    def _take(self, value: float, first: float, last: float, call: float) -> float:
-        if first != -last:
-            first, last = int(first // _HABITS), int(-last // _HABITS)
-            raise UsageError(
-                "ranks have called react for different effects; call it alike on all of them"
-                if first == last
-                else f"ranks gave apply steps from {first} to {last} at one boundary"
-            )
-        self.called = call < 0
-        return value if value > -math.inf else math.nan
+    def _cast_accounts(self, now: float) -> None:
+        """A call is for the reduction after its own, which is about a step later."""
+        costs, grant = self._costs, self._costs.grant
+        self._accounts.pack_into(
+            self._words, self._head.size, self._wait_s, *costs.cast(self.node, now, self.collective_s)
+        )
+        self._call_at = now + grant.period_s - 1.5e-6 * grant.step_us
+        if self._writer:
+            self._writer.floats[control.STEP_S] = grant.step_us / 1e6
 
     def _timed_cast(self, step: int) -> np.ndarray:
         started = thread_time()
@@ -181,20 +188,20 @@ class Voter:
         """Lengthen the next ballot quickly if the one before made ranks wait, and otherwise shorten it slowly."""
         started, grant = thread_time(), self._costs.grant
         self.blocked_s += monotonic() - blocked_at
-        if -1e6 * self._votes[_BLOCKED] > 2 * constants.BALLOTS_SHARE * grant.budget * grant.step_us * self._calls:
+        self.count(blocking)
+        if 1e6 * self._blocked_most_s > 2 * constants.BALLOTS_SHARE * grant.budget * grant.step_us * self._calls:
             self._drift_steps = min(1.25 * self._drift_steps + 1, _DRIFT_STEPS_MAX)
         else:
             self._drift_steps *= 0.95
-        self.count(blocking)
         self._costs.upkeep_s += thread_time() - started
 
-    def _take_staged(self, box: Mailbox) -> None:
-        if self._ledger.full or (now := monotonic()) < self._take_at:
+    def _take_staged(self, box: Mailbox, now: float) -> None:
+        if self._ledger.full or now < self._take_at:
             return
         started = thread_time()
         if self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
             spent_s = thread_time() - started
-            self._costs.commands_s += spent_s
+            self._costs.add_commands(self.node, spent_s)
             self._costs.upkeep_s -= spent_s
         else:  # as while a large array is on its way, which can take many steps
             box.rewind()
@@ -203,8 +210,8 @@ class Voter:
     def _relay(self) -> None:
         """It is charged as two collectives. A rank's own time in it is mostly a wait, which under MPI is CPU time."""
         costs, grant = self._costs, self._costs.grant
-        if grant.commands_us > 0 or (grant.ballots - self._relayed) * grant.step_us >= 1e6 * _RELAY_IN_DEBT_S:
-            started, self._relayed = thread_time(), grant.ballots
+        if grant.commands_us > 0 or (self._reductions - self._relayed) * grant.step_us >= 1e6 * _RELAY_IN_DEBT_S:
+            started, self._relayed = thread_time(), self._reductions
             self.ballot.relay()
             costs.upkeep_s -= thread_time() - started
             costs.collectives += 2
