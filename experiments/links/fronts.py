@@ -58,6 +58,7 @@ def serve(folder, addresses, core):
     async def main():
         run, log = SimpleNamespace(run_id="run"), SimpleNamespace(position=0)
         gateway = SimpleNamespace(handle=handle, cluster=run, log=log, fit=True, counters=Counter(), gathers=None)
+        gateway.picture = SimpleNamespace(specs={"water": SPEC})
         front = Front(gateway, folder, "127.0.0.1:0")
         await front.start()
         bare = await asyncio.get_running_loop().create_server(Bare, "127.0.0.1", 0)
@@ -126,7 +127,8 @@ def by_http(address, token, view, accept):
 
     def ask():
         connection.request("GET", f"/api/objects/water/views/{view}?field=level&region=1,2,3,4", headers=headers)
-        connection.getresponse().read()
+        response = connection.getresponse()
+        assert response.read() and response.status == 200
 
     return timed(ask)
 

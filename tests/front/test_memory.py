@@ -1,11 +1,13 @@
 """One bound holds whatever clients ask for and don't read, or begin to send and don't finish, by every way in."""
 
 import asyncio
+import io
 import json
 import socket
 import ssl
 import tracemalloc
 
+import numpy as np
 import pytest
 import uvloop
 
@@ -103,6 +105,38 @@ async def test_a_stalled_reader_is_dropped_soon_once_another_is_refused(tmp_path
             await until(lambda: served.front.connections.counters["dropped_stalled"])
             assert (await run["water"].window("level", shape=(1024, 1024))).complete
         writer.close()
+
+
+@pytest.mark.parametrize("accept", ["application/json", "application/octet-stream"])
+async def test_a_reply_that_was_admitted_is_not_refused_for_those_admitted_after_it(served, web, accept):
+    value, others = np.zeros(1 << 20), []
+
+    def admit(query, respond):
+        caller = served.gateway.callers[-1]
+        assert caller.reserve(value.nbytes)
+        fill()
+        caller.release(value.nbytes)
+        respond(api.Reply(query.id, 1, 0, 0.0, 0, {"value": value}))
+        fill()
+        return True
+
+    def fill():
+        while (other := Allowance(served.front.connections.memory)).reserve(4 << 20):
+            others.append(other)
+
+    served.gateway.intercept = admit
+    async with web.get("/api/objects/water/views/window", headers={"Accept": accept}) as response:
+        assert response.status == 200 and len(await response.read()) > value.size and others
+
+
+async def test_the_largest_query_leaves_room_for_its_reply_and_a_body_cannot_grow_past_the_bound(served, web):
+    region = np.random.default_rng(0).random((200_000, 2)).tolist()
+    async with livesteer.aio.connect(served.url, served.token, timeout=30) as run:
+        assert len((await run["water"].echo(region=region)).value["region"]) == len(region)
+    for body, status in (({"region": region}, 200), ({"region": [[]] * 1_000_000}, 413)):
+        data = io.BytesIO(json.dumps(body, separators=(",", ":")).encode())
+        async with web.post("/api/objects/water/views/echo", data=data) as response:
+            assert response.status == status
 
 
 def test_greedy_connections_always_leave_room_for_a_small_request():

@@ -145,6 +145,11 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self._held += size
         return True
 
+    def hold(self, size: int) -> None:
+        if not self._lost:
+            self._held += size
+            self.memory.hold(size)
+
     def release(self, size: int) -> None:
         if not self._lost:
             self._held -= size
@@ -204,8 +209,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def _keep(self, pieces: tuple[Any, ...] | None, size: int) -> None:
         self._queue.append((pieces, size))
-        self._held += size
-        self.memory.hold(size)
+        self.hold(size)
         if self.memory.held > 2 * self.all.memory.bytes_max:  # it has gone on asking, without reading its refusals
             self.all.drop(self, "no_room")
 

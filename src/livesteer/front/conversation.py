@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 from collections.abc import Callable
 from typing import Any
 
@@ -14,12 +13,17 @@ _DECODER = codec.decoder(api.Request)
 _READS = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
 _ASKED_AGAIN_FREELY = frozenset((api.Reply, api.Replies, api.Records, api.Status, api.Catalogue))
 _REQUEST_BYTES = 2048  # what the gateway keeps for any request
+_QUERY_BYTES_MAX = 12 << 20  # so that the largest query leaves room for its own reply
 _QUERY_GROWTH = 8  # a polygon's lists and floats take this many times the bytes in which they came
 
 
 def held_bytes(size: int) -> int:
     """The memory that a query takes until it is answered, if it came in `size` bytes."""
-    return _REQUEST_BYTES + _QUERY_GROWTH * size
+    return _REQUEST_BYTES + min(_QUERY_GROWTH * size, _QUERY_BYTES_MAX)
+
+
+def array_bytes(result: dict[str, Any]) -> int:
+    return sum(array_bytes(it) if type(it) is dict else getattr(it, "nbytes", 0) for it in result.values())
 
 
 class Conversation:
@@ -33,7 +37,7 @@ class Conversation:
         if connection.grant is None:
             return
         if type(request) in _READS:
-            held = _REQUEST_BYTES + _QUERY_GROWTH * size
+            held = held_bytes(size)
         elif connections.keyring.revoked(connection.grant):
             return connections.revoke(connection)
         else:
@@ -53,11 +57,26 @@ class Conversation:
         self._unanswered += 1
         connections.gateway.handle(connection.caller, request, answered)
 
-    def request(self, request: Any, size: int) -> asyncio.Future[Any]:
-        """The same, for a task. The answer may come after the task has stopped waiting."""
-        answer: asyncio.Future[Any] = self.all.loop.create_future()
-        self.ask(request, size, lambda response: None if answer.done() else answer.set_result(response))
-        return answer
+    async def request(self, request: Any, size: int) -> Any:
+        """The same, for a task. A reply stays counted until the task has it, so that no other takes its room."""
+        connection, answer, held = self.connection, self.all.loop.create_future(), 0
+
+        def respond(response: Any) -> None:
+            nonlocal held
+            if not answer.done():
+                replies = response.replies if type(response) is api.Replies else [response]
+                held = sum(array_bytes(reply.result) for reply in replies if type(reply) is api.Reply)
+                if held and not connection.memory.can_keep(held):
+                    response, held = self.no_room(request.id), 0
+                connection.hold(held)
+                answer.set_result(response)
+
+        self.ask(request, size, respond)
+        try:
+            return await answer
+        finally:
+            answer.cancel()
+            connection.release(held)
 
     def no_room(self, id: int) -> api.Failure:
         self.all.counters["refused_no_room"] += 1
@@ -93,7 +112,7 @@ class Exchange(Conversation):
             pieces, size = self.encode(response)
         except codec.ENCODE_ERRORS as error:
             return self.send(api.Failure.of(response.id, BadRequest(f"the view's answer cannot be sent: {error}")))
-        if type(response) in _ASKED_AGAIN_FREELY and not self.connection.memory.has_room(size):
+        if type(response) in _ASKED_AGAIN_FREELY and not self.connection.memory.can_keep(size):
             return self.send(self.no_room(response.id))
         self.connection.writelines(pieces)
 

@@ -36,6 +36,8 @@ from livesteer.wire import api
 STATIC = Path(__file__).parent.parent / "console" / "static"
 OBJECT = "/api/objects/{object:[^/]+}"  # by default, a name with a brace would not match
 BINARY, JSON = "application/octet-stream", "application/json"
+_DECODED_BYTES = {",": 32, "[": 64, "{": 96, '"': 32}  # about what each of these in JSON becomes in Python
+_DECODED_BYTES_MAX = 48 << 20
 _BUFFERED_BYTES = 256 << 10
 SMALL_BYTES = 4096  # an answer that is never refused for want of memory, as an ack must not be
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
@@ -157,7 +159,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
             raise web.HTTPRequestEntityTooLarge(connections.limits.request_bytes_max, body_bytes)
         if not body_bytes:
             return await handler(request)
-        with _reserved(connection, body_bytes if connection.grant else 0):
+        with reserved(connection, body_bytes if connection.grant else 0):
             return await handler(request)
     except SteeringError as error:
         return _failure(api.Failure.of(0, error))
@@ -174,10 +176,11 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
 
 
 @contextmanager
-def _reserved(connection: Connection, size: int) -> Iterator[None]:
-    if not connection.reserve(size):
+def reserved(connection: Connection, size: int, exists: bool = False) -> Iterator[None]:
+    if not (connection.memory.can_keep if exists else connection.memory.has_room)(size):
         connection.all.counters["refused_no_room"] += 1
         raise Overloaded(NO_ROOM, 0.25)
+    connection.hold(size)
     try:
         yield
     finally:
@@ -271,7 +274,7 @@ async def _replies(request: web.Request, answer: Any, options: ViewOptions) -> w
     pieces, binary = text.to_frame(body)
     response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: BINARY if binary else JSON})
     response.content_length = size = sum(map(len, pieces))
-    if not connection_of(request).memory.has_room(size):
+    if not connection_of(request).memory.can_keep(size):
         raise Overloaded(NO_ROOM, 0.25)
     await response.prepare(request)
     if request.method != hdrs.METH_HEAD:
@@ -389,6 +392,8 @@ async def _body(request: web.Request, kind: Any, what: str = "a JSON object of a
         async with asyncio.timeout(connection.all.limits.stall_s):
             data = await _read(request, request.content_length or connection.all.limits.request_bytes_max)
         connection.prepaid = 0
+        if sum(size * data.count(mark) for mark, size in _DECODED_BYTES.items()) > _DECODED_BYTES_MAX:
+            raise web.HTTPRequestEntityTooLarge(0, 0, text="the body holds too many values; use the Python client")
         return msgspec.json.decode(data, type=kind) if data and not data.isspace() else None
     except TimeoutError:
         raise web.HTTPRequestTimeout(text="the body did not arrive") from None
@@ -436,7 +441,7 @@ async def _stream_json(
     slices, waiting_bytes = text.to_json_slices(value)
     connection = connection_of(request)
     if waiting_bytes:
-        with _reserved(connection, waiting_bytes):
+        with reserved(connection, waiting_bytes, exists=True):
             response = web.StreamResponse(status=status, headers={hdrs.CONTENT_TYPE: JSON, **(headers or {})})
             await response.prepare(request)
             for piece in slices if request.method != hdrs.METH_HEAD else ():
@@ -444,7 +449,7 @@ async def _stream_json(
                 await asyncio.sleep(0)
             return response
     body = b"".join(slices)
-    if len(body) > SMALL_BYTES and not connection.memory.has_room(len(body)):
+    if len(body) > SMALL_BYTES and not connection.memory.can_keep(len(body)):
         raise Overloaded(NO_ROOM, 0.25)
     return web.Response(body=body, status=status, headers=headers, content_type=JSON)
 

@@ -20,7 +20,7 @@ from livesteer.client.bulk.chunk_queue import ChunkQueue
 from livesteer.client.bulk.gathered import array_names, describe
 from livesteer.client.bulk.throttle import Throttle
 from livesteer.client.bulk.transfer import Transfer, incomplete, lease_s
-from livesteer.front.http import Options, caller_of
+from livesteer.front.http import Options, caller_of, connection_of, reserved
 from livesteer.gateway import Gateway
 from livesteer.gateway.gathers import Gathers
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
@@ -72,7 +72,8 @@ class TarRoute:
             raise Overloaded(f"this gateway already serves {GATHERS_MAX} gathers over HTTP", 2.0)
         self._gathers += 1
         try:
-            return await self._send(request, await self._pin(request, options))
+            with reserved(connection_of(request), HELD_BYTES_MAX):
+                return await self._send(request, await self._pin(request, options))
         finally:
             self._gathers -= 1
 

@@ -120,7 +120,7 @@ class Browser(Exchange):
 
     def _subscribe(self, request: Subscribe, size: int) -> None:
         self._subscriptions = {id: task for id, task in self._subscriptions.items() if not task.done()}
-        held = 2 * held_bytes(size)
+        held = held_bytes(size)
         if len(self._subscriptions) >= self.all.limits.subscriptions_max:
             error = Overloaded(f"this socket already has {len(self._subscriptions)} subscriptions; cancel one", 1.0)
             return self.send(api.Failure.of(request.id, error, final=True))
@@ -168,7 +168,7 @@ class Browser(Exchange):
             pieces, size = self.encode(fields, request.float32)
         except codec.ENCODE_ERRORS as error:
             raise BadRequest(f"the view's answer cannot be sent: {error}") from None
-        if not self.connection.memory.has_room(size):
+        if not self.connection.memory.can_keep(size):
             follower.take_back()
             return self.no_room(request.id).retry_after_s or RETRY_S
         self.connection.writelines(pieces)

@@ -8,6 +8,7 @@ the whole, many greedy ones get equal shares, and some is always left for a smal
 from __future__ import annotations
 
 BYTES_MAX = 48 << 20
+_LEFT_BYTES = 1 << 20
 
 
 class Memory:
@@ -47,6 +48,11 @@ class Allowance:
         self.held += size
         self._memory.free -= size
         return True
+
+    def can_keep(self, size: int) -> bool:
+        """For a reply that exists already. It had its share when it was admitted, so now it need only fit."""
+        memory = self._memory
+        return (size < memory.free - _LEFT_BYTES and self.held < memory.counted_max) or self.has_room(size)
 
     def hold(self, size: int) -> None:
         """Count bytes that exist already, and so can't be refused."""
