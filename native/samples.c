@@ -7,6 +7,8 @@
  */
 #include "kernels.h"
 
+#define LINE_BYTES 64
+
 /* One axis of a window. */
 typedef struct {
     int axis;
@@ -31,6 +33,7 @@ struct Sampling {
     Mesh *mesh;
     Question *question;
     Reader *read;
+    bool prefetches; /* whether `read` takes a `to` of NULL, and then only prefetches */
     Axis axes[2];
     int64_t *offsets; /* room for a row */
     Output items;
@@ -71,10 +74,16 @@ INLINE int64_t offset_of(const Grid *grid, const Patch *patch, const Cells *cell
     return coarsen(&grid->level[patch->level], axis, cell - patch->box.lo[axis]) * cells->stride[axis];
 }
 
+/* A window reads short rows from many patches, which the CPU can't foresee, so it is told of them ahead. */
 static int read_items(const Sampling *sampling, Field *field, Kind kind, char *to) {
-    const Item *items = (const Item *)sampling->items.data;
-    for (const Item *item = items; item < items + sampling->items.size / sizeof *item; item++) {
+    const Item *items = (const Item *)sampling->items.data, *end = items + sampling->items.size / sizeof *items;
+    const Item *ahead = items;
+    for (const Item *item = items; item < end; item++) {
         Cells cells;
+        for (; sampling->prefetches && ahead < end && ahead <= item + 1; ahead++) {
+            if (field_cells(field, ahead->patch, &cells)) return -1;
+            sampling->read(sampling, ahead, &cells, kind, NULL);
+        }
         if (field_cells(field, item->patch, &cells)) return -1;
         if (is_wide(kind) && cells.kind != kind) return usage_error("an array is not of its field's declared type");
         sampling->read(sampling, item, &cells, kind, to + item->offset * width_of(kind));
@@ -322,15 +331,21 @@ static void read_window(const Sampling *sampling, const Item *item, const Cells 
     int64_t column0 = first_cell(across, level), row0 = first_cell(up, level), *offsets = sampling->offsets;
     int32_t count = item->end[0] - item->first[0];
     bool solid = column0 >= 0 && cells->kind == kind && cells->stride[across->axis] == (int64_t)width_of(kind);
-    for (int32_t at = 0; at < (solid ? 1 : count); at++)
+    for (int32_t at = 0; at < count; at += (solid || !to) && at < count - 1 ? count - 1 : 1)
         offsets[at] = offset_of(grid, patch, cells, across->axis, slot_cell(across, level, column0, item->first[0] + at));
+    int64_t low = least(offsets[0], offsets[count - 1]), high = most(offsets[0], offsets[count - 1]);
+    int64_t step = to ? 0 : most(LINE_BYTES, (high - low) / most(count - 1, 1));
+    if (!to && count * (item->end[1] - item->first[1]) > TILE_CELLS) return;
     const char *plane = cells->base + offset_of(grid, patch, cells, through, sampling->question->body.reach.lo[through]);
-    for (int32_t slot = item->first[1]; slot < item->end[1]; slot++, to += item->pitch * width_of(kind)) {
+    for (int32_t slot = item->first[1]; slot < item->end[1]; slot++) {
         const char *row = plane + offset_of(grid, patch, cells, up->axis, slot_cell(up, level, row0, slot));
-        if (solid)
-            memcpy(to, row + offsets[0], count * width_of(kind));
+        size_t at = (size_t)(slot - item->first[1]) * item->pitch * width_of(kind);
+        if (!to)
+            for (int64_t line = low; line < high + step; line += step) __builtin_prefetch(row + least(line, high));
+        else if (solid)
+            memcpy(to + at, row + offsets[0], count * width_of(kind));
         else
-            copy_row(cells->kind, row, offsets, count, kind, to);
+            copy_row(cells->kind, row, offsets, count, kind, to + at);
     }
 }
 
@@ -357,7 +372,7 @@ static int add_rectangle(Sampling *sampling, const Patch *patch) {
 }
 
 int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
-    Sampling sampling = {mesh, question, read_window};
+    Sampling sampling = {mesh, question, read_window, true};
     if (!next_patch(mesh->table, NULL, &question->body.reach)) return 0;
     int status = lay_axes(mesh->table->grid, question, sampling.axes);
     if (status <= 0) return status;

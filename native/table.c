@@ -149,11 +149,11 @@ PyObject *py_table(PyObject *module, PyObject *args) {
     return capsule;
 }
 
-/* Each row of a cover is one word. The tiles are those of Grid.cover. */
+/* Each row of a cover is one word. It marks every tile that the box touches. */
 void cover_mark(uint64_t *rows, const Grid *grid, const Box *box) {
     int64_t width = grid->count[0], height = grid->count[1];
-    int64_t first = box->lo[0] * COVER_SIDE / width, last = (box->hi[0] - 1) * COVER_SIDE / width;
-    int64_t top = (box->hi[1] - 1) * COVER_SIDE / height;
+    int64_t first = box->lo[0] * COVER_SIDE / width, last = (box->hi[0] * COVER_SIDE - 1) / width;
+    int64_t top = (box->hi[1] * COVER_SIDE - 1) / height;
     for (int64_t row = box->lo[1] * COVER_SIDE / height; row <= top; row++)
         rows[row] |= ~0ull << first & ~0ull >> (COVER_SIDE - 1 - last);
 }

@@ -20,8 +20,8 @@ from livesteer.model.errors import UsageError
 from livesteer.model.grid import Grid, grid_of
 from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows, Storage
 from livesteer.model.region import Region
-from livesteer.model.spec import Field, ObjectSpec
-from livesteer.model.stacks import Stack, derive, interior, read_field, stacks
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.stacks import Stack, derive_buffers, interior, read_field, stacks
 
 __all__ = ["MeshPieces", "ParametersPieces", "Pieces", "PointsPieces", "interior", "make_pieces"]
 
@@ -35,10 +35,6 @@ def _stored(spec: ObjectSpec, part: MeshPart | PointsPart, field: str) -> Any:
         return part.fields[field]
     except KeyError:
         raise UsageError(f"rank {part.rank} has not published {spec.name}.{field}") from None
-
-
-def _derive_buffers(field: Field, *inputs: bytearray) -> np.ndarray:
-    return derive(field, list(map(np.frombuffer, inputs)))
 
 
 class MeshPieces:
@@ -65,7 +61,7 @@ class MeshPieces:
         else:
             self.grid = grid_of(spec)
             self.derived = {
-                name: (partial(_derive_buffers, field), field.inputs) if field.derive else None
+                name: (partial(derive_buffers, field), field.inputs) if field.derive else None
                 for name, field in spec.fields.items()
             }
 

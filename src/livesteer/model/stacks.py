@@ -35,19 +35,23 @@ def quietly(function: Callable[..., Any], *inputs: Any) -> Any:
         return function(*inputs)
 
 
-def _evaluate(function: Callable[..., Any], inputs: Sequence[np.ndarray]) -> np.ndarray:
-    values = function(*[np.asarray(it, np.float64) for it in inputs])
-    if type(values) is not np.ndarray and np.ma.isMaskedArray(values):
-        values = np.ma.filled(values.astype(np.float64), np.nan)
-    return np.asarray(values, np.float64, order="C")
-
-
 def derive(field: Field, inputs: Sequence[np.ndarray]) -> np.ndarray:
     """A derived field's values. Dry cells give 0/0, which views report and NumPy need not."""
-    function: Callable[..., Any] = _resolve(field.derive)
-    values = quietly(_evaluate, function, inputs)
-    if values.shape != inputs[0].shape:
-        raise UsageError(f"{field.derive} must be elementwise, but made shape {values.shape} from {inputs[0].shape}")
+    values = quietly(_resolve(field.derive), *[np.asarray(it, np.float64) for it in inputs])
+    return _checked(field, values, inputs[0].shape)
+
+
+def derive_buffers(field: Field, *inputs: bytearray) -> np.ndarray:
+    """The same from buffers of float64, as kernels give them."""
+    return _checked(field, quietly(_resolve(field.derive), *map(np.frombuffer, inputs)), (len(inputs[0]) // 8,))
+
+
+def _checked(field: Field, values: Any, shape: tuple[int, ...]) -> np.ndarray:
+    if type(values) is not np.ndarray and np.ma.isMaskedArray(values):
+        values = np.ma.filled(values.astype(np.float64), np.nan)
+    values = np.asarray(values, np.float64, order="C")
+    if values.shape != shape:
+        raise UsageError(f"{field.derive} must be elementwise, but made shape {values.shape} from {shape}")
     return values
 
 
