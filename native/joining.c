@@ -57,14 +57,19 @@ static int by_number(const void *first, const void *second) {
     return a->head.number != b->head.number ? (a->head.number > b->head.number ? 1 : -1) : a->turn > b->turn ? 1 : -1;
 }
 
+static int read_record(const Span *answers, size_t at, Record *record) {
+    RecordHead head = answers->size - at < sizeof head ? (RecordHead){0} : LOAD(RecordHead, answers->data + at);
+    *record = (Record){head, {answers->data + at + sizeof head, head.size - sizeof head}};
+    return head.size < sizeof head || head.size > answers->size - at ? malformed() : 0;
+}
+
 static int list_records(const Buffers *answers, Output *records) {
+    Record record;
     for (const Span *it = answers->spans; it < answers->spans + answers->count; it++)
-        for (size_t at = 0; at < it->size;) {
-            RecordHead head = it->size - at < sizeof head ? (RecordHead){0} : LOAD(RecordHead, it->data + at);
-            if (head.size < sizeof head || head.size > it->size - at) return malformed();
-            Record record = {head, {it->data + at + sizeof head, head.size - sizeof head}, records->size};
+        for (size_t at = 0; at < it->size; at += record.head.size) {
+            if (read_record(it, at, &record)) return -1;
+            record.turn = records->size;
             if (output_add(records, &record, sizeof record)) return -1;
-            at += head.size;
         }
     return 0;
 }
@@ -123,4 +128,38 @@ PyObject *py_join(PyObject *module, PyObject *answers) {
     Py_XDECREF(listed.owner);
     buffers_close(&buffers);
     return output_finish(&out);
+}
+
+/* `data` is a memoryview of the buffer that begins at `start`, and holds the record. */
+static int add_answer(PyObject *found, PyObject *make, PyObject *data, const char *start, const Record *record) {
+    const RecordHead *head = &record->head;
+    Py_ssize_t first = record->body.data - start, size = record->body.size;
+    PyObject *error = PyUnicode_DecodeUTF8(record->body.data, head->holds == ERROR ? size : 0, "replace");
+    PyObject *partials =
+        head->holds > ERROR ? Py_BuildValue("[N]", PySequence_GetSlice(data, first, first + size)) : PyList_New(0);
+    PyObject *answer = PyObject_CallFunction(make, "LNdnN", (long long)head->area, error, head->cost_s, size, partials);
+    PyObject *number = answer ? PyLong_FromLongLong(head->number) : NULL;
+    PyObject *earlier = number ? PyDict_SetDefault(found, number, answer) : NULL;
+    if (earlier && earlier != answer) Py_XDECREF(PyObject_CallMethod(earlier, "add", "O", answer));
+    Py_XDECREF(number);
+    Py_XDECREF(answer);
+    return PyErr_Occurred() ? -1 : 0;
+}
+
+PyObject *py_split(PyObject *module, PyObject *args) {
+    PyObject *answers, *make;
+    Buffers buffers;
+    if (!PyArg_ParseTuple(args, "OO", &answers, &make) || buffers_open(&buffers, answers)) return NULL;
+    PyObject *found = PyDict_New();
+    for (size_t number = 0; found && number < buffers.count; number++) {
+        PyObject *data = PyMemoryView_FromObject(buffers.views[number].obj);
+        const Span *span = &buffers.spans[number];
+        Record record;
+        for (size_t at = 0; data && at < span->size; at += record.head.size)
+            if (read_record(span, at, &record) || add_answer(found, make, data, span->data, &record)) break;
+        Py_XDECREF(data);
+        if (PyErr_Occurred()) Py_CLEAR(found);
+    }
+    buffers_close(&buffers);
+    return found;
 }

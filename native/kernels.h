@@ -344,6 +344,7 @@ PyObject *py_tally_points(PyObject *module, PyObject *args);
 PyObject *py_cover_points(PyObject *module, PyObject *args);
 PyObject *py_answer(PyObject *module, PyObject *args);
 PyObject *py_condense(PyObject *module, PyObject *bodies);
+PyObject *py_split(PyObject *module, PyObject *args);
 PyObject *py_join(PyObject *module, PyObject *answers);
 
 #endif

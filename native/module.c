@@ -52,6 +52,7 @@ static PyMethodDef functions[] = {
     {"paint", shielded_paint, METH_VARARGS},
     {"rows", py_rows, METH_O},
     {"select", shielded_select, METH_VARARGS},
+    {"split", py_split, METH_VARARGS},
     {"table", py_table, METH_VARARGS},
     {"tally_points", shielded_tally_points, METH_VARARGS},
     {"trace", shielded_trace, METH_VARARGS},

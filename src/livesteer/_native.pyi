@@ -33,6 +33,9 @@ def answer(
     """The records, or their size if they fitted in `into`. Two of the callbacks give a record's kind, area and body."""
 
 def join(answers: Sequence[_Buffer], /) -> bytes: ...
+def split(answers: Sequence[_Buffer], make: Callable[..., Any], /) -> dict[int, Any]:
+    """`make` is given a record's area, error, cost, size and partials. A later one for a number goes to its `add`."""
+
 def condense(bodies: Sequence[_Buffer], /) -> bytes:
     """One question's parts, with its tallies merged into one, and likewise its rows."""
 

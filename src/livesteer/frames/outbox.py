@@ -44,11 +44,19 @@ class Outbox:
         """False if the agent has stopped taking answers."""
         return self.ints[_WRITTEN] - self.ints[TAKEN] < _LABELS
 
-    def put(self, label: Label, answers: bytes) -> bool:
+    def space(self) -> memoryview:
+        """For the rank: where the next answers go. It may write them there itself, and give `put` their size."""
+        if self.ints[TAKEN] == self.ints[_WRITTEN]:
+            self._end = _HEAD_BYTES
+        fence()
+        return self._memory[self._end :]
+
+    def put(self, label: Label, answers: bytes | int) -> bool:
         """For the rank, if it `has_room`. False if these answers don't fit."""
-        ints = self.ints
-        start = _HEAD_BYTES if ints[TAKEN] == ints[_WRITTEN] else self._end
-        end = start + len(answers)
+        if isinstance(answers, bytes):
+            self.space()
+        ints, start = self.ints, self._end
+        end = start + (len(answers) if isinstance(answers, bytes) else answers)
         if end > len(self._memory):
             try:
                 if end > BYTES_MAX:
@@ -56,8 +64,9 @@ class Outbox:
                 self._map(min(2 * end, BYTES_MAX), allocate=True)
             except OSError:
                 return False
-        fence()
-        self._memory[start:end], self._end = answers, end
+        if isinstance(answers, bytes):
+            self._memory[start:end] = answers
+        self._end = end
         _LABEL.pack_into(self._memory, 64 + ints[_WRITTEN] % _LABELS * _LABEL.size, *label, start, end)
         fence()
         ints[_WRITTEN] += 1

@@ -75,7 +75,7 @@ class Lane:
         for gateway, (after, last) in enumerate(zip(self._answered, self._now, strict=True)):
             if last > after and node and node.outbox.has_room:
                 first, through, questions = node.board.questions(gateway, after + 1, last)
-                answers = batch.answer(questions, pieces_of) if questions else b""
+                answers = batch.answer(questions, pieces_of, node.outbox.space()) if questions else b""
                 if not node.outbox.put((gateway, after + 1, last, first, through, step, time, index), answers):
                     node.outbox.put((gateway, after + 1, last, 1, 0, step, time, index), b"")
         for it in pieces.values():

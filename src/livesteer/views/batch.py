@@ -124,15 +124,7 @@ def merge(answers: Sequence[Buffer], questions: Buffer) -> bytes:
 
 def split(answers: Sequence[Buffer]) -> dict[int, Answer]:
     """What has come for each question, by number. Nothing is copied, so the buffers must not change afterwards."""
-    found: dict[int, Answer] = {}
-    for data in answers:
-        for (_, number, area, cost_s, holds), whole in _records(data):
-            body = whole[RECORD.size :]
-            error = str(body, "utf-8") if holds == ERROR else ""
-            it = Answer(area, error, cost_s, len(body), [body] if holds > ERROR else [])
-            if found.setdefault(number, it) is not it:
-                found[number].add(it)
-    return found
+    return _native.split(answers, Answer)
 
 
 def finish(
