@@ -9,8 +9,17 @@ static Kind kind_of(const Py_buffer *view) {
     switch (*format) {
     case 'd': return F8;
     case 'f': return F4;
-    case 'b': case 'h': case 'i': case 'l': case 'q': is_signed = true; break;
-    case 'B': case 'H': case 'I': case 'L': case 'Q': case '?': break;
+    case 'b':
+    case 'h':
+    case 'i':
+    case 'l':
+    case 'q': is_signed = true; break;
+    case 'B':
+    case 'H':
+    case 'I':
+    case 'L':
+    case 'Q':
+    case '?': break;
     default: return KINDS;
     }
     switch (view->itemsize) {

@@ -70,7 +70,8 @@ static Mesh *find_object(Batch *batch, const char *key, size_t size) {
 }
 
 static int run_kernel(Mesh *mesh, int view, const Span *body, Output *out, uint64_t *area) {
-    static Kernel *const kernels[] = {[PROBE] = answer_probe, answer_line, answer_window, answer_reduction, answer_layout};
+    static Kernel *const kernels[] = {
+        [PROBE] = answer_probe, answer_line, answer_window, answer_reduction, answer_layout};
     if (view > LAYOUT || body->size < sizeof(QuestionBody)) return malformed();
     if (!mesh->table) {
         Py_XSETREF(mesh->table_owner, PyObject_GetAttrString(mesh->pieces, "table"));
@@ -102,7 +103,8 @@ static int fill_record(Batch *batch, Mesh *mesh, int view, const Span *body, Rec
     Output *out = &batch->out;
     size_t start = out->size;
     if (view == IN_PYTHON) {
-        PyObject *result = PyObject_CallFunction(batch->in_python, "Oy#", mesh->pieces, body->data, (Py_ssize_t)body->size);
+        PyObject *result =
+            PyObject_CallFunction(batch->in_python, "Oy#", mesh->pieces, body->data, (Py_ssize_t)body->size);
         if (take_body(result, record, out)) return -1;
     } else {
         uint64_t area = 0;

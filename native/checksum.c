@@ -9,7 +9,8 @@ INLINE uint64_t mix_bits(uint64_t bits) {
 }
 
 /* All addresses are found first, so that the loads, which miss every cache, overlap. False if there is no such cell. */
-static bool choose(const char **cells, const Py_buffer *view, const char *rows, size_t count, int ghosts, uint64_t seed) {
+static bool choose(const char **cells, const Py_buffer *view, const char *rows, size_t count, int ghosts,
+                   uint64_t seed) {
     for (int cell = 0; cell < CELLS; cell++) {
         int64_t row = LOAD(int64_t, rows + 8 * (cell % count));
         if (row < 0 || row >= view->shape[0]) return false;

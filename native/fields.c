@@ -81,7 +81,7 @@ static PyObject *by_part(const Field *field, PyObject *list) {
     return items;
 }
 
-#define MISFIT(field, format, ...) \
+#define MISFIT(field, format, ...)                                                                                     \
     usage_error("%U.%U does not fit its layout: " format, (field)->mesh->table->name, (field)->name, __VA_ARGS__)
 
 static int open_values(const Field *field, Array *array, PyObject *object) {
@@ -96,7 +96,8 @@ static int open_flat(const Field *field, Storage *storage, PyObject *packed) {
     PyObject *flat = PyObject_GetAttrString(packed, "flat");
     PyObject *starts = flat ? PyObject_GetAttrString(packed, "starts") : NULL;
     PyBuffer_Release(&storage->starts.view);
-    int failed = !starts || open_values(field, &storage->array, flat) || array_open_as(&storage->starts, starts, I8, 1, -1);
+    int failed =
+        !starts || open_values(field, &storage->array, flat) || array_open_as(&storage->starts, starts, I8, 1, -1);
     Py_XDECREF(flat);
     Py_XDECREF(starts);
     return -failed;
@@ -125,7 +126,8 @@ static int flat_cells(const Field *field, const Storage *storage, const Patch *p
     if (flat->ndim != 1 || start < 0 || start > flat->shape[0] - size[0] * size[1] * size[2])
         return MISFIT(field, "patch %lld lies outside its packed array", (long long)at);
     int64_t step = flat->strides[0];
-    *cells = (Cells){(char *)flat->buf + start * step, {step, step * size[0], step * size[0] * size[1]}, storage->array.kind};
+    *cells = (Cells){
+        (char *)flat->buf + start * step, {step, step * size[0], step * size[0] * size[1]}, storage->array.kind};
     return 0;
 }
 
@@ -149,7 +151,8 @@ int field_cells(Field *field, const Patch *patch, Cells *cells) {
     if (storage->form == LISTED && open_listed(field, storage, patch)) return -1;
     const Py_buffer *view = &storage->array.view;
     int dim = table->grid->dim, stacked = storage->form == STACKED;
-    if (view->ndim != dim + stacked) return MISFIT(field, "an array has %d dimensions, not %d", view->ndim, dim + stacked);
+    if (view->ndim != dim + stacked)
+        return MISFIT(field, "an array has %d dimensions, not %d", view->ndim, dim + stacked);
     if (stacked && patch->row >= view->shape[0])
         return MISFIT(field, "it has %zd rows, and a patch is in row %d", view->shape[0], patch->row);
     *cells = (Cells){(char *)view->buf + (stacked ? patch->row * view->strides[0] : 0), {0}, storage->array.kind};
@@ -201,7 +204,8 @@ static int open_bounds(Field *field, int part, int side) {
 int field_bound(Field *field, const Patch *patch, int sign, double *bound) {
     int side = sign > 0;
     if (!field->bounds[side]) {
-        field->bounds[side] = by_part(field, PyObject_CallMethod(field->mesh->pieces, "bounds", "Oi", field->name, side));
+        field->bounds[side] =
+            by_part(field, PyObject_CallMethod(field->mesh->pieces, "bounds", "Oi", field->name, side));
         if (!field->bounds[side]) return -1;
     }
     *bound = INFINITY;

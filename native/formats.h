@@ -88,7 +88,7 @@ typedef struct {
     PartHead head;
     uint32_t samples; /* that the values stand for */
     uint32_t blocks;
-    int32_t rank; /* that holds the first block */
+    int32_t rank;   /* that holds the first block */
     uint32_t width; /* bytes to a value */
 } SamplesHead;
 

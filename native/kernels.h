@@ -18,8 +18,8 @@
 #include "formats.h"
 
 #define LEVELS_MAX 64
-#define GROUP 16          /* patches under one bounding box; ranks tend to hold neighbours side by side */
-#define TILE_CELLS 4096   /* larger patches are reduced in tiles */
+#define GROUP 16        /* patches under one bounding box; ranks tend to hold neighbours side by side */
+#define TILE_CELLS 4096 /* larger patches are reduced in tiles */
 #define COVER_SIDE 64
 #define INLINE static inline __attribute__((always_inline))
 
@@ -64,7 +64,12 @@ typedef struct {
 int array_open(Array *array, PyObject *object);
 int array_open_as(Array *array, PyObject *object, Kind kind, int ndim, Py_ssize_t rows);
 
-#define LOAD(type, at) ({ type loaded; memcpy(&loaded, (at), sizeof loaded); loaded; })
+#define LOAD(type, at)                                                                                                 \
+    ({                                                                                                                 \
+        type loaded;                                                                                                   \
+        memcpy(&loaded, (at), sizeof loaded);                                                                          \
+        loaded;                                                                                                        \
+    })
 
 INLINE double load(Kind kind, const char *at) {
     switch (kind) {

@@ -163,7 +163,8 @@ int answer_layout(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     char *copy = scratch_take(&question->scratch, writer.head.head.size, 1);
     if (!copy) return -1;
     out->size = writer.start;
-    return merge_rows(&(Span){memcpy(copy, out->data + writer.start, writer.head.head.size), writer.head.head.size}, 1, out);
+    return merge_rows(&(Span){memcpy(copy, out->data + writer.start, writer.head.head.size), writer.head.head.size}, 1,
+                      out);
 }
 
 /* One part's total, and its rows as int64 columns. */

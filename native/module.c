@@ -5,14 +5,14 @@
 
 /* A solver may trap floating-point errors, round its own way or flush small numbers to zero. Kernels, and the Python
  * that they call, run with none of that, and the solver finds its settings and its flags as it left them. */
-#define SHIELDED(name)                                                    \
-    static PyObject *shielded_##name(PyObject *module, PyObject *args) { \
-        fenv_t solvers;                                                   \
-        fegetenv(&solvers);                                               \
-        fesetenv(FE_DFL_ENV);                                             \
-        PyObject *result = py_##name(module, args);                       \
-        fesetenv(&solvers);                                               \
-        return result;                                                    \
+#define SHIELDED(name)                                                                                                 \
+    static PyObject *shielded_##name(PyObject *module, PyObject *args) {                                               \
+        fenv_t solvers;                                                                                                \
+        fegetenv(&solvers);                                                                                            \
+        fesetenv(FE_DFL_ENV);                                                                                          \
+        PyObject *result = py_##name(module, args);                                                                    \
+        fesetenv(&solvers);                                                                                            \
+        return result;                                                                                                 \
     }
 
 SHIELDED(answer)

@@ -19,7 +19,8 @@ static int points_open(Points *points, PyObject *ids, PyObject *positions, PyObj
 }
 
 static void points_close(Points *points) {
-    PyBuffer_Release(&points->ids.view), PyBuffer_Release(&points->positions.view), PyBuffer_Release(&points->keep.view);
+    PyBuffer_Release(&points->ids.view), PyBuffer_Release(&points->positions.view),
+        PyBuffer_Release(&points->keep.view);
 }
 
 static Place place_of(const Points *points, Py_ssize_t row) {
@@ -63,8 +64,10 @@ PyObject *py_tally_points(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "OOOOi", &ids, &positions, &keep, &given, &sign)) return NULL;
     Points points;
     Array values;
-    if (!points_open(&points, ids, positions, keep) && !array_open_as(&values, given, KINDS, 1, points.ids.view.shape[0])) {
-        Tally tally = values.kind == F8 ? tally_as(F8, &points, &values, sign) : tally_as(values.kind, &points, &values, sign);
+    if (!points_open(&points, ids, positions, keep) &&
+        !array_open_as(&values, given, KINDS, 1, points.ids.view.shape[0])) {
+        Tally tally =
+            values.kind == F8 ? tally_as(F8, &points, &values, sign) : tally_as(values.kind, &points, &values, sign);
         part = PyBytes_FromStringAndSize((char *)&tally, sizeof tally);
         PyBuffer_Release(&values.view);
     }

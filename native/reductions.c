@@ -92,10 +92,12 @@ static int read_chunk(const Scan *scan, Field *field, double *values, double **r
         const Job *job = &scan->queue[number].job;
         Cells cells;
         if (field_cells(field, job->patch, &cells)) return -1;
-        if (rests && !*rests && is_wide(cells.kind)) *rests = memset(values + scan->cells, 0, scan->cells * sizeof *values);
+        if (rests && !*rests && is_wide(cells.kind))
+            *rests = memset(values + scan->cells, 0, scan->cells * sizeof *values);
         int64_t width = job->size[0], rows = job->size[1], *stride = cells.stride;
         if (stride[1] == width * stride[0]) width *= rows, rows = 1;
-        const char *corner = cells.base + job->first[0] * stride[0] + job->first[1] * stride[1] + job->first[2] * stride[2];
+        const char *corner =
+            cells.base + job->first[0] * stride[0] + job->first[1] * stride[1] + job->first[2] * stride[2];
         for (int64_t k = 0; k < job->size[2]; k++)
             for (int64_t j = 0; j < rows; j++, at += width) {
                 double *own = rests && *rests ? *rests + at : NULL;
@@ -119,7 +121,8 @@ static int column_read(Column *column, Scan *scan, Field *field) {
         column->values = column->derived.buf;
         return 0;
     }
-    if (!(column->values = column->memory = PyMem_Malloc(2 * scan->cells * sizeof(double)))) return PyErr_NoMemory(), -1;
+    if (!(column->values = column->memory = PyMem_Malloc(2 * scan->cells * sizeof(double))))
+        return PyErr_NoMemory(), -1;
     if (!read_chunk(scan, field, column->values, &column->rests)) return 0;
     column_close(column);
     return -1;
@@ -239,7 +242,8 @@ static int search(Scan *scan, Candidate *candidates, size_t count) {
         count = rank_candidates(scan, candidates, count, last ? 0 : likeliest);
         size_t chosen = last ? count : (size_t)least(count, likeliest);
         for (size_t at = 0; at < chosen; at++)
-            if (may_win(scan, &candidates[at]) && selection_visit(&scan->selection, candidates[at].patch, enqueue, scan))
+            if (may_win(scan, &candidates[at]) &&
+                selection_visit(&scan->selection, candidates[at].patch, enqueue, scan))
                 return -1;
         if (flush(scan)) return -1;
         candidates += chosen, count -= chosen;
@@ -256,7 +260,8 @@ static int scan_start(Scan *scan, Mesh *mesh, Question *question) {
     if (!(scan->field = field_named(mesh, question->names, body->name_size))) return -1;
     if (body->conditions) return 0;
     size_t tiles = mesh->table->tiles, flags = (tiles + 7) / 8 * 8;
-    if (!(scan->known = (uint8_t *)field_memo(scan->field, scan->sign, flags, flags + tiles * sizeof(Summary)))) return -1;
+    if (!(scan->known = (uint8_t *)field_memo(scan->field, scan->sign, flags, flags + tiles * sizeof(Summary))))
+        return -1;
     scan->summaries = (Summary *)(scan->known + flags);
     return 0;
 }

@@ -119,7 +119,8 @@ static size_t join_items(const Item *items, size_t count, Rectangle *joined) {
         const Item *item = &items[at];
         Box box = {{item->first[0], item->first[1], 0}, {item->end[0], item->end[1], 1}};
         joined[top++] = (Rectangle){box, item->level, at + 1};
-        while (top > 1 && joined[top - 2].level == item->level && box_absorb(&joined[top - 2].box, &joined[top - 1].box))
+        while (top > 1 && joined[top - 2].level == item->level &&
+               box_absorb(&joined[top - 2].box, &joined[top - 1].box))
             joined[--top - 1].end = at + 1;
     }
     return top;
@@ -231,10 +232,12 @@ static int follow(Sampling *sampling, const Segment *segment) {
     for (int64_t first = 0; first < table->count; first += GROUP) {
         int64_t near[2] = {all[0], all[1]};
         if (!narrow(table->grid, segment, samples, &table->groups[first / GROUP], near)) continue;
-        for (const Patch *patch = table->patches + first; patch < table->patches + least(first + GROUP, table->count); patch++) {
+        for (const Patch *patch = table->patches + first; patch < table->patches + least(first + GROUP, table->count);
+             patch++) {
             int64_t range[2] = {near[0], near[1]};
             if (!narrow(table->grid, segment, samples, &patch->box, range)) continue;
-            Item item = {patch, segment, shared_level(table->grid, sampling->question, patch), {range[0], 0}, {range[1], 1}};
+            Item item = {
+                patch, segment, shared_level(table->grid, sampling->question, patch), {range[0], 0}, {range[1], 1}};
             if (output_add(&sampling->items, &item, sizeof item)) return -1;
             sampling->samples += range[1] - range[0];
         }
@@ -256,7 +259,8 @@ PyObject *py_trace(PyObject *module, PyObject *args) {
     const char *data;
     Py_ssize_t size;
     Question question;
-    if (!PyArg_ParseTuple(args, "Oy#", &capsule, &data, &size) || !grid_of(capsule) || question_open(&question, data, size))
+    if (!PyArg_ParseTuple(args, "Oy#", &capsule, &data, &size) || !grid_of(capsule) ||
+        question_open(&question, data, size))
         return NULL;
     const Grid *grid = grid_of(capsule);
     int64_t samples = question.body.samples[0], inside = 0;
@@ -332,11 +336,13 @@ static void read_window(const Sampling *sampling, const Item *item, const Cells 
     int32_t count = item->end[0] - item->first[0];
     bool solid = column0 >= 0 && cells->kind == kind && cells->stride[across->axis] == (int64_t)width_of(kind);
     for (int32_t at = 0; at < count; at += (solid || !to) && at < count - 1 ? count - 1 : 1)
-        offsets[at] = offset_of(grid, patch, cells, across->axis, slot_cell(across, level, column0, item->first[0] + at));
+        offsets[at] =
+            offset_of(grid, patch, cells, across->axis, slot_cell(across, level, column0, item->first[0] + at));
     int64_t low = least(offsets[0], offsets[count - 1]), high = most(offsets[0], offsets[count - 1]);
     int64_t step = to ? 0 : most(LINE_BYTES, (high - low) / most(count - 1, 1));
     if (!to && count * (item->end[1] - item->first[1]) > TILE_CELLS) return;
-    const char *plane = cells->base + offset_of(grid, patch, cells, through, sampling->question->body.reach.lo[through]);
+    const char *plane =
+        cells->base + offset_of(grid, patch, cells, through, sampling->question->body.reach.lo[through]);
     for (int32_t slot = item->first[1]; slot < item->end[1]; slot++) {
         const char *row = plane + offset_of(grid, patch, cells, up->axis, slot_cell(up, level, row0, slot));
         size_t at = (size_t)(slot - item->first[1]) * item->pitch * width_of(kind);
@@ -356,7 +362,8 @@ static int add_rectangle(Sampling *sampling, const Patch *patch) {
     uint64_t samples = 1;
     for (int side = 0; side < 2; side++) {
         const Axis *axis = &sampling->axes[side];
-        int32_t first = sample_from(axis, patch->box.lo[axis->axis]), end = sample_from(axis, patch->box.hi[axis->axis]);
+        int32_t first = sample_from(axis, patch->box.lo[axis->axis]),
+                end = sample_from(axis, patch->box.hi[axis->axis]);
         if (first >= end) return 0;
         samples *= end - first;
         int64_t origin = first_cell(axis, level);
@@ -390,7 +397,7 @@ typedef struct {
     int32_t *sources; /* room for a row */
     size_t width;
     char *values;
-    uint8_t *levels; /* of each sample: one more than its cell's, or 0 if it is missing */
+    uint8_t *levels;    /* of each sample: one more than its cell's, or 0 if it is missing */
     const char *silent; /* the cover of the nodes that did not answer, or NULL */
 } Canvas;
 
@@ -466,7 +473,8 @@ static int paint(const Canvas *canvas, const Buffers *bodies, bool nested) {
 INLINE void doubt(const Canvas *canvas, size_t sample, const int64_t cell[3]) {
     const Grid *grid = canvas->grid;
     int64_t column = cell[0] * COVER_SIDE / grid->count[0], row = cell[1] * COVER_SIDE / grid->count[1];
-    if (column < 0 || column >= COVER_SIDE || row < 0 || row >= COVER_SIDE || canvas->levels[sample] == grid->levels) return;
+    if (column < 0 || column >= COVER_SIDE || row < 0 || row >= COVER_SIDE || canvas->levels[sample] == grid->levels)
+        return;
     if (LOAD(uint64_t, canvas->silent + 8 * row) >> column & 1) canvas->levels[sample] = 0;
 }
 
@@ -477,7 +485,8 @@ static void withdraw(const Canvas *canvas, const Question *question) {
     int64_t cell[3] = {body->reach.lo[0], body->reach.lo[1]};
     for (const Segment *it = question->segments; it < question->segments + body->segments; it++)
         for (int64_t sample = it->first; sample < it->end; doubt(canvas, sample++, cell))
-            for (int axis = 0; axis < 2; axis++) cell[axis] = line_cell(canvas->grid, it, body->samples[0], axis, sample);
+            for (int axis = 0; axis < 2; axis++)
+                cell[axis] = line_cell(canvas->grid, it, body->samples[0], axis, sample);
     for (int32_t row = up->first; row < up->end; row++)
         for (int32_t column = across->first; column < across->end; column++) {
             cell[across->axis] = across->cells[column], cell[up->axis] = up->cells[row];
@@ -510,7 +519,8 @@ PyObject *py_paint(PyObject *module, PyObject *args) {
     Py_buffer asked, values, levels;
     const char *silent;
     Py_ssize_t silent_size;
-    if (!PyArg_ParseTuple(args, "Oy*Oy#w*w*", &capsule, &asked, &parts, &silent, &silent_size, &values, &levels)) return NULL;
+    if (!PyArg_ParseTuple(args, "Oy*Oy#w*w*", &capsule, &asked, &parts, &silent, &silent_size, &values, &levels))
+        return NULL;
     Canvas canvas = {grid_of(capsule), .silent = silent_size == COVER_SIDE * 8 ? silent : NULL};
     Question question;
     if (canvas.grid && !question_open(&question, asked.buf, asked.len)) {

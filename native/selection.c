@@ -42,7 +42,8 @@ int selection_visit(const Selection *selection, const Patch *patch, Visit *visit
     tile_sides(size, sides);
     for (int axis = 0; axis < 3; axis++) {
         bool one = sides[axis] == size[axis];
-        tiles[axis] = one ? 1 : (size[axis] + sides[axis] - 1) / sides[axis], from[axis] = one ? 0 : first[axis] / sides[axis];
+        tiles[axis] = one ? 1 : (size[axis] + sides[axis] - 1) / sides[axis],
+        from[axis] = one ? 0 : first[axis] / sides[axis];
     }
     for (at[2] = from[2]; at[2] * sides[2] < end[2]; at[2]++)
         for (at[1] = from[1]; at[1] * sides[1] < end[1]; at[1]++)
@@ -149,7 +150,8 @@ PyObject *py_select(PyObject *module, PyObject *args) {
     const char *data;
     Py_ssize_t size;
     Question question;
-    if (!PyArg_ParseTuple(args, "Oy#", &capsule, &data, &size) || !table_of(capsule) || question_open(&question, data, size))
+    if (!PyArg_ParseTuple(args, "Oy#", &capsule, &data, &size) || !table_of(capsule) ||
+        question_open(&question, data, size))
         return NULL;
     const Table *table = table_of(capsule);
     Selection selection;
@@ -170,9 +172,11 @@ static int uncover_stack(const Grid *grid, int level, const Array *lo, const Py_
     for (Py_ssize_t patch = 0; patch < keep->shape[0]; patch++) {
         LevelBox cells = {{{0, 0, 0}, {1, 1, 1}}, level};
         for (int axis = 0; axis < grid->dim; axis++) {
-            int64_t first = LOAD(int64_t, (char *)lo->view.buf + patch * lo->view.strides[0] + axis * lo->view.strides[1]);
+            int64_t first =
+                LOAD(int64_t, (char *)lo->view.buf + patch * lo->view.strides[0] + axis * lo->view.strides[1]);
             int64_t scale = grid->level[level].scale[axis], size = keep->shape[grid->dim - axis];
-            if (first < 0 || first > grid->count[axis] / scale - size) return usage_error("a patch reaches outside the domain");
+            if (first < 0 || first > grid->count[axis] / scale - size)
+                return usage_error("a patch reaches outside the domain");
             cells.box.lo[axis] = first * scale, cells.box.hi[axis] = (first + size) * scale;
         }
         uint8_t *own = (uint8_t *)keep->buf + patch * (keep->len / keep->shape[0]);
@@ -233,10 +237,12 @@ PyObject *py_cut(PyObject *module, PyObject *args) {
     PyObject *capsule, *level, *lo, *hi, *found = NULL;
     double box[6];
     Array levels = {0}, corners[2] = {0};
-    if (!PyArg_ParseTuple(args, "OOOO(dddddd)", &capsule, &level, &lo, &hi, box, box + 1, box + 2, box + 3, box + 4, box + 5))
+    if (!PyArg_ParseTuple(args, "OOOO(dddddd)", &capsule, &level, &lo, &hi, box, box + 1, box + 2, box + 3, box + 4,
+                          box + 5))
         return NULL;
     const Grid *grid = grid_of(capsule);
-    if (grid && !array_open_as(&levels, level, I8, 1, -1) && !array_open_as(&corners[0], lo, I8, 2, levels.view.shape[0]) &&
+    if (grid && !array_open_as(&levels, level, I8, 1, -1) &&
+        !array_open_as(&corners[0], lo, I8, 2, levels.view.shape[0]) &&
         !array_open_as(&corners[1], hi, I8, 2, levels.view.shape[0])) {
         if (corners[0].view.shape[1] == grid->dim && corners[1].view.shape[1] == grid->dim)
             found = cut_patches(grid, &levels, corners, box);

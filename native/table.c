@@ -104,7 +104,8 @@ static int add_layout(Table *table, PyObject *layout, int64_t room) {
     const char *fault = NULL;
     for (; opened < COLUMNS; opened++) {
         PyObject *column = PyObject_GetAttrString(layout, names[opened]);
-        int failed = !column || array_open_as(&columns[opened], column, I8, opened == LO || opened == HI ? 2 : 1, count);
+        int failed =
+            !column || array_open_as(&columns[opened], column, I8, opened == LO || opened == HI ? 2 : 1, count);
         Py_XDECREF(column);
         if (failed) break;
         count = columns[LEVEL].view.shape[0];
@@ -123,7 +124,8 @@ static int add_layout(Table *table, PyObject *layout, int64_t room) {
 PyObject *py_table(PyObject *module, PyObject *args) {
     PyObject *name, *grid, *layouts, *ranks;
     int ghosts, count;
-    if (!PyArg_ParseTuple(args, "UOiiO!O!", &name, &grid, &ghosts, &count, &PyList_Type, &layouts, &PyList_Type, &ranks) ||
+    if (!PyArg_ParseTuple(args, "UOiiO!O!", &name, &grid, &ghosts, &count, &PyList_Type, &layouts, &PyList_Type,
+                          &ranks) ||
         !grid_of(grid))
         return NULL;
     Py_ssize_t parts = PyList_GET_SIZE(layouts), groups = count / GROUP + 1;
