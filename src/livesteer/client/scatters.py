@@ -56,7 +56,7 @@ def on_mesh(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
         wanted = ", ".join("xyz"[: spec.dim])
         raise BadRequest(f"values has the dimensions {array.dims}; rename them to {wanted}, {_PLAIN}")
     _check_system(spec, array)
-    dims, given = sorted(array.dims, key=axes.__getitem__), args.get("region")
+    dims, given = sorted(array.dims, key=lambda dim: axes[dim] or 0), args.get("region")
     region = params.check(spec, {"region": spec.commands["scatter"].params["region"]}, {"region": given})["region"]
     box = list(Region.from_wire(region).bounds)
     if len(box) < 2 * spec.dim:

@@ -7,6 +7,9 @@ take over in the middle. A pin is a lease that the client renews while it makes 
 Nodes keep only a few steps for gathers. If one has no room for the newest, the gather joins a step that is already
 pinned, unless its client has seen a later one. Then it has to wait. It also waits, for as long as they make progress,
 while nodes allocate the buffers that their ranks will use in place of the pinned ones.
+
+A solver whose arrays have to be copied keeps a step only on request, and only once the budget has paid for the last
+copy. A gather waits for that too, for as long as the run keeps stepping.
 """
 
 from __future__ import annotations
@@ -34,6 +37,7 @@ from livesteer.wire import api, bulk, secure, tree
 _CHUNK_BYTES_MIN = 1 << 12
 _KEEP_S, _DIAL_S = 1.0, 2.0
 _AGAIN_S_MIN, _AGAIN_S_MAX, _AGAIN_SHARE = 0.01, 1.0, 0.2  # between asks; the last is of the wait so far
+_COPY_WAIT_S_MAX = 900.0
 _STUCK_S_MIN = 3.0  # an agent that is short of budget still allocates something every second
 
 
@@ -121,9 +125,27 @@ class Gathers:
                 raise Unavailable("a node has stopped allocating the memory that the gather needs")
             await asyncio.sleep(min(max(_AGAIN_SHARE * (monotonic() - began), _AGAIN_S_MIN), _AGAIN_S_MAX))
 
+    @property
+    def _keeps_every_step(self) -> bool:
+        return self._picture.regular and self._picture.lasting == self._picture.mark
+
     async def _ask(self, caller: Caller, request: bulk.Pin, gather: str, join: int) -> tuple[api.Reply, list[Offer]]:
+        picture, until = self._picture, monotonic() + _COPY_WAIT_S_MAX
+        while True:
+            step, copied = picture.step, not self._keeps_every_step
+            try:
+                return await self._ask_once(caller, request, gather, join)
+            except (Unavailable, Overloaded):
+                known = picture.attempt >= request.seen.attempt and picture.applied >= request.seen.index
+                if not (copied and known and picture.step > step) or picture.problems() or monotonic() > until:
+                    raise
+
+    async def _ask_once(
+        self, caller: Caller, request: bulk.Pin, gather: str, join: int
+    ) -> tuple[api.Reply, list[Offer]]:
         args = {name: getattr(request, name) for name in ("fields", "region", "lease_s", "chunk_bytes")}
-        query = api.Query(0, request.object, "gather", args | {"gather": gather, "join": join}, request.timeout_s)
+        args |= {"gather": gather, "join": join, "every_step": self._keeps_every_step}
+        query = api.Query(0, request.object, "gather", args, request.timeout_s)
         query.seen = request.seen
         answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
         self._queries.submit(caller, query, lambda it: None if answer.done() else answer.set_result(it), PIN)

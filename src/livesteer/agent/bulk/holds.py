@@ -2,7 +2,8 @@
 
 A rank never waits for a pin. It uses other buffers meanwhile, so a pin costs memory, and there are few of them.
 A step is pinned only once those other buffers have their pages, unless the gather should end before they are needed,
-or the ranks can do without them (see `single_frame`).
+or the ranks can do without them (see `single_frame`). Ranks that keep a step only now and then need no such buffers,
+and asking them again would cost another copy.
 """
 
 from __future__ import annotations
@@ -48,7 +49,7 @@ class Hold:
         self._last_until = monotonic() + AGE_S_MAX
         self.until = 0.0
         self.ended = False
-        self.covered = False  # there have been reserves for its buffers
+        self.covered = False  # its buffers have had reserves, or need none
         self.renew()
 
     def renew(self) -> None:
@@ -92,7 +93,8 @@ class Holds:
         room = not args["join"] and self._has_room(frame, ask.key, hold.fields)
         if len(self.by_gather) >= HOLDS_MAX or not (room or frame.mark in steps):
             return [Offer(None, list(steps))], frame.ranks
-        if self._reserves.filling and not args["join"] and (lacking := self._prepare(hold.refs)):
+        in_use = args["every_step"] and not args["join"]  # the ranks would have reused its buffers in a step or two
+        if in_use and self._reserves.filling and (lacking := self._prepare(hold.refs)):
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
         self.by_gather[args["gather"]] = hold
         try:
@@ -100,7 +102,8 @@ class Holds:
         except BaseException:
             self._end(args["gather"])
             raise
-        if not args["join"] and (lacking := self._replace_buffers(hold)):
+        hold.covered = not args["every_step"]
+        if in_use and (lacking := self._replace_buffers(hold)):
             self._end(args["gather"])
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
         self._keep_ticking()
