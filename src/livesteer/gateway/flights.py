@@ -27,8 +27,8 @@ from livesteer.wire import api, codec, tree
 CUT_OFF = "this gateway can reach none of the run's nodes"
 FOLLOWERS_MAX = 1024
 _TRIES_MAX, _SEARCHES_MAX, _ROUNDS_MAX, _BOUNDARY_ROUNDS_MAX = 4, 3, 4, 2
-_OVERTAKEN_S = 0.05  # a query that is this late, while later ones finish, waits for a node and not for its turn
-_STALE_S, _STALE_STEPS = 0.1, 2  # an answer from a frame that took both together is asked for again, once
+_QUIET_S = 0.05
+_STALE_S = 0.1  # an answer from a frame that took longer, and longer than a step, is asked for again, once
 _UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is taken to have been dropped on its way
 _PIN_S = 0.02  # a query that takes longer keeps its frame from the start
 _QUESTIONS_BYTES_MAX = 64 << 10  # of one query for the ranks
@@ -119,11 +119,16 @@ class Flights:
             if flight.followers and min([it.deadline for it in flight.followers]) < now < flight.deadline:
                 self._reply_in_part(flight, tally, [it for it in flight.followers if it.deadline < now])
             self._settle(flight, tally, now)
-            if flight.tally is tally and flight.cost_s and tally.mark and self._finished_sent_at >= tally.sent_at:
-                since = tally.sent_at if tally.serial > 0 else tally.heard_at
-                if now > since + _OVERTAKEN_S + 3 * flight.work_s and (flight.stock or self._owner.can_spare(flight)):
-                    answers = filter(None, [tally.answers[item.number] for item in flight.items])
-                    self._owner.set_aside(flight, sum([answer.size for answer in answers]))
+            if flight.tally is tally and flight.cost_s and self._is_stranded(flight, tally, now):
+                answers = filter(None, [tally.answers[item.number] for item in flight.items])
+                self._owner.set_aside(flight, sum([answer.size for answer in answers]))
+
+    def _is_stranded(self, flight: Flight, tally: Tally, now: float) -> bool:
+        """Then it waits for a node that is frozen or cut off, and must hold nobody else up."""
+        since = tally.sent_at if tally.serial > 0 else tally.heard_at
+        if not tally.mark or now < since + _QUIET_S + 3 * flight.work_s:
+            return False
+        return self._tallies.is_stranded(tally, now - _QUIET_S) and (flight.stock or self._owner.can_spare(flight))
 
     def _send(
         self, flights: list[Flight], mark: tree.Mark, questions: bytes, numbers: list[int], covers: dict[str, int]
@@ -162,6 +167,8 @@ class Flights:
         if now > flight.deadline:
             return Fate.PART
         if lacking & picture.heard & ~tally.missed:
+            if tally.lost and not flight.cost_s:  # it is stranded, and lacks another node's part already
+                return Fate.AGAIN if flight.tries < _TRIES_MAX else Fate.WAIT
             dropped = flight.stock and tally.mark and now > max(tally.sent_at, tally.heard_at) + _UNANSWERED_S
             return Fate.AGAIN if dropped and self._finished_sent_at > tally.sent_at else Fate.WAIT
         if lacking & picture.heard:
@@ -172,7 +179,7 @@ class Flights:
     def _is_stale(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether something has held it up until its step is old, and there is time and room for another trip."""
         picture, took_s = self._picture, now - tally.sent_at
-        if flight.tries or took_s < _STALE_S + _STALE_STEPS * picture.vitals.step_s + 3 * flight.work_s:
+        if flight.tries or took_s < max(_STALE_S, picture.vitals.step_s) + 3 * flight.work_s:
             return False
         moving = tally.serial > 0 and not (picture.vitals.ended or picture.stuck or flight.path)
         return moving and now + took_s < flight.deadline and self._owner.can_spare(flight)

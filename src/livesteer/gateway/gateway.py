@@ -139,7 +139,7 @@ class Gateway:
         if type(message) is tree.Answers:
             mark, funds, picture = message.mark, message.funds, self.picture
             news = mark and funds and message.attempt == picture.attempt and picture.take_boundary(mark, funds)
-            self.tallies.take(message)
+            self.tallies.take(child, message)
             if news:
                 self.queries.picture_changed()
         elif isinstance(message, tree.Want):

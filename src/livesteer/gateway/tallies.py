@@ -18,7 +18,7 @@ from msgspec import Raw, Struct
 from livesteer.model import bits
 from livesteer.model.view import Plan, load_view
 from livesteer.tree import fanout
-from livesteer.tree.children import Children
+from livesteer.tree.children import Child, Children
 from livesteer.views import batch as batches
 from livesteer.wire import codec, tree
 
@@ -80,7 +80,7 @@ class Tallies:
         for tally in (*self._open.values(), *self._at_boundary.values()):
             tally.missed |= ranks
 
-    def take(self, message: tree.Answers) -> None:
+    def take(self, child: Child, message: tree.Answers) -> None:
         first, last = message.asked
         if message.serial == tree.BOUNDARY:
             tallies = [tally for number, tally in self._at_boundary.items() if first <= number <= last]
@@ -92,12 +92,23 @@ class Tallies:
         for tally in tallies:
             if (tally.attempt, tally.serial) != (message.attempt, message.serial):
                 continue
-            tally.heard_at = now
+            tally.heard_at, child.passed_at = now, max(child.passed_at, tally.sent_at)
             if message.skipped:
                 tally.skipped |= bits.unpack(message.skipped)
                 tally.found += message.found
             _add(tally, message, ranks, found)
             tally.on_news(tally)
+
+    def is_stranded(self, tally: Tally, since: float) -> bool:
+        """Whether what it lacks is stuck at a node or a station, and not merely on its way over a busy link.
+
+        That is so for a station that has answered later batches, or has been quiet `since` while another has not.
+        """
+        children, accounted = self._children.current, tally.answered | tally.skipped | tally.missed
+        if not any([child.heard and child.link.heard_at > since for child in children]):
+            return False
+        owing = [child for child in children if child.heard & ~accounted]
+        return all([child.passed_at > tally.sent_at or child.link.heard_at < since for child in owing])
 
     async def ask_nodes(self, attempt: int, path: str, args: dict[str, Any], timeout_s: float) -> tuple[Any, int]:
         """Put a question to every agent that can be heard. Returns the merged answer, if any, and who gave it."""

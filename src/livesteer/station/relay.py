@@ -41,7 +41,6 @@ class Relay:
         self._children, self._before_answers = children, before_answers
         self._loop = asyncio.get_running_loop()
         self._gateways: dict[int, Link] = {}
-        self._newest: dict[int, int] = {}  # each gateway's last batch that a boundary has answered
         self._open: dict[_Key, Collection] = {}
         self._holding: dict[_Key, Collection] = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -67,8 +66,7 @@ class Relay:
         collection = self._open.get(key)
         if collection is None:
             collection = Collection(set())
-            if answers.serial == tree.BOUNDARY and answers.asked[1] > self._newest.get(answers.gateway, 0):
-                self._newest[answers.gateway] = answers.asked[1]
+            if answers.serial == tree.BOUNDARY:
                 collection.waiting = {it for it in self._children.current if it.heard}
             self._begin(key, collection)
         collection.waiting.discard(child)
@@ -76,10 +74,10 @@ class Relay:
         collection.size += sum(map(len, answers.records))
         if not collection.waiting:
             del self._open[key]
-        elif collection.size < _HOLD_BYTES:
+        else:
             self._holding[key] = collection
             self._timer = self._timer or self._loop.call_later(_HOLD_S, self._send_held)
-            return
+            return self._send(collection) if collection.size >= _HOLD_BYTES else None
         self._send(collection)
         if self._holding.pop(key, None) and not self._holding and self._timer:
             self._timer.cancel()
@@ -105,8 +103,10 @@ class Relay:
 
     def _send_held(self) -> None:
         holding, self._holding, self._timer = self._holding, {}, None
-        for collection in holding.values():
+        for key, collection in holding.items():
             self._send(collection)
+            if key[1] == tree.BOUNDARY:  # a node whose ranks had no room says nothing, so this may never be complete
+                self._open.pop(key, None)
 
     def _send(self, collection: Collection) -> None:
         held, collection.held, collection.size = collection.held, [], 0

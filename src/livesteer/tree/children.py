@@ -41,6 +41,7 @@ class Child:
         self.holdings: dict[int, Holding] = {}  # by serial, oldest first
         self.newest = 0
         self.silent = False
+        self.passed_at = 0.0  # when the latest batch that it has answered was sent
 
     @property
     def heard(self) -> int:
