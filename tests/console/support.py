@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import csv
 from dataclasses import dataclass
+from pathlib import Path
 from re import Pattern
 
 from playwright.sync_api import Page, expect
@@ -82,6 +84,16 @@ class Console:
     def send(self, fate: str) -> None:
         self.page.click("#send")
         self.shows("#fate", fate)
+
+    def save(self, within: str, kind: str) -> Path:
+        with self.page.expect_download() as download:
+            self.page.locator(within).get_by_role("button", name=kind).click()
+        assert download.value.suggested_filename.endswith(f".{kind.lower()}")
+        return download.value.path()
+
+    def table(self, within: str) -> list[dict[str, str]]:
+        with open(self.save(within, "CSV"), newline="", encoding="utf-8") as file:
+            return list(csv.DictReader(file))
 
     def shows(self, selector: str, text: str | Pattern[str]) -> None:
         expect(self.page.locator(selector)).to_contain_text(text)

@@ -126,6 +126,13 @@ def test_a_command_that_waits_for_a_stalled_run_is_not_sent_again(cluster, conso
     assert len(sent()) == 1
 
 
+def test_a_command_that_touches_nothing_is_no_success(console, page):
+    console.form("water", "set", field="inflow", value=1, region="0.1, 0.1, 0.2, 0.2")
+    console.send("touched nothing")
+    expect(page.locator("#fate")).to_have_class("bad")
+    console.shows("#history li:first-child .bad.end", "touched nothing")
+
+
 def test_a_command_sent_during_an_outage_applies_once_unless_it_is_withdrawn(cluster, console, sent, page):
     console.form("water", "add", field="inflow", value=5)
     cluster.hold("gateway0")

@@ -76,7 +76,7 @@ class Bridge:
 
     def apply(self, step: int, time: float) -> None:
         self._effects = frozenset()
-        self._effects = self._run.apply(step)
+        self._effects = self._run.apply(step, time)
 
     def caused(self, effect: str) -> bool:
         return effect in self._effects

@@ -9,8 +9,12 @@ export class Camera {
   zoom = 1;
   frame = { left: 0, top: 0, width: 1, height: 1 };
 
+  constructor(margin = MARGIN) {
+    this.margin = margin;
+  }
+
   resize(width, height) {
-    const { left, top, right, bottom } = MARGIN;
+    const { left, top, right, bottom } = this.margin;
     this.frame = { left, top, width: Math.max(1, width - left - right), height: Math.max(1, height - top - bottom) };
   }
 

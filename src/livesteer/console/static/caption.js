@@ -2,26 +2,25 @@
 
 import { NOT_FINITE, ofLevel, ofRank } from "./colours.js";
 import { make } from "./dom.js";
-import { count, number, quantity } from "./format.js";
+import { count, moment, quantity, withUnit } from "./format.js";
 import { distance } from "./gestures.js";
+import { dimOf } from "./plane.js";
 import { holds, sampleAt } from "./scene.js";
 
 const NEAR_PIXELS = 9;
 const SWATCHES_MAX = 12;
 
 export function title({ spec, field, main }) {
-  const { unit } = spec.fields[field];
-  return `${main.columns > 1 ? `|${field}|` : field}${unit ? ` (${unit})` : ""}`;
+  return withUnit(main.columns > 1 ? `|${field}|` : field, spec.fields[field].unit);
 }
 
-/** Each layer is one step's. They are fetched together, and any that came from another step says so. */
-export function shown({ main, patches, pointSets }) {
-  const { step, time } = main.reply;
-  const notes = [`Step ${step}, time ${number(time, 6)}`];
+export function shown({ spec, plane, window, main, patches, pointSets }) {
+  const notes = [moment(main.reply, spec)];
+  if (window && dimOf(spec) === 3) notes.push(`${plane.axis} = ${quantity(plane.offset, spec.unit, 5)}`);
+  if (main.reply.isOld) notes.push("the last that was kept before the run stopped");
   for (const layer of [patches, ...pointSets].filter(Boolean)) {
     const name = layer.spec?.name ?? "patches";
     if (layer.listed < layer.total) notes.push(`${name}: ${layer.listed} of ${layer.total} drawn`);
-    if (layer.reply.step !== step) notes.push(`${name} from step ${layer.reply.step}`);
   }
   return notes.join(" · ");
 }
@@ -33,7 +32,7 @@ export function key({ main, patches }, outlines) {
     return make("span", {}, square, text);
   };
   const items = [];
-  if (main.values?.some((value, i) => !Number.isFinite(value) && !main.mask?.[i])) {
+  if (main.values?.some((value, i) => !Number.isFinite(Number(value)) && !main.mask?.[i])) {
     items.push(swatch(`rgb(${NOT_FINITE})`, "NaN or infinite"));
   }
   const [name, colourOf] = outlines === "rank" ? ["rank", ofRank] : ["level", ofLevel];
@@ -58,7 +57,7 @@ export function readout(scene, camera, pixel, at) {
   const point = nearestPoint(scene, camera, pixel);
   if (!holds(camera.visible, at) && !point) return "";
   const unit = scene.spec.fields[scene.field]?.unit;
-  const parts = [scene.plane.names.map((name, i) => `${name} ${number(at[i], 12)}`).join(", ")];
+  const parts = [scene.plane.names.map((name, i) => `${name} ${quantity(at[i], scene.spec.unit, 12)}`).join(", ")];
   if (point) parts.push(`${point.set.spec.name} ${point.id}`);
   const patch = scene.patches?.list.findLast(({ box }) => holds(box, at));
   const mayBeCovered = scene.spec.nested && scene.patches?.listed < scene.patches?.total;

@@ -9,6 +9,7 @@ export const PALETTES = {
   grey: "111111 f4f4f4",
 };
 export const INK = "#1b2430";
+export const ACCENT = "#1f5fa8";
 export const QUIET = "#5f6b7a";
 export const RULE = "#dde2e8";
 export const ALARM = "#b3261e";
@@ -53,7 +54,7 @@ export class Scale {
     const image = new ImageData(columns, rows);
     for (let i = 0; i < data.length; i++) {
       if (mask?.[i]) continue;
-      const rgb = this.rgb(data[i]);
+      const rgb = this.rgb(Number(data[i]));
       const pixel = 4 * ((rows - 1 - Math.floor(i / columns)) * columns + (i % columns));
       for (let channel = 0; channel < 3; channel++) image.data[pixel + channel] = rgb[channel];
       image.data[pixel + 3] = 255;

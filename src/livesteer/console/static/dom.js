@@ -23,13 +23,17 @@ export function say(element, text, tone = "") {
   Object.assign(element, { textContent: text, className: tone, hidden: !text });
 }
 
+/** A canvas for a picture that is saved, and not shown. */
+export const sheet = () => make("canvas", { size: [900, 520] });
+export const sizeOf = (canvas) => canvas.size ?? [canvas.clientWidth, canvas.clientHeight];
+
 /** A cleared context that draws in CSS pixels, at the screen's full resolution. */
 export function surface(canvas) {
-  const { clientWidth: width, clientHeight: height } = canvas;
+  const [width, height] = sizeOf(canvas);
   canvas.width = Math.round(width * devicePixelRatio);
   canvas.height = Math.round(height * devicePixelRatio);
   const pen = canvas.getContext("2d");
   pen.scale(devicePixelRatio, devicePixelRatio);
-  pen.font = `11px ${getComputedStyle(canvas).fontFamily}`;
+  pen.font = `11px ${getComputedStyle(document.body).fontFamily}`;
   return { pen, width, height };
 }

@@ -2,13 +2,25 @@
 
 import { make, say } from "./dom.js";
 import { brief } from "./format.js";
-import { inputFor } from "./inputs.js";
+import { drawButton, inputFor } from "./inputs.js";
+import { dimOf } from "./plane.js";
+import { pathOf } from "./results.js";
+import { encode } from "./wire.js";
+
+const STOCK_WINDOW = "livesteer.views.window:Window";
+const PATH = ["start", "via", "end"];
 
 /** Inputs that say where a request goes have a place. What they hold outlives the choice of command. */
 function placeOf(name, params) {
   const { type } = params[name];
   if (type === "region") return Object.keys(params).find((key) => params[key].type === type) === name ? type : name;
   return type === "point" || name === "ids" || (name === "field" && type === "field") ? name : null;
+}
+
+/** A packed window is for the Python client, and only a 3-D one has a plane to choose. */
+function unasked(spec, view) {
+  if (spec.views[view].path !== STOCK_WINDOW) return [];
+  return dimOf(spec) === 3 ? ["packed"] : ["packed", "axis", "offset"];
 }
 
 export class Form {
@@ -21,8 +33,10 @@ export class Form {
     const keeps = isCommand && declared.stock && spec.kind === "parameters";
     Object.assign(this, { spec, name, declared, isCommand, keeps });
     const context = { spec, map, keeps, writes: declared.stock };
-    const params = Object.entries(declared.params);
+    const params = Object.entries(declared.params).filter(([key]) => isCommand || !unasked(spec, name).includes(key));
     this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));
+    this.isLine = spec.kind === "mesh" && !isCommand && name === "line" && "start" in declared.params;
+    if (this.isLine) this.#inputs.get("start").extras.push(this.#lineButton(context));
     if (!keeps) for (const [key] of params) this.#share(key, places);
     this.rows = params.flatMap(([key, param], i) => this.#row(key, param, `argument-${i}`));
   }
@@ -63,7 +77,14 @@ export class Form {
   }
 
   shapes(plane) {
-    return [...this.#inputs.values()].flatMap((input) => input.shapes?.(plane) ?? []);
+    const shapes = [...this.#inputs.values()].flatMap((input) => input.shapes?.(plane) ?? []);
+    if (!this.isLine) return shapes;
+    try {
+      const [start, via, end] = PATH.map((name) => this.#inputs.get(name)?.read());
+      return [{ points: pathOf({ start, via, end }).map((point) => plane.flatPoint(point)) }];
+    } catch {
+      return shapes; // It is still being typed.
+    }
   }
 
   /** A parameter's present value is its input's placeholder. */
@@ -73,6 +94,15 @@ export class Form {
       if (control.options) control.options[0].text = `now ${brief(value)}`;
       else control.placeholder = `now ${brief(value)}`;
     }
+  }
+
+  #lineButton(context) {
+    const toTexts = (points) => {
+      const path = points.map((point) => context.map.plane.point(this.spec, point));
+      return [path[0].join(", "), path.length > 2 ? encode(path.slice(1, -1)) : "", path.at(-1).join(", ")];
+    };
+    const controls = PATH.map((name) => this.#inputs.get(name)?.control ?? make("input"));
+    return drawButton("line", controls, toTexts, context);
   }
 
   #share(name, places) {

@@ -4,11 +4,14 @@ export function number(value, digits = 4) {
   if (typeof value === "bigint" || (Number.isSafeInteger(value) && Math.abs(value) < 1e9)) return String(value);
   const x = Number(value);
   if (!Number.isFinite(x) || x === 0) return String(x);
-  if (Math.abs(x) >= 1e7 || Math.abs(x) < 1e-3) return x.toExponential(digits - 1).replace(/\.?0+e/, "e");
+  if (Math.abs(x) >= 10 ** Math.max(7, digits) || Math.abs(x) < 1e-3)
+    return x.toExponential(digits - 1).replace(/\.?0+e/, "e");
   return String(Number(x.toPrecision(Math.max(digits, Math.floor(Math.log10(Math.abs(x))) + 1))));
 }
 
 export const quantity = (value, unit, digits) => `${number(value, digits)} ${unit ?? ""}`.trim();
+export const withUnit = (name, unit) => (unit ? `${name} (${unit})` : name);
+export const moment = ({ step, time }, spec) => `Step ${step}, time ${quantity(time, spec.time_unit, 6)}`;
 export const percent = (share) => `${(100 * share).toFixed(1)}%`;
 export const count = (n, noun, plural = `${noun}s`) => `${n.toLocaleString("en")} ${n === 1 ? noun : plural}`;
 export const clip = (text, most) => (text.length > most ? `${text.slice(0, most - 1)}…` : text);
@@ -59,19 +62,20 @@ export function rankList(numbers) {
 }
 
 /** Any argument or result, in short. */
-export function brief(value) {
-  if (typeof value === "number") return number(value, 6);
+export function brief(value, digits = 6) {
+  if (typeof value === "number") return number(value, digits);
   if (value === null) return "none";
   if (typeof value !== "object") return clip(String(value), 200);
   if (ArrayBuffer.isView(value.data)) {
     return value.shape.length === 1 && value.data.length <= 8
-      ? brief([...value.data])
+      ? brief([...value.data], digits)
       : `${value.shape.join("×")} values`;
   }
-  if (Array.isArray(value)) return value.length > 8 ? `${value.length} values` : `[${value.map(brief).join(", ")}]`;
+  if (Array.isArray(value))
+    return value.length > 8 ? `${value.length} values` : `[${value.map((it) => brief(it, digits)).join(", ")}]`;
   if (value.coordinates) return "polygon";
   return Object.entries(value)
-    .map(([name, item]) => `${name}: ${brief(item)}`)
+    .map(([name, item]) => `${name}: ${brief(item, digits)}`)
     .join(", ");
 }
 

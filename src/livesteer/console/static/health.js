@@ -1,7 +1,7 @@
 // The run's progress in the header, and the health of the steering tree beside the map.
 
 import { byId, describe, make } from "./dom.js";
-import { clip, count, number, percent, rankList } from "./format.js";
+import { clip, count, number, percent, quantity, rankList } from "./format.js";
 
 const NOUNS = { mesh: ["patch", "patches"], points: ["point"] };
 const TONES = { ok: "", silent: "warn" };
@@ -20,7 +20,7 @@ export function showStatus(status, objects) {
       ? []
       : [
           ["step", String(step)],
-          ["time", number(time, 6)],
+          ["time", quantity(time, objects[0]?.time_unit, 6)],
           ["per step", `${number(1000 * step_s, 3)} ms`],
         ];
   const whole = status.ranks_reachable === status.ranks;
@@ -39,6 +39,7 @@ export function showStatus(status, objects) {
       `Overhead ${percent(overhead)}, of a ${percent(budget)} budget`,
     ),
     make("meter", { max: budget, high: 0.9 * budget, value: overhead, ariaLabel: "Overhead" }),
+    ...(status.advice ? [make("p", { className: "warn" }, status.advice)] : []),
     tree(status),
     ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
   );

@@ -1,16 +1,19 @@
-// Who changed what, at which step: the newest entries of the command log.
+// Who changed what, and at which step and model time: the newest entries of the log, under the pending schedules.
 
 import { byId, make } from "./dom.js";
-import { brief, count, rankList } from "./format.js";
+import { brief, count, quantity, rankList } from "./format.js";
 
 const RECORDS_MAX = 100;
+const TONES = { applied: "good", scheduled: "warn", cancelled: "quiet" };
+const WORDS = { missed: "touched nothing", not_applied: "not applied" };
 
-export function fate(outcome) {
-  if (!outcome) return { text: "waiting", tone: "warn", detail: "" };
-  const { status, step, pieces, ranks, error } = outcome;
-  const text = `${status.replace("_", " ")}${step === null ? "" : ` at step ${step}`}`;
-  if (status === "applied") return { text, tone: "good", detail: pieces === null ? "" : count(pieces, "piece") };
-  return { text, tone: "bad", detail: `${error}${ranks.length ? ` (${rankList(ranks)})` : ""}` };
+export function fate(outcome, timeUnit) {
+  if (!outcome) return { text: "waiting", clock: "", tone: "warn", detail: "" };
+  const { status, step, time, pieces, ranks, error } = outcome;
+  const text = `${WORDS[status] ?? status}${step === null ? "" : ` at step ${step}`}`;
+  const [clock, tone] = [time === null ? "" : `time ${quantity(time, timeUnit, 6)}`, TONES[status] ?? "bad"];
+  if (tone !== "bad") return { text, clock, tone, detail: pieces ? count(pieces, "piece") : "" };
+  return { text, clock, tone, detail: `${error}${ranks.length ? ` (${rankList(ranks)})` : ""}` };
 }
 
 export class History {
@@ -20,27 +23,55 @@ export class History {
     this.link = link;
   }
 
-  /** Reads the log only when the status says that it has changed. */
-  async follow({ logged, applied, attempt, state }) {
+  /** Reads the log only when the status says that it has changed, or while an outcome is still to come. */
+  async follow({ logged, applied, attempt, state }, timeUnit) {
     byId("backlog").textContent = logged ? `${applied} of ${logged} done` : "";
-    const version = [logged, applied, attempt, state === "ended"].join();
+    const version = [logged, applied, attempt, state === "ended", timeUnit].join();
     if (version === this.#shown) return;
-    const { records } = await this.link.ask("History", { limit: RECORDS_MAX });
-    byId("history").replaceChildren(...records.toReversed().map(entry));
-    this.#shown = version;
+    const ask = async (scheduled) => (await this.link.ask("History", { limit: RECORDS_MAX, scheduled })).records;
+    const pending = await ask(true);
+    const newest = await ask(false);
+    // A schedule's record is followed by its action's, under the same index.
+    const entries = new Map();
+    for (const record of [...pending, ...newest])
+      entries.set(record.index, { ...entries.get(record.index), [record.outcome?.action ? "action" : "own"]: record });
+    const isPending = ({ action }) => action?.outcome.status === "scheduled";
+    const rows = [...entries.values()].sort((a, b) => isPending(b) - isPending(a) || b.own.index - a.own.index);
+    const fresh = rows.map((row) => entry(row, timeUnit));
+    const list = byId("history");
+    if (list.textContent !== fresh.map((row) => row.textContent).join("")) list.replaceChildren(...fresh);
+    this.#shown = rows.some(isPending) && state !== "ended" ? "" : version;
   }
 }
 
-function entry({ index, command, outcome }) {
-  const { text, tone, detail } = fate(outcome);
-  const given = Object.entries(command.args).filter(([, value]) => value !== null);
-  const args = given.map(([name, value]) => `${name}=${brief(value)}`);
-  if (command.blob) args.push(`${command.blob.param}=${command.blob.shape.join("×")} values`);
-  const action = `${command.key.replace(/#\d+$/, "")}.${command.name}`;
+function entry({ own: { index, command, outcome }, action }, timeUnit) {
+  const { text, clock, tone, detail } = fate(action?.outcome ?? outcome, timeUnit);
+  const [heading, first = "", ...lines] = inWords(command, timeUnit);
   const title = `#${index}, logged ${new Date(1000 * command.logged_at).toLocaleString()}`;
-  const who = make("span", {}, make("b", {}, command.user), ` ${action}`);
+  const who = make("span", {}, make("b", {}, command.user), ` ${heading}`);
   const row = make("li", { title }, make("div", {}, who, make("span", { className: `end ${tone}` }, text)));
-  row.append(make("div", { className: "quiet" }, args.join(" ")));
+  row.append(make("div", { className: "quiet" }, first, make("span", { className: "end" }, clock)));
+  row.append(...lines.map((line) => make("div", { className: "quiet" }, line)));
   if (tone === "bad") row.append(make("div", { className: tone }, detail));
   return row;
+}
+
+/** What a command is, and then a line for its arguments or for each of its parts. */
+function inWords({ key, name, args, blob, more_blobs, parts }, timeUnit) {
+  if (key) {
+    const given = Object.entries(args).filter(([, value]) => value !== null);
+    const uploads = [...(blob ? [blob] : []), ...more_blobs].map(
+      ({ param, shape }) => `${param}=${shape.join("×")} values`,
+    );
+    const words = [...given.map(([param, value]) => `${param}=${brief(value)}`), ...uploads];
+    return [`${key.replace(/#\d+$/, "")}.${name}`, words.join(" ")];
+  }
+  if (name === "cancel") return [`cancels #${args.index}`];
+  const lines = parts.flatMap((part) => (part.key ? [inWords(part).join(" ")] : inWords(part).slice(1)));
+  if (name === "all") return [`${count(parts.length, "command")} together`, ...lines];
+  const due =
+    args.at_time === undefined || args.at_time === null
+      ? `step ${args.at_step}`
+      : `time ${quantity(args.at_time, timeUnit, 10)}`;
+  return [`schedule for ${due}`, ...lines];
 }

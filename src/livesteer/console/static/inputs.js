@@ -34,8 +34,9 @@ export function inputFor(name, param, context) {
   const preset = param.default !== null && !keeps;
   if (preset) control.value = typeof param.default === "object" ? listed(param.default) : param.default;
   // Text that has been cleared is sent empty, since leaving it out would bring its default back.
+  if (param.type === "str" && name === "where") control.placeholder = "such as depth > 0.01";
   if (param.type === "str") return { control, read: () => control.value || (param.default && !keeps ? "" : undefined) };
-  control.placeholder = preset ? `default ${brief(param.default)}` : hint(param, spec);
+  control.placeholder = preset ? `default ${brief(param.default)}` : hint(name, param, spec);
   const read = () => readText(name, param, control.value.trim(), spec);
   return param.type === "region" || param.type === "point"
     ? drawable(name, { control, read }, param, context)
@@ -44,11 +45,14 @@ export function inputFor(name, param, context) {
 
 const listed = (value) => (Array.isArray(value) && !value.some(Array.isArray) ? value.join(", ") : encode(value));
 
-function hint({ type, low, high, required, nullable }, spec) {
+function hint(name, { type, low, high, required }, spec) {
   if (type === "float" || type === "int")
     return low !== null && high !== null ? `${number(low)} to ${number(high)}` : required ? "" : "optional";
   if (type === "point" && dimOf(spec) === 3) return "x, y, z";
-  return type === "region" && nullable ? "anywhere" : HINTS[type];
+  if (name === "ids") return "7, 9, 12";
+  if (name === "via") return "[[x, y], [x, y]], optional";
+  if (type !== "region" || spec.kind === "mesh") return HINTS[type];
+  return spec.kind === "points" ? "every point" : "";
 }
 
 function choice(name, param, values, keeps) {

@@ -54,6 +54,18 @@ export class Link extends EventTarget {
     return reply;
   }
 
+  /**
+   * The replies to several questions, each {object, view, args}, all from one step. A run that has hung or died answers
+   * from the last step that it kept, and then a reply says if it `isOld`.
+   */
+  async queryAll(questions) {
+    const seen = this.#seen;
+    const { replies } = await this.ask("QueryAll", { questions, timeout_s: 2, seen, last_kept: true });
+    const [{ attempt, step, index }] = replies;
+    this.note(attempt, step, index);
+    return replies.map((reply) => ({ ...reply, isOld: attempt === seen[0] && (step < seen[1] || index < seen[2]) }));
+  }
+
   note(attempt, step, index) {
     const [oldAttempt, oldStep, oldIndex] = this.#seen;
     if (attempt > oldAttempt) this.#seen = [attempt, step, index];

@@ -20,11 +20,13 @@ let declared = [];
 const status = poll(link, 700, async () => {
   const answer = await link.ask("Inspect");
   showStatus(answer, declared);
-  await log.follow(answer);
+  await log.follow(answer, declared[0]?.time_unit);
 });
 
 const catalogue = poll(link, 3000, async () => {
   const { objects } = await link.ask("Describe", { timeout_s: 5 });
+  const timeUnit = objects.find((spec) => spec.time_unit)?.time_unit ?? ""; // A run has one clock.
+  for (const spec of objects) spec.time_unit = timeUnit;
   if (encode(objects) === encode(declared)) return;
   map.setObjects(objects);
   steer.setObjects(objects);

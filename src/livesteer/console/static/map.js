@@ -4,11 +4,13 @@ import { Camera } from "./camera.js";
 import * as caption from "./caption.js";
 import { PALETTES, Scale } from "./colours.js";
 import { byId, offer, say, surface } from "./dom.js";
-import { number, shortfall } from "./format.js";
+import { quantity, shortfall, withUnit } from "./format.js";
 import { Gestures } from "./gestures.js";
 import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
-import { Plane, dimOf, spacing } from "./plane.js";
+import { Plane, dimOf, refinement, spacing } from "./plane.js";
 import { poll } from "./poll.js";
+import { tableOf } from "./results.js";
+import { saveButtons, stamped } from "./save.js";
 import { fetchScene, holds } from "./scene.js";
 import { readNumber } from "./typed.js";
 
@@ -39,6 +41,7 @@ export class MapView {
   #revision = 0; // of the choices that make a scene on its way useless
   #held = false;
   #due = false;
+  #narrow = false; // The last window would have looked the same in 32 bits.
 
   constructor(link) {
     this.link = link;
@@ -64,6 +67,8 @@ export class MapView {
     for (const id of ["palette", "low", "high"]) byId(id).oninput = () => this.#recolour();
     byId("fit").onclick = () => (this.camera.fit(), moved());
     byId("pause").onclick = () => this.#hold(!this.#held);
+    byId("profile").onclick = () => this.#drawProfile();
+    byId("saving").append(...this.#saveButtons());
     new ResizeObserver(() => (this.camera.resize(this.canvas.clientWidth, this.canvas.clientHeight), moved())).observe(
       this.canvas,
     );
@@ -90,7 +95,11 @@ export class MapView {
     offer(byId("field"), Object.keys(spec?.fields ?? {}));
     say(byId("map-problem"), spec ? "" : "This simulation has no mesh or point set to draw.");
     byId("slicing").hidden = !spec || dimOf(spec) < 3;
-    byId("offset").hidden = byId("offset-text").hidden = byId("outlining").hidden = spec?.kind !== "mesh";
+    byId("offset").hidden =
+      byId("offset-text").hidden =
+      byId("outlining").hidden =
+      byId("profile").hidden =
+        spec?.kind !== "mesh";
     byId("marking").hidden = !this.#objects.some((other) => other !== spec && other.kind === "points");
     if (spec?.name !== old?.name) this.#changeField();
     if (spec && `${spec.domain}/${spec.cells}` !== `${old?.domain}/${old?.cells}`) this.#cut();
@@ -98,7 +107,7 @@ export class MapView {
 
   #changeField() {
     byId("low").value = byId("high").value = "";
-    this.#scene = null;
+    [this.#scene, this.#narrow] = [null, false];
     this.#refetch();
   }
 
@@ -107,7 +116,7 @@ export class MapView {
     const { spec } = this;
     if (dimOf(spec) < 3) byId("axis").value = "z";
     const plane = new Plane(byId("axis").value);
-    const layers = (spec.cells[plane.through] ?? 1) * spec.ratio ** (spec.levels - 1);
+    const layers = (spec.cells[plane.through] ?? 1) * refinement(spec, spec.levels - 1);
     Object.assign(byId("offset"), { min: 0, max: layers - 1, value: Math.floor(layers / 2) });
     this.camera.fit(plane.flatBox(spec.domain));
     this.gestures.cancel();
@@ -123,7 +132,7 @@ export class MapView {
         spacing(this.spec, this.spec.levels - 1)[plane.through] ?? domain[3 + plane.through] - domain[plane.through];
       plane.offset = domain[plane.through] + (byId("offset").valueAsNumber + 0.5) * cell;
     }
-    byId("offset-text").value = `= ${number(plane.offset, 5)}`;
+    byId("offset-text").value = `= ${quantity(plane.offset, this.spec.unit, 5)}`;
     this.#refetch();
   }
 
@@ -151,8 +160,11 @@ export class MapView {
       pixelsPerUnit: camera.scale,
       outlines: byId("outlines").value !== "none",
       overlays: byId("marks").checked ? others.slice(0, OVERLAYS_MAX) : [],
+      narrow: this.#narrow,
     });
     if (revision !== this.#revision || this.#held) return 0;
+    this.#narrow = Boolean(scene.window?.fits32) && spec.fields[scene.field].dtype.startsWith("float");
+    if (scene.narrow && !this.#narrow) return 0; // Ask again, for every bit.
     const idle = scene.main.reply.step === this.#scene?.main.reply.step;
     this.#scene = scene;
     say(byId("map-problem"), shortfall(scene.missing));
@@ -184,8 +196,29 @@ export class MapView {
     if (scene) paintScene(pen, camera, scene, scale, picture, byId("outlines").value);
     paintShapes(pen, camera, [...this.annotators.flatMap((shapes) => shapes(this.plane)), ...gestures.shapes]);
     pen.restore();
-    paintAxes(pen, camera, this.plane.names);
+    paintAxes(pen, camera, this.plane.names, this.spec.unit);
     if (scene && scale) paintColourBar(pen, camera, scale, caption.title(scene));
+  }
+
+  #saveButtons() {
+    const table = ({ spec, field, plane, main: { reply } }) => {
+      const rows = tableOf({ spec, args: { field: field || undefined, axis: plane.axis }, result: reply.result });
+      return stamped(rows, reply, withUnit("time", spec.time_unit));
+    };
+    const words = (scene) => `${scene.spec.name} ${scene.field}. ${caption.shown(scene)}. ${shortfall(scene.missing)}`;
+    return saveButtons({
+      name: () => this.#scene && `${this.spec.name} ${this.#scene.field} step ${this.#scene.main.reply.step}`,
+      table: () => table(this.#scene),
+      picture: () => (this.#paint(), { rows: [[words(this.#scene)]], canvas: this.canvas }),
+    });
+  }
+
+  async #drawProfile() {
+    const { points } = await this.gestures.draw("line");
+    if (!points) return;
+    const path = points.map((point) => this.plane.point(this.spec, point));
+    const via = path.length > 2 ? { via: path.slice(1, -1) } : {};
+    this.onPick({ spec: this.spec, line: { field: byId("field").value, start: path[0], end: path.at(-1), ...via } });
   }
 
   #pick(pixel) {

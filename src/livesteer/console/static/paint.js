@@ -1,7 +1,7 @@
 // Drawing a scene on the map's canvas.
 
 import { ALARM, INK, QUIET, ofLevel, ofRank } from "./colours.js";
-import { clip, ticks } from "./format.js";
+import { clip, ticks, withUnit } from "./format.js";
 
 const LABELS_MAX = 40;
 const BAR_PIXELS_MIN = 150;
@@ -83,9 +83,9 @@ function label(pen, text, x, y, halo = INK) {
   pen.fillText(text, x, y);
 }
 
-/** Shapes are {points, closed, colour}, flat. One point is drawn as a ring. */
+/** Shapes are {points, closed, colour, text}, flat. One point is drawn as a ring. */
 export function paintShapes(pen, camera, shapes) {
-  for (const { points, closed, colour = "#ff3b30" } of shapes) {
+  for (const { points, closed, text, colour = "#ff3b30" } of shapes) {
     const path = new Path2D();
     const pixels = points.map((point) => camera.toScreen(point));
     if (pixels.length === 1) path.arc(...pixels[0], 8, 0, 2 * Math.PI);
@@ -96,27 +96,46 @@ export function paintShapes(pen, camera, shapes) {
       [colour, 2],
     ])
       Object.assign(pen, { strokeStyle, lineWidth }).stroke(path);
+    if (text) labelBeside(pen, camera, text, pixels[0]);
   }
 }
 
-export function paintAxes(pen, camera, names) {
+/** On whichever side of a ring has more of the map. */
+function labelBeside(pen, camera, text, [x, y]) {
+  const [left, top, width, height] = camera.rectangle(camera.visible);
+  if (x < left || x > left + width || y < top || y > top + height) return;
+  const start = x < left + width / 2 ? x + 13 : x - 13 - pen.measureText(text).width;
+  const base = Math.max(top + 12, Math.min(top + height - 4, y + 4));
+  Object.assign(pen, { fillStyle: INK }).fillRect(start - 3, base - 12, pen.measureText(text).width + 6, 16);
+  label(pen, text, start, base);
+}
+
+export function paintAxes(pen, camera, names, unit) {
   const box = camera.visible;
   const [x, y, width, height] = camera.rectangle(box).map(Math.round);
   Object.assign(pen, { fillStyle: QUIET, strokeStyle: QUIET, lineWidth: 1, textAlign: "center", textBaseline: "top" });
   pen.strokeRect(x - 0.5, y - 0.5, width + 1, height + 1);
-  for (const [value, text] of ticks(box[0], box[2], width / 85)) {
+  for (const [value, text] of ticks(box[0], box[2], Math.max(3, width / 85))) {
     const at = Math.round(camera.toScreen([value, 0])[0]);
     pen.fillRect(at, y + height, 1, 5);
     pen.fillText(text, at, y + height + 7);
   }
-  pen.fillText(names[0], x + width / 2, y + height + 20);
+  pen.fillText(withUnit(names[0], unit), x + width / 2, y + height + 20);
   Object.assign(pen, { textAlign: "right", textBaseline: "middle" });
-  for (const [value, text] of ticks(box[1], box[3], height / 60)) {
+  for (const [value, text] of ticks(box[1], box[3], Math.max(3, height / 60))) {
     const at = Math.round(camera.toScreen([0, value])[1]);
     pen.fillRect(x - 5, at, 5, 1);
     pen.fillText(text, x - 8, at, 44);
   }
-  pen.fillText(names[1], x - 52, y + height / 2);
+  upright(pen, withUnit(names[1], unit), x - 56, y + height / 2);
+}
+
+function upright(pen, text, x, y, style = {}) {
+  pen.save();
+  pen.translate(x, y);
+  pen.rotate(-Math.PI / 2);
+  Object.assign(pen, { textAlign: "center", ...style }).fillText(text, 0, 0);
+  pen.restore();
 }
 
 export function paintColourBar(pen, camera, scale, title) {
@@ -128,15 +147,11 @@ export function paintColourBar(pen, camera, scale, title) {
   pen.fillStyle = gradient;
   pen.fillRect(x, top, 12, height);
   Object.assign(pen, { fillStyle: QUIET, textAlign: "left", textBaseline: "middle" });
-  for (const [value, text] of ticks(scale.low, scale.high, height / 50)) {
+  for (const [value, text] of ticks(scale.low, scale.high, Math.max(4, height / 50))) {
     const at = Math.round(top + (height - 1) * (1 - (value - scale.low) / (scale.high - scale.low)));
     pen.fillRect(x + 12, at, 4, 1);
     pen.fillText(text, x + 19, at, 44);
   }
-  pen.save();
-  pen.translate(x + 70, top + height / 2);
-  pen.rotate(-Math.PI / 2);
-  Object.assign(pen, { fillStyle: INK, textAlign: "center", font: pen.font.replace("11px", "13px") });
-  pen.fillText(clip(title, 60), 0, 0);
-  pen.restore();
+  const style = { fillStyle: INK, font: pen.font.replace("11px", "13px") };
+  upright(pen, clip(title, 60), x + camera.margin.right - 26, top + height / 2, style);
 }

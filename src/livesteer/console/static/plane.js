@@ -4,10 +4,14 @@ const AXES = { z: [0, 1, 2], y: [0, 2, 1], x: [1, 2, 0] }; // across, up, throug
 
 export const dimOf = (spec) => spec.domain.length / 2;
 
+/** How many of a level's cells lie along one of level 0. */
+export const refinement = ({ ratio }, level) =>
+  Array.isArray(ratio) ? ratio.slice(0, level).reduce((product, each) => product * each, 1) : ratio ** level;
+
 /** A cell's size along each axis. */
 export function spacing(spec, level) {
   return spec.cells.map(
-    (cells, axis) => (spec.domain[dimOf(spec) + axis] - spec.domain[axis]) / (cells * spec.ratio ** level),
+    (cells, axis) => (spec.domain[dimOf(spec) + axis] - spec.domain[axis]) / (cells * refinement(spec, level)),
   );
 }
 

@@ -1,15 +1,19 @@
-// Values against steps, for chosen points of a point set or places in a mesh.
+// Live plots: a value against the step, or a profile against the distance along a line.
 //
 // A point set that declares a view `series(id)` keeps every step itself. Anything else is sampled by the console,
 // and drawn as dots, because what happened between them is unknown.
 
-import { QUIET, RULE } from "./colours.js";
-import { byId, make, say, surface } from "./dom.js";
-import { limits, number, quantity, ticks } from "./format.js";
+import { paintChart } from "./chart.js";
+import { ACCENT } from "./colours.js";
+import { byId, make, say, sheet } from "./dom.js";
+import { moment, number, quantity, shortfall, withUnit } from "./format.js";
 import { poll } from "./poll.js";
+import { along, pathOf, profileOf, tableOf } from "./results.js";
+import { saveButtons, stamped } from "./save.js";
 import { magnitudes } from "./scene.js";
+import { encode } from "./wire.js";
 
-const COLOURS = ["#1f5fa8", "#c2570c", "#17753f", "#8e3bb5"];
+const COLOURS = [ACCENT, "#c2570c", "#17753f", "#8e3bb5"];
 const SAMPLES_MAX = 4000;
 const REST_MS = 400;
 
@@ -26,7 +30,7 @@ export class Plots {
   /** Starts with the first few points of a set that keeps series. */
   async setObjects(objects) {
     for (const plot of this.#plots) {
-      const { name, incarnation } = plot.source.spec;
+      const { name, incarnation } = plot.curve.spec;
       if (!objects.some((spec) => spec.name === name && spec.incarnation === incarnation)) this.#remove(plot);
     }
     const spec = objects.find((each) => each.kind === "points" && keepsSeries(each));
@@ -36,14 +40,16 @@ export class Plots {
     for (const id of result.value.id.data) this.add({ spec, id });
   }
 
+  /** `source` is {spec, id, field?} for a point, {spec, field, at} for a place, or {spec, line} with its arguments. */
   add(source) {
-    const name = nameOf(source);
-    if (!name || this.#plots.some((plot) => plot.name === name)) return;
+    const curve = source.line ? new Profile(source) : new Trace(source);
+    if (!curve.name || this.#plots.some((plot) => plot.curve.key === curve.key)) return;
     if (this.#plots.length === COLOURS.length) this.#remove(this.#plots[0]);
     const colour = COLOURS.find((each) => !this.#plots.some((plot) => plot.colour === each));
-    const plot = new Plot(this.link, source, name, colour, () => this.#remove(plot));
+    const plot = new Plot(this.link, this.map, curve, colour, () => this.#remove(plot));
     this.#plots.push(plot);
     byId("plots").append(plot.element);
+    this.map.redraw();
   }
 
   #remove(plot) {
@@ -54,58 +60,124 @@ export class Plots {
 }
 
 const keepsSeries = (spec) => Boolean(spec.views.series?.params.id);
-const fieldOf = ({ spec, field }) => field || (keepsSeries(spec) ? null : Object.keys(spec.fields)[0]);
 
-function nameOf(source) {
-  const { spec, id, at } = source;
-  if (at) return `${spec.name} ${source.field} at ${at.map((value) => number(value, 12)).join(", ")}`;
-  return fieldOf(source) === undefined ? null : `${spec.name} ${id} ${fieldOf(source) ?? ""}`.trim();
+/** One value, step after step. */
+class Trace {
+  across = { name: "step", whole: true };
+  pairs = [];
+  reply = null;
+  restMs = REST_MS;
+
+  constructor({ spec, id, at, field }) {
+    field ||= keepsSeries(spec) ? null : Object.keys(spec.fields)[0];
+    Object.assign(this, { spec, id, field, place: at, at });
+    if (at) this.name = `${spec.name} ${field} at ${at.map((value) => number(value, 12)).join(", ")}`;
+    else this.name = field === undefined ? null : `${spec.name} ${id} ${field ?? ""}`.trim();
+    this.key = this.name;
+  }
+
+  /** Resolves to the words for the newest value, or to null if there is none. */
+  async update(link) {
+    const { reply, at, pairs } = await this.#read(link);
+    if (reply.attempt !== this.reply?.attempt) this.pairs = []; // A resumed run takes its steps again.
+    const last = this.pairs.at(-1)?.[0] ?? -1;
+    const fresh = pairs.filter(([step]) => step > last);
+    // A series holds only so many steps, so a fast run must be asked more often.
+    const hurry = pairs.length > 1 && fresh.length > pairs.length / 2;
+    this.restMs = Math.max(REST_MS / 8, Math.min(REST_MS, this.restMs * (hurry ? 0.5 : 1.1)));
+    this.pairs = [...this.pairs, ...fresh].slice(-SAMPLES_MAX);
+    [this.reply, this.at] = [reply, at ?? this.at];
+    return pairs.length ? quantity(pairs.at(-1)[1], reply.result.unit) : null;
+  }
+
+  get table() {
+    const headings = ["step", withUnit(this.field ?? "value", this.reply.result.unit)];
+    return { headings, length: this.pairs.length, row: (i) => this.pairs[i] };
+  }
+
+  paths() {
+    return this.at?.length ? [[this.at]] : [];
+  }
+
+  async #read(link) {
+    const { spec, id, field, place } = this;
+    if (place) {
+      const reply = await link.query(spec.name, "probe", { field, at: place });
+      return { reply, pairs: reply.result.mask ? [] : [[reply.step, Number(reply.result.value)]] };
+    }
+    if (field) {
+      const reply = await link.query(spec.name, "values", { field, ids: [id] });
+      const { value, positions } = reply.result;
+      return { reply, at: [...positions.data], pairs: Array.from(magnitudes(value), (each) => [reply.step, each]) };
+    }
+    const reply = await link.query(spec.name, "series", { id });
+    const { value, steps, position } = reply.result;
+    const pairs = Array.from(steps?.data ?? [], (step, i) => [Number(step), Number(value.data[i])]);
+    return { reply, at: position, pairs };
+  }
 }
 
-/** Resolves to the reply, the position, and [step, value] pairs. */
-async function read(link, source) {
-  const { spec, id, at } = source;
-  const field = fieldOf(source);
-  if (at) {
-    const reply = await link.query(spec.name, "probe", { field, at });
-    return { reply, at, pairs: reply.result.mask ? [] : [[reply.step, Number(reply.result.value)]] };
+/** A field along a line, at the newest step. */
+class Profile {
+  pairs = [];
+  reply = null;
+  restMs = REST_MS;
+
+  constructor({ spec, line }) {
+    const name = `${spec.name} ${line.field} along a line`;
+    Object.assign(this, {
+      spec,
+      line,
+      name,
+      key: encode([spec.name, line]),
+      across: { name: "distance", unit: spec.unit },
+    });
   }
-  if (field) {
-    const reply = await link.query(spec.name, "values", { field, ids: [id] });
-    const { value, positions } = reply.result;
-    return { reply, at: [...positions.data], pairs: Array.from(magnitudes(value), (each) => [reply.step, each]) };
+
+  async update(link) {
+    this.reply = await link.query(this.spec.name, "line", this.line);
+    this.pairs = profileOf(this.reply.result);
+    return `step ${this.reply.step}`;
   }
-  const reply = await link.query(spec.name, "series", { id });
-  const { value, steps, position } = reply.result;
-  return {
-    reply,
-    at: position,
-    pairs: Array.from(steps?.data ?? [], (step, i) => [Number(step), Number(value.data[i])]),
-  };
+
+  get table() {
+    const { spec, line, reply } = this;
+    return stamped(tableOf({ spec, args: line, result: reply.result }), reply, withUnit("time", spec.time_unit));
+  }
+
+  /** The line, and a ring at its start or at the distance that is pointed at in the plot. */
+  paths(distance = 0) {
+    const path = pathOf(this.line);
+    return [path, [along(path, distance)]];
+  }
 }
 
 class Plot {
-  #pairs = [];
-  #attempt = 0;
-  #restMs = REST_MS;
-  #unit = "";
-  #at = null;
   #pointer = null;
+  #picked = null;
 
-  constructor(link, source, name, colour, onClose) {
-    Object.assign(this, { link, source, name, colour, canvas: make("canvas"), latest: make("output") });
-    const heading = make("b", { title: name }, name);
+  constructor(link, map, curve, colour, onClose) {
+    Object.assign(this, { link, curve, colour, canvas: make("canvas"), latest: make("output") });
+    const heading = make("b", { className: curve.line ? "wide" : "" }, curve.name);
     heading.style.color = colour;
-    const close = make("button", { onclick: onClose, ariaLabel: `Close the plot of ${name}` }, "×");
-    this.element = make("figure", {}, make("figcaption", {}, heading, this.latest, close), this.canvas);
-    this.canvas.onpointermove = (event) => ((this.#pointer = event.offsetX), this.#paint());
-    this.canvas.onpointerleave = () => ((this.#pointer = null), this.#paint());
-    this.poller = poll(
-      link,
-      REST_MS,
-      () => this.#update(),
-      (error) => say(this.latest, error.message, "bad"),
-    );
+    const close = make("button", { onclick: onClose, ariaLabel: `Close the plot of ${curve.name}` }, "×");
+    const saves = saveButtons({
+      name: () => curve.reply && `${curve.name} step ${curve.reply.step}`,
+      table: () => curve.table,
+      picture: () => {
+        const { name, reply, spec } = curve;
+        const canvas = sheet();
+        paintChart(canvas, this.#series);
+        return { rows: [[name], [`${moment(reply, spec)}. ${shortfall(reply.missing)}`]], canvas };
+      },
+    });
+    const caption = make("figcaption", {}, heading, close, this.latest, make("span", {}, ...saves));
+    this.element = make("figure", {}, caption, this.canvas);
+    const point = (x) => ((this.#pointer = x), this.#paint(), map.redraw());
+    this.canvas.onpointermove = (event) => point(event.offsetX);
+    this.canvas.onpointerleave = () => point(null);
+    const onFailure = (error) => (say(this.latest, "not updating", "bad"), (this.latest.title = error.message));
+    this.poller = poll(link, REST_MS, () => this.#update(), onFailure);
     this.watcher = new ResizeObserver(() => this.#paint());
     this.watcher.observe(this.canvas);
   }
@@ -117,61 +189,27 @@ class Plot {
   }
 
   shapes(plane) {
-    return this.#at?.length && plane.suits(this.source.spec)
-      ? [{ points: [plane.flatPoint(this.#at)], colour: this.colour }]
-      : [];
+    const paths = plane.suits(this.curve.spec) ? this.curve.paths(this.#picked?.[0]) : [];
+    return paths.map((path) => ({ points: path.map((point) => plane.flatPoint(point)), colour: this.colour }));
   }
 
   async #update() {
-    const { reply, at, pairs } = await read(this.link, this.source);
-    if (reply.attempt !== this.#attempt) this.#pairs = []; // A resumed run takes its steps again.
-    const last = this.#pairs.at(-1)?.[0] ?? -1;
-    const fresh = pairs.filter(([step]) => step > last);
-    // A series holds only so many steps, so a fast run must be asked more often.
-    const hurry = pairs.length > 1 && fresh.length > pairs.length / 2;
-    this.#restMs = Math.max(REST_MS / 8, Math.min(REST_MS, this.#restMs * (hurry ? 0.5 : 1.1)));
-    this.#pairs = [...this.#pairs, ...fresh].slice(-SAMPLES_MAX);
-    [this.#attempt, this.#unit, this.#at] = [reply.attempt, reply.result.unit, at ?? this.#at];
-    if (pairs.length) say(this.latest, quantity(pairs.at(-1)[1], this.#unit));
-    else say(this.latest, reply.missing.length ? "missing" : "nothing there", "bad");
+    const words = await this.curve.update(this.link);
+    const { missing, ended } = this.curve.reply;
+    const hasGap = missing.length && this.curve.pairs.some(([, value]) => Number.isNaN(value));
+    if (words) say(this.latest, hasGap ? `${words}, partly missing` : words, hasGap ? "bad" : "");
+    else say(this.latest, missing.length ? "missing" : "nothing there", "bad");
+    this.latest.title = shortfall(missing);
     this.#paint();
-    return reply.ended ? 10 * REST_MS : this.#restMs;
+    return ended ? 10 * REST_MS : this.curve.restMs;
+  }
+
+  get #series() {
+    const { pairs, across, reply } = this.curve;
+    return { pairs, across, unit: reply?.result.unit, colour: this.colour };
   }
 
   #paint() {
-    const { pen, width, height } = surface(this.canvas);
-    const pairs = this.#pairs;
-    if (!pairs.length) return;
-    const [left, right, top, bottom] = [50, width - 14, 8, height - 20];
-    const [first, last] = [pairs[0][0], Math.max(pairs.at(-1)[0], pairs[0][0] + 1)];
-    const [low, high] = limits(pairs.map(([, value]) => value));
-    const x = (step) => left + ((right - left) * (step - first)) / (last - first);
-    const y = (value) => bottom - ((bottom - top) * (value - low)) / (high - low);
-    const write = (text, at, textAlign, ...most) =>
-      Object.assign(pen, { fillStyle: QUIET, textAlign, textBaseline: "middle" }).fillText(text, ...at, ...most);
-    for (const [value, text] of ticks(low, high, 5)) {
-      Object.assign(pen, { fillStyle: RULE }).fillRect(left, Math.round(y(value)), right - left, 1);
-      write(text, [left - 5, y(value)], "right", left - 5);
-    }
-    write("step", [0, bottom + 13], "left");
-    for (const [step, text] of ticks(first, last, (right - left) / 55, 1))
-      write(text, [x(step), bottom + 13], "center");
-    Object.assign(pen, { strokeStyle: this.colour, fillStyle: this.colour, lineWidth: 1.5, lineJoin: "round" });
-    pen.beginPath();
-    pairs.forEach(([step, value], i) => {
-      if (pairs[i - 1]?.[0] === step - 1 && Number.isFinite(pairs[i - 1][1])) return pen.lineTo(x(step), y(value));
-      pen.moveTo(x(step), y(value));
-      if (pairs[i + 1]?.[0] !== step + 1) pen.fillRect(x(step) - 1.25, y(value) - 1.25, 2.5, 2.5);
-    });
-    pen.stroke();
-    if (this.#pointer === null) return;
-    const [step, value] = pairs.findLast(([each]) => x(each) <= this.#pointer) ?? pairs[0];
-    pen.fillRect(x(step), top, 1, bottom - top);
-    const side = x(step) > width / 2 ? -1 : 1;
-    write(
-      `step ${step}: ${quantity(value, this.#unit, 5)}`,
-      [x(step) + 6 * side, top + 6],
-      side < 0 ? "right" : "left",
-    );
+    this.#picked = paintChart(this.canvas, this.#series, this.#pointer);
   }
 }

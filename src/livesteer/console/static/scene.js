@@ -1,4 +1,4 @@
-// What the map shows, fetched in one round: a mesh's window and patches, and the points of point sets.
+// What the map shows, all from one step: a mesh's window and patches, and the points of point sets.
 
 import { dimOf, spacing } from "./plane.js";
 
@@ -7,15 +7,17 @@ const PATCHES_MAX = 4000;
 const POINTS_MAX = 10_000;
 const MARKS_MAX = 500; // of each point set that is drawn over another object
 
-/** `wish` is {spec, field, plane, box, pixelsPerUnit, outlines, overlays}. */
+/** `wish` is {spec, field, plane, box, pixelsPerUnit, outlines, overlays, narrow}. */
 export async function fetchScene(link, wish) {
   const { spec, field, outlines, overlays } = wish;
   const isMesh = spec.kind === "mesh";
-  const [main, patches, ...marks] = await Promise.all([
-    isMesh && field ? fetchWindow(link, wish) : isMesh ? null : fetchPoints(link, spec, field, wish, POINTS_MAX),
-    isMesh && (outlines || !field) ? fetchPatches(link, wish) : null,
-    ...overlays.map((other) => fetchPoints(link, other, null, wish, MARKS_MAX)),
-  ]);
+  const wanted = [
+    isMesh && field ? windowLayer(wish) : isMesh ? null : pointsLayer(spec, field, wish, POINTS_MAX),
+    isMesh && (outlines || !field) ? patchesLayer(wish) : null,
+    ...overlays.map((other) => pointsLayer(other, null, wish, MARKS_MAX)),
+  ];
+  const replies = await link.queryAll(wanted.filter(Boolean).map((layer) => layer.question));
+  const [main, patches, ...marks] = wanted.map((layer) => layer?.read(replies.shift()));
   const layers = [main, patches, ...marks].filter(Boolean);
   const gaps = new Map(
     layers
@@ -44,23 +46,43 @@ function lattice({ spec, plane, box, pixelsPerUnit }) {
   return { flat: [across.low, up.low, across.high, up.high], shape: [up.samples, across.samples] };
 }
 
-async function fetchWindow(link, wish) {
+// A layer is {question, read(reply)}.
+
+function windowLayer(wish) {
   const { spec, field, plane } = wish;
   const { flat, shape } = lattice(wish);
   const slice = dimOf(spec) === 3 ? { axis: plane.axis, offset: plane.offset } : {};
-  const reply = await link.query(spec.name, "window", { field, region: plane.box(spec, flat), shape, ...slice });
-  const { value, mask, extent } = reply.result;
-  return { reply, value, values: value.data, mask: mask?.data, extent };
+  const narrow = wish.narrow && spec.views.window.params.dtype ? { dtype: "float32" } : {};
+  const args = { field, region: plane.box(spec, flat), shape, ...slice, ...narrow };
+  const read = (reply) => {
+    const { value, mask, extent } = reply.result;
+    return { reply, args, value, values: value.data, mask: mask?.data, extent, fits32: fits32(value.data, mask?.data) };
+  };
+  return { question: { object: spec.name, view: "window", args }, read };
 }
 
-async function fetchPatches(link, { spec, plane, box }) {
+/** Whether 32 bits, which halve the traffic, would give the same colours and the same five digits. */
+function fits32(values, mask) {
+  let [low, high] = [Infinity, -Infinity];
+  for (let i = 0; i < values.length; i++)
+    if (!mask?.[i]) [low, high] = [Math.min(low, Number(values[i])), Math.max(high, Number(values[i]))];
+  const size = Math.max(-low, high);
+  return size > 1e-20 && size < 1e30 && high - low > 1e-3 * size;
+}
+
+function patchesLayer({ spec, plane, box }) {
   // A region selects by cell centres, so it must reach half of the coarsest cell beyond what is in sight.
   const reach = spacing(spec, 0).map((size) => 0.51 * size);
   const dim = dimOf(spec);
   const region = plane
     .box(spec, box, [plane.offset, plane.offset])
     .map((edge, i) => edge + (i < dim ? -1 : 1) * reach[i % dim]);
-  const reply = await link.query(spec.name, "layout", { region, limit: PATCHES_MAX });
+  const question = { object: spec.name, view: "layout", args: { region, limit: PATCHES_MAX } };
+  return { question, read: (reply) => readPatches(reply, spec, plane) };
+}
+
+function readPatches(reply, spec, plane) {
+  const dim = dimOf(spec);
   const { level, lo, hi, rank } = reply.result.value;
   const sizes = Array.from({ length: spec.levels }, (_, each) => spacing(spec, each));
   // A cut list ends partway through a level. Drawing that part would suggest that only it is refined.
@@ -77,11 +99,20 @@ async function fetchPatches(link, { spec, plane, box }) {
   return { reply, list, listed, total };
 }
 
-async function fetchPoints(link, spec, field, { plane, box }, limit) {
+function pointsLayer(spec, field, { plane, box }, limit) {
   // Boxes leave out their upper edges, where a point may lie.
   const dim = dimOf(spec);
   const region = plane.box(spec, box).map((edge, i, all) => (i < dim ? edge : edge + 1e-6 * (edge - all[i - dim])));
-  const reply = await link.query(spec.name, field ? "values" : "layout", { region, limit, ...(field && { field }) });
+  const question = {
+    object: spec.name,
+    view: field ? "values" : "layout",
+    args: { region, limit, ...(field && { field }) },
+  };
+  return { question, read: (reply) => readPoints(reply, spec, field, plane) };
+}
+
+function readPoints(reply, spec, field, plane) {
+  const dim = dimOf(spec);
   const { value, total, ids = value.id, positions = value.position } = reply.result;
   const list = Array.from(ids.data, (id, i) => ({ id, at: plane.flatPoint(positions.data.subarray(i * dim)) }));
   const columns = field ? (value.shape[1] ?? 1) : 0;

@@ -13,7 +13,7 @@ const STORED = "unsent";
 /** `on` has told(text, tone), changed() for `busy` and `delayed`, and settled(). */
 export class Sender {
   delayed = false;
-  #unsent = null; // {run_id, user, request, inDoubt}
+  #unsent = null; // {run_id, user, request, timeUnit, inDoubt}
   #awaited = new Map(); // from the index of each logged command whose outcome is to come, to what it says
   #resumed = false;
 
@@ -38,7 +38,7 @@ export class Sender {
     for (const [index, content] of this.#awaited)
       if (content === contentOf(request)) throw new Error(`Not sent again: the same command is waiting as #${index}`);
     const { run_id, user } = this.link.session;
-    await this.#deliver({ run_id, user, request, inDoubt: false });
+    await this.#deliver({ run_id, user, request, timeUnit: spec.time_unit, inDoubt: false });
   }
 
   /** Carries on with a command that the page was sending when it was last loaded. */
@@ -68,7 +68,7 @@ export class Sender {
     try {
       this.#store();
       const index = await this.#repeat(unsent);
-      this.#follow(index, unsent.request).catch((error) => this.on.told(`#${index}: ${error.message}`, "bad"));
+      this.#follow(index, unsent).catch((error) => this.on.told(`#${index}: ${error.message}`, "bad"));
     } finally {
       [this.#unsent, this.delayed] = [null, false];
       sessionStorage.removeItem(STORED);
@@ -108,14 +108,14 @@ export class Sender {
   }
 
   /** Waits for as long as it takes. Afterwards, the link's queries show the effect. */
-  async #follow(index, request) {
+  async #follow(index, { request, timeUnit }) {
     this.#awaited.set(index, contentOf(request));
     this.on.told(`#${index} logged`, "quiet");
     try {
       const { attempt, outcome } = await this.#outcome(index, request);
       if (outcome.step !== null) this.link.note(attempt, outcome.step, index);
-      const { text, tone, detail } = fate(outcome);
-      this.on.told(`#${index} ${text}${detail && `: ${detail}`}`, tone);
+      const { text, clock, tone, detail } = fate(outcome, timeUnit);
+      this.on.told(`#${index} ${text}${clock && `, ${clock}`}${detail && `: ${detail}`}`, tone);
     } finally {
       this.#awaited.delete(index);
     }

@@ -1,8 +1,9 @@
 // The panel that sends any declared command, or asks any view. Only the user changes what it would send.
 
-import { byId, describe, make, say } from "./dom.js";
+import { Answer } from "./answer.js";
+import { byId, make, say } from "./dom.js";
 import { Form } from "./form.js";
-import { brief, shortfall } from "./format.js";
+import { moment, shortfall } from "./format.js";
 import { poll } from "./poll.js";
 import { Sender } from "./sender.js";
 import { encode } from "./wire.js";
@@ -18,7 +19,7 @@ export class Steer {
   #paused = false;
 
   constructor(link, map, onApplied) {
-    Object.assign(this, { link, map });
+    Object.assign(this, { link, map, answer: new Answer(map) });
     this.sender = new Sender(link, {
       told: (text, tone) => say(byId("fate"), text, tone),
       changed: () => this.#enable(),
@@ -81,7 +82,7 @@ export class Steer {
   /** What was said of other input must not stand beside this. */
   #edited(keepsFate = false) {
     this.#turn++;
-    byId("answer").replaceChildren();
+    this.answer.clear();
     if (this.#forbidden) say(byId("fate"), "Your token may only watch.", "quiet");
     else if (!keepsFate && !this.sender.waiting) say(byId("fate"), "");
     const everywhere = this.#spec?.kind === "points" ? "every point" : "the whole domain";
@@ -109,7 +110,7 @@ export class Steer {
   async #submit() {
     const [form, turn] = [this.#form, ++this.#turn];
     if (byId("send").disabled) return;
-    byId("answer").replaceChildren();
+    this.answer.clear();
     try {
       await (form.isCommand ? this.#command(form, form.read()) : this.#ask(form, form.read(), turn));
     } catch (error) {
@@ -127,12 +128,11 @@ export class Steer {
 
   async #ask(form, args, turn) {
     say(byId("fate"), "Asking…", "quiet");
-    const { step, result, missing } = await this.link.query(form.spec.name, form.name, args, 10);
+    const reply = await this.link.query(form.spec.name, form.name, args, 10);
     if (turn !== this.#turn) return;
-    say(byId("fate"), `Step ${step}. ${shortfall(missing)}`, missing.length ? "bad" : "quiet");
-    describe(
-      byId("answer"),
-      Object.entries(result).map(([name, value]) => [name, brief(value)]),
-    );
+    const { spec, name } = form;
+    say(byId("fate"), `${moment(reply, spec)}. ${shortfall(reply.missing)}`, reply.missing.length ? "bad" : "quiet");
+    this.answer.show(spec, name, args, reply);
+    if (form.isLine) this.map.onPick({ spec, line: args });
   }
 }

@@ -1,0 +1,142 @@
+// A view's answer under the form: its facts, its table or picture, and its places on the map.
+
+import { Camera } from "./camera.js";
+import { paintChart } from "./chart.js";
+import { ACCENT, NOT_FINITE, Scale } from "./colours.js";
+import { byId, describe, make, sheet, surface } from "./dom.js";
+import { brief, count, moment, number, shortfall, withUnit } from "./format.js";
+import { paintAxes, paintColourBar } from "./paint.js";
+import { Plane } from "./plane.js";
+import { factsOf, isLine, isWindow, profileOf, tableOf } from "./results.js";
+import { saveButtons, stamped } from "./save.js";
+
+const ROWS_MAX = 100;
+const WINDOW_MARGIN = { left: 62, top: 6, right: 84, bottom: 34 };
+
+export class Answer {
+  #shown = null; // {spec, view, args, reply, result}
+
+  constructor(map) {
+    this.map = map;
+    map.annotators.push((plane) => this.#marks(plane));
+  }
+
+  clear() {
+    this.#shown = null;
+    byId("answer").replaceChildren();
+    this.map.redraw();
+  }
+
+  show(spec, view, args, reply) {
+    const answer = (this.#shown = { spec, view, args, reply, result: reply.result });
+    const [table, list] = [tableOf(answer), make("dl")];
+    const facts = [...factsOf(answer), ...summary(answer)];
+    const words = facts.map(([name, value, unit]) => [
+      name,
+      `${brief(value, Array.isArray(value) ? 10 : 7)} ${value === null ? "" : unit}`.trim(),
+    ]);
+    const paint = isWindow(reply.result) ? paintWindow : isLine(reply.result) ? paintProfile : null;
+    const canvas = paint && make("canvas");
+    const rows = table && !paint ? firstRows(table) : [];
+    const buttons = saveButtons({
+      name: () => [spec.name, view, args.field, "step", reply.step].filter((it) => it !== undefined).join(" "),
+      table: () => stamped(table ?? factTable(facts), reply, withUnit("time", spec.time_unit)),
+      picture: () => {
+        const large = paint && sheet();
+        paint?.(large, answer);
+        return { rows: [[title(answer)], ...words, ...rows], canvas: large };
+      },
+    });
+    const note = rows.length && table.length > ROWS_MAX ? `${ROWS_MAX} of ${count(table.length, "row")}` : "";
+    describe(list, words);
+    byId("answer").replaceChildren(
+      list,
+      ...(canvas ? [canvas] : rows.length ? [grid(rows)] : []),
+      make(
+        "div",
+        { className: "pair quiet" },
+        make("span", {}, note),
+        make("span", { className: "end" }, "Save as"),
+        ...buttons,
+      ),
+    );
+    paint?.(canvas, answer);
+    this.map.redraw();
+  }
+
+  #marks(plane) {
+    if (!this.#shown || !plane.suits(this.#shown.spec)) return [];
+    const { view, result, reply } = this.#shown;
+    const mark = (at, text, colour) => (Array.isArray(at) ? [{ points: [plane.flatPoint(at)], text, colour }] : []);
+    const value = `${typeof result.value === "object" ? "" : brief(result.value, 4)} ${result.unit ?? ""}`.trim();
+    return [
+      ...mark(result.position, `${view} ${value} at step ${reply.step}`),
+      ...mark(result.nonfinite_position, "NaN or infinite", `rgb(${NOT_FINITE})`),
+    ];
+  }
+}
+
+function title({ spec, view, args, reply }) {
+  const asked = Object.entries(args).map(([name, value]) => `${name}=${brief(value)}`);
+  return `${spec.name}.${view}(${asked.join(", ")}). ${moment(reply, spec)}. ${shortfall(reply.missing)}`;
+}
+
+/** What a picture or a long list says at a glance. */
+function summary({ result }) {
+  const { value, mask, unit = "" } = result;
+  if (value?.level?.data && value.lo) {
+    const levels = [...Map.groupBy(value.level.data, Number)];
+    return levels.map(([level, { length }]) => [`level ${level}`, count(length, "patch", "patches"), ""]);
+  }
+  if (!isWindow(result) && !isLine(result)) return [];
+  const present = value.data.filter((_, i) => !mask?.data[i]);
+  const finite = present.filter((each) => Number.isFinite(Number(each)));
+  const extreme = (beats) => (finite.length ? finite.reduce((best, each) => (beats(each, best) ? each : best)) : null);
+  const oddities = [
+    ["missing", value.data.length - present.length, ""],
+    ["nonfinite", present.length - finite.length, ""],
+  ];
+  return [
+    ["samples", value.shape.join(" × "), ""],
+    ["least sample", extreme((a, b) => a < b), unit],
+    ["greatest sample", extreme((a, b) => a > b), unit],
+    ...oddities.filter(([, amount]) => amount),
+  ];
+}
+
+/** One row, with a column for each fact, or for each number of one that is a point or an array. */
+function factTable(facts) {
+  const cells = facts.flatMap(([name, value, unit]) => {
+    const parts = value?.data ?? (Array.isArray(value) ? value : null);
+    if (!parts) return [[withUnit(name, unit), value]];
+    const suffix = (i) => (name.endsWith("position") ? "xyz"[i] : i);
+    return Array.from(parts, (part, i) => [withUnit(`${name} ${suffix(i)}`, unit), part]);
+  });
+  return { headings: cells.map(([heading]) => heading), length: 1, row: () => cells.map(([, value]) => value) };
+}
+
+function firstRows({ headings, length, row }) {
+  return [headings, ...Array.from({ length: Math.min(length, ROWS_MAX) }, (_, i) => row(i).map((it) => number(it, 6)))];
+}
+
+function grid([headings, ...rows]) {
+  const line = (tag, cells) => make("tr", {}, ...cells.map((text) => make(tag, {}, text)));
+  const body = make("tbody", {}, ...rows.map((cells) => line("td", cells)));
+  return make("div", { className: "rows" }, make("table", {}, make("thead", {}, line("th", headings)), body));
+}
+
+function paintProfile(canvas, { spec, result }) {
+  const across = { name: "distance", unit: spec.unit };
+  paintChart(canvas, { pairs: profileOf(result), across, unit: result.unit, colour: ACCENT });
+}
+
+function paintWindow(canvas, { spec, args, result: { value, mask, extent, unit } }) {
+  const [{ pen, width, height }, camera] = [surface(canvas), new Camera(WINDOW_MARGIN)];
+  camera.resize(width, height);
+  camera.fit(extent);
+  const scale = new Scale(byId("palette").value, NaN, NaN, value.data, mask?.data);
+  pen.imageSmoothingEnabled = false;
+  pen.drawImage(scale.picture(value, mask?.data), ...camera.rectangle(extent));
+  paintAxes(pen, camera, new Plane(args.axis).names, spec.unit);
+  paintColourBar(pen, camera, scale, withUnit(args.field ?? "value", unit));
+}

@@ -1,0 +1,50 @@
+// A small chart of values against steps or distance.
+
+import { QUIET, RULE } from "./colours.js";
+import { surface } from "./dom.js";
+import { limits, number, quantity, ticks } from "./format.js";
+
+/**
+ * `series` is {pairs, across, unit, colour}, where `across` is {name, unit, whole}. A value that isn't finite breaks
+ * the line, and so does a gap between whole numbers. Returns the pair under the pointer, which is a pixel's x or null.
+ */
+export function paintChart(canvas, { pairs, across, unit, colour }, pointer = null) {
+  const { pen, width, height } = surface(canvas);
+  if (!pairs.length) return null;
+  const [left, right, top, bottom] = [48, width - 14, unit ? 20 : 8, height - 30];
+  const first = pairs[0][0];
+  const last = pairs.at(-1)[0] > first ? pairs.at(-1)[0] : first + 1;
+  const [low, high] = limits(pairs.map(([, value]) => value));
+  const x = (place) => left + ((right - left) * (place - first)) / (last - first);
+  const y = (value) => bottom - ((bottom - top) * (value / 2 - low / 2)) / (high / 2 - low / 2);
+  const write = (text, at, textAlign, ...most) =>
+    Object.assign(pen, { fillStyle: QUIET, textAlign, textBaseline: "middle" }).fillText(text, ...at, ...most);
+  for (const [value, text] of ticks(low, high, Math.min(10, (bottom - top) / 18))) {
+    Object.assign(pen, { fillStyle: RULE }).fillRect(left, Math.round(y(value)), right - left, 1);
+    write(text, [left - 5, y(value)], "right", left - 5);
+  }
+  for (const [place, text] of ticks(first, last, Math.min(12, (right - left) / 40), across.whole ? 1 : 0))
+    write(text, [Math.min(x(place), width - pen.measureText(text).width / 2), bottom + 10], "center");
+  write(across.unit ? `${across.name} (${across.unit})` : across.name, [(left + right) / 2, bottom + 23], "center");
+  const picked = pointer === null ? null : (pairs.findLast(([place]) => x(place) <= pointer) ?? pairs[0]);
+  if (picked) {
+    const place = `${across.name} ${across.whole ? picked[0] : number(picked[0])}`;
+    write(`${place}: ${quantity(picked[1], unit, 5)}`, [0, 6], "left", width);
+    pen.fillRect(x(picked[0]), top, 1, bottom - top);
+  } else write(unit ?? "", [Math.max(0, left - 5 - pen.measureText(unit).width), 6], "left");
+  Object.assign(pen, { strokeStyle: colour, fillStyle: colour, lineWidth: 1.5, lineJoin: "round" });
+  paintLine(pen, pairs, across.whole, ([place, value]) => [x(place), y(value)]);
+  return picked;
+}
+
+function paintLine(pen, pairs, whole, toPixel) {
+  const joins = (a, b) => Number.isFinite(a?.[1]) && Number.isFinite(b?.[1]) && (!whole || a[0] + 1 === b[0]);
+  pen.beginPath();
+  pairs.forEach((pair, i) => {
+    const [x, y] = toPixel(pair);
+    if (joins(pairs[i - 1], pair)) return pen.lineTo(x, y);
+    pen.moveTo(x, y);
+    if (!joins(pair, pairs[i + 1])) pen.fillRect(x - 1.25, y - 1.25, 2.5, 2.5);
+  });
+  pen.stroke();
+}

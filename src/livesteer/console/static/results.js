@@ -1,0 +1,118 @@
+// A view's result as facts and as a table, by its shape, so that a simulation's own views are read like stock ones.
+//
+// A table is {headings, length, row(i)}, and a missing value in it is null.
+
+import { withUnit } from "./format.js";
+import { Plane, dimOf } from "./plane.js";
+
+const PLACES = ["position", "positions", "nonfinite_position", "start", "end", "via", "extent", "length"];
+const SINGULAR = { ids: "id", positions: "position", steps: "step" };
+const UNSHOWN = ["unit", "units", "mask"];
+
+const isArray = (value) => ArrayBuffer.isView(value?.data);
+const isRecord = (value) => Boolean(value) && typeof value === "object" && !isArray(value) && !Array.isArray(value);
+
+export const isWindow = ({ value, extent }) => isArray(value) && value.shape.length === 2 && extent?.length === 4;
+export const isLine = ({ value, start, end }) => isArray(value) && value.shape.length === 1 && Boolean(start && end);
+
+/** Rows of numbers, from an array or from nested lists. */
+function rowsOf(given) {
+  if (!isArray(given)) return given ?? [];
+  const [rows, columns] = given.shape;
+  return Array.from({ length: rows }, (_, i) =>
+    Array.from(given.data.subarray(i * columns, (i + 1) * columns), Number),
+  );
+}
+
+/** The corners of a line, from its arguments or its result. */
+export const pathOf = ({ start, via, end }) => [start, ...rowsOf(via), end];
+
+/** The point that is this far along a path. */
+export function along(path, distance) {
+  for (let i = 1; i < path.length; i++) {
+    const [from, to] = [path[i - 1], path[i]];
+    const leg = lengthOf([from, to]);
+    if (distance < leg) return from.map((value, axis) => value + ((to[axis] - value) * distance) / leg);
+    distance -= leg;
+  }
+  return path.at(-1);
+}
+
+export const lengthOf = (path) =>
+  path.slice(1).reduce((sum, to, i) => sum + Math.hypot(...to.map((value, axis) => value - path[i][axis])), 0);
+
+/** A line's [distance, value] pairs, with NaN where it is missing. */
+export function profileOf(result) {
+  const [{ data }, length] = [result.value, lengthOf(pathOf(result))];
+  const step = length / Math.max(1, data.length - 1);
+  return Array.from(data, (value, i) => [i * step, result.mask?.data[i] ? NaN : Number(value)]);
+}
+
+function unitOf(name, { spec, args, result }) {
+  if (PLACES.includes(name)) return spec.unit;
+  if (name === "area") return spec.unit && spec.unit + (dimOf(spec) === 3 ? "³" : "²");
+  if (name === "plain") return spec.fields[args.field]?.unit;
+  return name === "value" ? result.unit : result.units?.[name];
+}
+
+/** The results, with those inside a `value` that is a record brought up beside the others. */
+function entriesOf({ value, ...others }) {
+  const rest = Object.entries(others).filter(([name]) => !UNSHOWN.includes(name));
+  return [...(isRecord(value) && !value.coordinates ? Object.entries(value) : [["value", value]]), ...rest];
+}
+
+/** The arrays that are as long as the first. Those among parameters are values of their own. */
+function columnsOf({ spec, result }) {
+  const arrays = entriesOf(result).filter(([name, value]) => isArray(value) && name !== "via");
+  return spec.kind === "parameters" ? [] : arrays.filter(([, { shape }]) => shape[0] === arrays[0][1].shape[0]);
+}
+
+/** [name, value, unit] for all that isn't in the table. `answer` is {spec, args, result}. */
+export function factsOf(answer) {
+  const tabled = columnsOf(answer).map(([name]) => name);
+  const idle = (name, value) => tabled.includes(name) || (name === "via" && !rowsOf(value).length);
+  return entriesOf(answer.result)
+    .filter(([name, value]) => !idle(name, value) && !(name.startsWith("nonfinite") && !value))
+    .map(([name, value]) => [name, name === "via" ? rowsOf(value) : value, unitOf(name, answer) ?? ""]);
+}
+
+/** Null if the result has no arrays. */
+export function tableOf(answer) {
+  const { spec, args, result } = answer;
+  const valueHeading = withUnit(args.field ?? "value", result.unit);
+  const sample = (i) => (result.mask?.data[i] ? null : result.value.data[i]);
+  const axes = (names) => [...names].map((name) => withUnit(name, spec.unit));
+  if (isWindow(result)) {
+    const [[rows, columns], [u0, v0, u1, v1]] = [result.value.shape, result.extent];
+    const row = (i) => [
+      u0 + ((i % columns) + 0.5) * ((u1 - u0) / columns),
+      v0 + (Math.floor(i / columns) + 0.5) * ((v1 - v0) / rows),
+      sample(i),
+    ];
+    return { headings: [...axes(new Plane(args.axis).names), valueHeading], length: rows * columns, row };
+  }
+  if (isLine(result)) {
+    const [pairs, path] = [profileOf(result), pathOf(result)];
+    const headings = [...axes(["distance", ..."xyz".slice(0, path[0].length)]), valueHeading];
+    return { headings, length: pairs.length, row: (i) => [pairs[i][0], ...along(path, pairs[i][0]), sample(i)] };
+  }
+  return listed(answer, valueHeading);
+}
+
+function listed(answer, valueHeading) {
+  const rank = ([name]) => (["id", "ids", "steps"].includes(name) ? 0 : name.startsWith("position") ? 1 : 2);
+  const arrays = columnsOf(answer).sort((a, b) => rank(a) - rank(b));
+  const columns = arrays.flatMap(([name, { data, shape }]) => {
+    const width = shape.slice(1).reduce((product, size) => product * size, 1);
+    const [shown, unit] = [SINGULAR[name] ?? name, unitOf(name, answer)];
+    const heading = (k) => {
+      if (shown === "position") return withUnit("xyz"[k] ?? `position ${k}`, unit);
+      const part = shape.length === 1 ? "" : ` ${["lo", "hi"].includes(name) ? "xyz"[k] : k}`;
+      return name === "value" ? valueHeading + part : withUnit(shown + part, unit);
+    };
+    return Array.from({ length: width }, (_, k) => ({ heading: heading(k), at: (i) => data[i * width + k] }));
+  });
+  if (!arrays.length) return null;
+  const row = (i) => columns.map(({ at }) => at(i));
+  return { headings: columns.map(({ heading }) => heading), length: arrays[0][1].shape[0], row };
+}

@@ -1,0 +1,79 @@
+// Saving what the page shows, as CSV or as a picture.
+
+import { INK } from "./colours.js";
+import { make, sizeOf } from "./dom.js";
+import { encode } from "./wire.js";
+
+const LINE_PIXELS = 18;
+const EDGE_PIXELS = 10;
+const KEEP_MS = 60_000;
+
+/** A button for each kind of file. `name`, `table` and `picture` are asked at the moment of the click. */
+export function saveButtons({ name, table, picture }) {
+  const button = (text, title, onclick) => make("button", { type: "button", title, onclick }, text);
+  return [
+    button("CSV", "Save the numbers as CSV", () => name() && download(`${name()}.csv`, csv(table()))),
+    button("PNG", "Save a picture", () => {
+      const file = name();
+      if (file) compose(picture()).toBlob((blob) => download(`${file}.png`, blob));
+    }),
+  ];
+}
+
+/** The same table, with columns that say which step it is from and whether any node was missing. */
+export function stamped({ headings, length, row }, { step, time, missing }, timeHeading) {
+  const added = [["step", step], [timeHeading, time], ...(missing.length ? [["complete", false]] : [])];
+  const fresh = added.map(([heading, value]) => [headings.includes(heading) ? `reply ${heading}` : heading, value]);
+  return {
+    headings: [...fresh.map(([heading]) => heading), ...headings],
+    length,
+    row: (i) => [...fresh.map(([, value]) => value), ...row(i)],
+  };
+}
+
+function csv({ headings, length, row }) {
+  const line = (cells) => `${cells.map(cell).join(",")}\r\n`;
+  return new Blob([line(headings), ...Array.from({ length }, (_, i) => line(row(i)))], { type: "text/csv" });
+}
+
+/** Numbers keep every digit. Text that a spreadsheet would run as a formula gets an apostrophe. */
+function cell(value) {
+  if (value === null || value === undefined) return "";
+  if (typeof value === "object") value = encode(value);
+  if (typeof value !== "string") return String(value);
+  const text = /^[=+\-@\t\r]/.test(value) ? `'${value}` : value;
+  return /[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}
+
+/** A canvas, if there is one, under rows of text that are set in columns. The first row is the title. */
+function compose({ rows: [title, ...rows], canvas }) {
+  const page = make("canvas");
+  const pen = page.getContext("2d");
+  const font = (pen.font = `13px ${getComputedStyle(document.body).fontFamily}`);
+  const widths = [];
+  for (const row of rows.filter((each) => each.length > 1))
+    row.forEach((text, i) => (widths[i] = Math.max(widths[i] ?? 0, pen.measureText(text).width + 16)));
+  const startOf = (i) => widths.slice(0, i).reduce((sum, width) => sum + width, 0);
+  const [width, height] = canvas ? sizeOf(canvas) : [0, 0];
+  const top = (rows.length + 1) * LINE_PIXELS;
+  const widest = Math.max(
+    width,
+    startOf(widths.length),
+    ...[title, ...rows].map(([text]) => pen.measureText(text).width),
+  );
+  page.width = (widest + 2 * EDGE_PIXELS) * devicePixelRatio;
+  page.height = (top + height + 2 * EDGE_PIXELS) * devicePixelRatio;
+  Object.assign(pen, { fillStyle: "white" }).fillRect(0, 0, page.width, page.height);
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.translate(EDGE_PIXELS, EDGE_PIXELS);
+  Object.assign(pen, { font, fillStyle: INK, textBaseline: "top" });
+  [title, ...rows].forEach((row, j) => row.forEach((text, i) => pen.fillText(text, startOf(i), j * LINE_PIXELS)));
+  if (canvas) pen.drawImage(canvas, 0, top, width, height);
+  return page;
+}
+
+function download(name, blob) {
+  const href = URL.createObjectURL(blob);
+  make("a", { href, download: name.replace(/[^\p{L}\p{N}.]+/gu, "-") }).click();
+  setTimeout(() => URL.revokeObjectURL(href), KEEP_MS);
+}
