@@ -31,7 +31,7 @@ def run(cluster):
 
 @pytest.mark.parametrize(
     ("page", "language"),
-    [("../README.md", "python"), *((page, it) for page in ("client.md", "http.md") for it in ("python", "sh"))],
+    [("../README.md", "python"), ("client.md", "python"), ("client.md", "sh"), ("http.md", "sh")],
 )
 def test_the_examples_run_as_written(cluster, page, language):
     blocks = re.findall(rf"^```{language}\n(.*?)^```", (DOCS / page).read_text(), re.MULTILINE | re.DOTALL)

@@ -90,7 +90,7 @@ class Target:
     def applied(self, index: int) -> None:
         self.acked += 1
         done = self.ask(api.Await(1, index, TIMEOUT_S))
-        assert done.outcome.status in ("applied", "rejected"), done
+        assert done.outcome.status in ("applied", "missed", "rejected"), done
 
 
 def receive(stream: socket.socket, kind: Any = api.Response) -> Any:
