@@ -20,7 +20,7 @@ static double *heat[ACROSS * UP], probe[ACROSS * UP];
 static struct { int64_t step; double time, angle; } now;
 
 static int side(int t) { return level[t] ? SIDE * RATIO : SIDE; }
-static double centre(int t, int axis, int cell) { return (lo[t][axis] + cell + 0.5) * TILE_M / side(t); }
+static double centre(int t, int axis, double cell) { return (lo[t][axis] + cell + 0.5) * TILE_M / side(t); }
 
 /* Give a tile another level, and keep its heat. */
 static void remake(int t, int to) {
@@ -45,7 +45,8 @@ static void advance(double dt, double power, double cooling) {
     double x = 1 + 0.6 * cos(now.angle), y = 0.5 + 0.3 * sin(now.angle);
     bool regridded = false;
     for (int t = 0; t < tiles; t++) {
-        int near = hypot(centre(t, 0, side(t) / 2) - x, centre(t, 1, side(t) / 2) - y) < 0.2;
+        double middle = (side(t) - 1) / 2.0;
+        int near = hypot(centre(t, 0, middle) - x, centre(t, 1, middle) - y) < 0.2;
         if (near != level[t] && now.step % 10 == 0) remake(t, near), regridded = true;
         for (int j = 0, n = side(t); j < n; j++)
             for (int i = 0; i < n; i++) {

@@ -22,9 +22,9 @@ class Arrays:
         self._owner, self._allocations = owner, allocations
         self._views: dict[Hashable, Any] = {}
         self._patches: dict[str, dict[int, np.ndarray]] = {}  # of fields that are being bound patch by patch
-        owner.arrays.clear()
-        if not self.count:
-            for name, field in owner.stored.items():
+        for name, field in owner.stored.items():
+            owner.unbind(name)
+            if not self.count:
                 owner[name] = np.empty((0, *[0] * owner.spec.dim * isinstance(owner, Mesh)), field.dtype)
 
     @cached_property
@@ -60,14 +60,14 @@ class Arrays:
             del self._patches[field]
             self._owner[field] = [patches[at] for at in range(self.count)]
         else:
-            self._owner.arrays.pop(field, None)
+            self._owner.unbind(field)
 
     def forget(self, freed: np.ndarray) -> None:
         self._views.clear()
         self._patches.clear()
         for field, bound in list(self._owner.arrays.items()):
             if any(it.base is freed for it in (bound if isinstance(bound, list) else [bound])):
-                del self._owner.arrays[field]
+                self._owner.unbind(field)
 
     def _bind(self, field: str, key: Hashable, make: Callable[[], Any]) -> None:
         if (view := self._views.get(key)) is None:

@@ -199,6 +199,13 @@ class Fielded(Steerable):
             if not callable(array) and watched:
                 self.watches[field] = Watch(sys._getframe(1))
 
+    def unbind(self, field: str) -> None:
+        """Forget a field's array, whose memory is about to be freed."""
+        for known in (self.arrays, self.functions, self.fitting, self._failures):
+            known.pop(field, None)
+        self.unchanged.discard(field)
+        self._trust(field)
+
     def edit(self, field: str, rows: Any = None) -> Any:
         """The field's array, made safe to write to. A lent array that has been published is replaced by a copy.
 
