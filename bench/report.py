@@ -12,7 +12,7 @@ from rich.table import Table
 from rich.text import Text
 
 WAIT_COLUMNS = ("count", "failed", "p50_ms", "p90_ms", "p99_ms", "max_ms")
-_ROW = "{:<11} {:<10} {:>5} {:>6} {:>11} {:>9} {:>9} {:>7} {:>7} {:>13} {:>11} {:>5}"
+_ROW = "{:<11} {:<13} {:>5} {:>6} {:>11} {:>9} {:>9} {:>7} {:>7} {:>13} {:>11} {:>5}"
 HEADING = _ROW.format(
     "case",
     "load",
@@ -87,9 +87,12 @@ def row_notes(row: dict[str, Any]) -> list[str]:
     notes = [text.format(row[name]) for name, text in _EXTRAS.items() if name in row]
     if "whole_added" in row:
         notes.append(f"whole runs added {row['whole_added']:+.1f}±{brief(row['whole_within'])}")
+    if "shares" in (status := row.get("status", {})):
+        shares = " ".join(f"{name} {share * 100:.1f}" for name, share in status["shares"].items())
+        notes.append(f"{status.get('lane')} lane, charged {shares}")
     if row.get("failures"):
         notes.append(f"served {row['served_per_s']:g}/s at a p99 of {brief(row['served_p99'])}")
-        notes += [f"{count} x {cause}" for cause, count in list(row["failures"].items())[:2]]
+        notes += [f"{count} x {cause[:50]}" for cause, count in list(row["failures"].items())[:2]]
     if (served := row.get("in_turns", {}).get("served")) not in (None, 100):
         notes.append(f"{served:g}% served in turns")
     if (late_ms := row.get("p99_by_kind", {}).get("late send") or 0) > max(2, (row.get("served_p99") or 0) / 2):

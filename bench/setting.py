@@ -13,6 +13,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from bench.usage import private_mb
 from bench.waits import Steps
 from livesteer.launch.simulation import under_mpi
@@ -146,11 +148,12 @@ class Calibration:
     @classmethod
     def measure(cls, setting: Setting, seed: int) -> Calibration:
         def step_ms(work: float, cycles: int) -> tuple[float, float]:
-            last = WARM_UP_STEPS + cycles * setting.regrid_every
+            last = (cycles + 1) * setting.regrid_every
             steps, memory_mb = run_bare(setting, seed, work=work, steps=last)
-            return steps.mean_ms(WARM_UP_STEPS, last), memory_mb
+            ends = steps.time[steps.step % setting.regrid_every == 0]
+            return float(np.median(np.diff(ends))) / setting.regrid_every * 1e3, memory_mb
 
-        (least_ms, memory_mb), (slow_ms, _) = step_ms(1.0, 12), step_ms(9.0, 2)
+        (least_ms, memory_mb), (slow_ms, _) = step_ms(1.0, 24), step_ms(9.0, 5)
         return cls(least_ms, max(slow_ms - least_ms, 0.08) / 8, memory_mb)
 
     def work_for(self, step_ms: float) -> float:

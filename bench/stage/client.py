@@ -122,7 +122,9 @@ class Client:
 
 def _print(row: dict[str, Any]) -> None:
     report.print_row(row)
-    busiest = (f"{role} {it['median']:.0f}/{it['most']:.0f}" for role, it in row["cpu_percent"].items())
+    busiest = (
+        f"{role} {it['median']:.0f}/{it['most']:.0f}" for role, it in row["cpu_percent"].items() if "bare" not in role
+    )
     print("    % of a core, median/most: " + ", ".join(busiest))
     if kinds := row.get("p99_by_kind"):
         print("    p99: " + ", ".join(f"{kind} {report.brief(ms)}" for kind, ms in kinds.items() if kind != "queries"))

@@ -28,15 +28,15 @@ def episodes(record: Record, steps: Steps, caused: list[tuple[float, str]], calm
     calm = [wait for it in asked if it.due < begin + calm_s and (wait := wait_s(it)) < math.inf]
     slow_s = SLOW_FACTOR * percentile(calm or [0.0], 0.99) + SLOW_MARGIN_S
     bad = [it for it in asked if wait_s(it) > slow_s]
-    starts = list(caused)
+    starts, early_s = list(caused), min(slow_s, 1.0)  # a fault also hits the queries that are under way
     for it in bad:
-        if not any(at - slow_s <= it.due < at + EPISODE_S for at, _ in starts):
+        if not any(at - early_s <= it.due < at + EPISODE_S for at, _ in starts):
             starts.append((it.due, UNEXPLAINED))
     starts.sort()
     rows = []
-    for (at, cause), (until, _) in zip(starts, [*starts[1:], (end + slow_s, "")], strict=False):
+    for (at, cause), (until, _) in zip(starts, [*starts[1:], (end + early_s, "")], strict=False):
         inside, hit, orders = (
-            [it for it in some if at - slow_s <= it.due < until - slow_s] for some in (asked, bad, record.ordered)
+            [it for it in some if at - early_s <= it.due < until - early_s] for some in (asked, bad, record.ordered)
         )
         failed = [it for it in hit if wait_s(it) == math.inf]
         errors = Counter(it.status.replace("ok", "stale") for it in failed)
