@@ -59,3 +59,19 @@ These were process kills, which keep unsynced writes. Real power loss has not be
 
 etcd's passwords don't protect the peer port, so both ports use mutual TLS. The authority's Ed25519 key is derived from
 the run's secret, so each process makes its own certificate, and `cluster.json` stays the only file to distribute.
+
+## At the quota, and other formats
+
+Founding writes a `closed` key, so members at their quota never restarted. The founder now compacts, defragments and disarms the alarm.
+That was not enough, which a test with a 3 MB quota showed: a joining member replays every old revision, outgrows the quota itself and raises the
+alarm again. So each voter also tidies its own disk, once in each life. If the log is still full, the alarm stands in for `closed`.
+
+The same test hung on etcd 3.4.16, and passed on 3.4.23. Over its quota the older one refuses even a transaction that only reads, so
+"a full log can still be exported" had been false there. Reads now fall back to plain ranges at one revision. That release also caps JSON
+answers at 4 MiB, so a read sizes itself by the last, and asks for one record when it is refused.
+
+A write-ahead log that could not be parsed used to count as an empty disk, and three of those would have started a new log over the
+old one. Such a member now can't take part in founding, though it may still join a quorum of the others.
+
+With authentication on, etcd's JSON interface refuses any client certificate that has a CommonName. Only gRPC accepts those. I chose
+not to carry a second transport for it, and the error now names the cause instead of a lost quorum.

@@ -1,8 +1,7 @@
 """A supervisor forks processes from itself, and starts them again when they die.
 
-A child has its imports from the first moment, and shares their pages with its siblings. So a
-dead agent is back in milliseconds, and a thousand fit on one machine. The supervisor has one thread, which makes
-forking safe.
+A child has its imports from the first moment, and shares their pages with its siblings. So a dead agent is back in
+milliseconds, and a thousand fit on one machine. The supervisor has one thread, which makes forking safe.
 
 Nothing outlives its owner. The owner holds one end of a socket; when that closes, however the owner died, the
 supervisor ends all its descendants and removes their shared memory. If the supervisor is killed, the kernel kills its

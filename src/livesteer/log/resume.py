@@ -62,7 +62,10 @@ def _contradiction(why: str) -> BadRequest:
 
 async def _check_entries(history: History, progress: Progress) -> None:
     if progress.run_id != history.run_id:
-        raise _contradiction(f"it is from run {progress.run_id}, and the log is from run {history.run_id}")
+        raise BadRequest(
+            f"the checkpoint contradicts the command log: it is from run {progress.run_id}, and the log is from run "
+            f"{history.run_id}. Use that run's folder, or `livesteer run --run {progress.run_id}`"
+        )
     if not 0 <= progress.index <= history.state.head:
         raise _contradiction(f"it holds {progress.index} commands, and the log only {history.state.head}")
     if progress.hash != await history.hash_at(progress.index):

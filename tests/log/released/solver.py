@@ -1,4 +1,4 @@
-"""A small solver that uses each kind of object and command. It keeps to the interface of release 0.1.0."""
+"""A small solver that uses each kind of object and command. It keeps to the interface of commit 61162b4."""
 
 from __future__ import annotations
 

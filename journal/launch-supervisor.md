@@ -61,3 +61,14 @@ Binding port 0, closing it and passing the number on leaves a gap in which anoth
 whenever a role is killed. A cluster instead keeps a bound socket that never listens, for its whole life. It binds
 without `SO_REUSEADDR`, which fails if any other cluster holds the port, and sets the option afterwards, so that its own
 server, or etcd, can bind beside it. Dialling a dead role is still refused. The ports are below the ephemeral range.
+
+## Signals
+
+`livesteer run` used to give the simulation 15 s after SIGTERM, which killed a slow last checkpoint and still exited with 0. No limit
+is right for every file system, and a scheduler has its own. So there is none now, and only a second Ctrl-C kills. A second SIGTERM doesn't,
+because wrappers and schedulers send several.
+
+Schedulers signal every process of a job. So roles outlive the warning signals, and a supervisor with an owner leaves SIGTERM to that owner,
+where it used to end the simulation within 3 s. Signals go to the ranks and not to `mpiexec`, which takes most as an order to abort. The ranks
+are found by a mark in their environment, since their files in shared memory are gone once they have closed the run and are saving.
+The test passed under MPICH and Open MPI 5.0.11.
