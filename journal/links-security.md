@@ -41,6 +41,21 @@ The socket's name is in the abstract namespace, and is a keyed hash of the adver
 address is local: a dialler tries the name, and a refusal, which takes microseconds, sends it to TLS. Another user who takes
 the name gains nothing but that.
 
+## Whose TLS transport
+
+The event loop's own was used first. `experiments/links/crowding.py` then showed that it takes 290 to 330 kB for each connection, so
+500 clients took a gateway to 206 or 229 MB. It also leaves out of its count of unsent bytes what it has handed to the socket's
+transport. `wire/tls.py` drives the same `ssl.SSLObject` a record at a time.
+
+| | The loop's | Ours | Ours, writing every 8 records |
+|---|---|---|---|
+| Memory for a connection, kB | 287 | 63 | Not measured again |
+| 200 B: answerer's CPU, µs | 36, 31 | 35 | 30 |
+| 500 kB: answerer's CPU; asker's, µs | 221; 216 | 245; 250 | 236; 249 |
+| 500 kB: round trip, µs | 408, 399 | 463 | 331 |
+
+It costs a tenth more for each byte, and is quicker only because the peer decrypts while the rest is encrypted.
+
 ## Bulk data
 
 A TLS socket can't be spliced, so between machines a gather's bytes now pass through the agent's and the gateway's memory.

@@ -76,10 +76,9 @@ def query(run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...],
     livesteer query water mean level region=district.geojson
     """
     from livesteer.cli import client_output as output
-    from livesteer.client.labelled import SUFFIXES
 
-    if out is not None and out.suffix != ".npz" and out.suffix.lower() not in SUFFIXES:
-        raise UsageError(f"--out writes NumPy's .npz, NetCDF (.nc) or GeoTIFF (.tif), not {out.name}; or use --json")
+    if out is not None and out.suffix != ".npz":
+        _check_suffix(out)
     target = run[name]
     values, named = _view_arguments(target, view, words)
     reply = target.query(view, *values, **named, allow_partial=True, last_kept=how["last_kept"])
@@ -201,6 +200,13 @@ def budget(run: Run, as_json: bool, share: str | None) -> None:
         output.print_json({"budget": found.budget, "overhead": found.overhead})
     else:
         click.echo(f"The budget is {found.budget:.1%} of step time. Steering now takes {found.overhead:.1%}.")
+
+
+def _check_suffix(out: Path) -> None:
+    from livesteer.client.labelled import SUFFIXES
+
+    if out.suffix.lower() not in SUFFIXES:
+        raise UsageError(f"--out writes NumPy's .npz, NetCDF (.nc) or GeoTIFF (.tif), not {out.name}; or use --json")
 
 
 def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> tuple[list[Any], dict[str, Any]]:
