@@ -50,7 +50,7 @@ class Flight(Struct, eq=False):
     reserved_bytes: int = 0
     share: float = 0.0
     cost_s: float = 0.0
-    heavy: bool = False
+    part: int = 0  # of the window
     work_s: float = 0.0  # as estimated then
 
     def plan(self, picture: Picture, nodes: int) -> None:

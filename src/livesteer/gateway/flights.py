@@ -52,7 +52,9 @@ class Owner(Protocol):
 
     def learn(self, item: Item, answer: batches.Answer) -> None: ...
 
-    def can_spare(self, flight: Flight) -> bool: ...
+    def is_timed(self, flight: Flight) -> bool: ...
+
+    def can_spare(self) -> bool: ...
 
     def pump(self) -> None: ...
 
@@ -128,7 +130,7 @@ class Flights:
         since = tally.sent_at if tally.serial > 0 else tally.heard_at
         if not tally.mark or now < since + _QUIET_S + 3 * flight.work_s:
             return False
-        return self._tallies.is_stranded(tally, now - _QUIET_S) and (flight.stock or self._owner.can_spare(flight))
+        return self._tallies.is_stranded(tally, now - _QUIET_S) and (flight.stock or self._owner.is_timed(flight))
 
     def _send(
         self, flights: list[Flight], mark: tree.Mark, questions: bytes, numbers: list[int], covers: dict[str, int]
@@ -182,7 +184,7 @@ class Flights:
         if flight.tries or took_s < max(_STALE_S, picture.vitals.step_s) + 3 * flight.work_s:
             return False
         moving = tally.serial > 0 and not (picture.vitals.ended or picture.stuck or flight.path)
-        return moving and now + took_s < flight.deadline and self._owner.can_spare(flight)
+        return moving and now + took_s < flight.deadline and self._owner.is_timed(flight) and self._owner.can_spare()
 
     def _settle(self, flight: Flight, tally: Tally, now: float) -> None:
         try:
@@ -280,12 +282,17 @@ class Flights:
             self._owner.readmit(flight, next_round=True)
 
     def _retry(self, flight: Flight, tally: Tally) -> None:
-        if tally.lost and tally.serial > 0:
-            flight.lost_serial = tally.serial
-            lasting = self._picture.lasting
-            if not lasting or lasting.serial < tally.serial:
+        picture = self._picture
+        if tally.serial > 0 and tally.lost:
+            flight.lost_serial, flight.losses = tally.serial, flight.losses + 1
+            if not picture.lasting or picture.lasting.serial < tally.serial:
                 self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)
-            flight.losses += 1
+        # If a trip takes about as long as a step, only a frame that has just come will last. And if the answers were
+        # held up, so was the news of later steps.
+        if tally.serial > 0 and picture.mark and picture.regular and (tally.lost or not tally.missed):
+            trip_s, age_s = tally.heard_at - tally.sent_at, self._clock() - picture.stepped_at
+            if not tally.lost or (picture.vitals.step_s / 2 < min(trip_s, age_s) and trip_s < _STALE_S):
+                flight.lost_serial = picture.mark.serial
         self._start_again(flight)
 
     def _start_again(self, flight: Flight) -> None:

@@ -30,7 +30,7 @@ from livesteer.wire import api, tree
 
 PARKED_MAX, FLIGHTS_MAX = 8192, 8192
 SWEEP_S = 0.02
-_LEAST_S = 1e-6
+_LEAST_S, _OLD_S = 1e-6, 0.25
 _TOO_MUCH = "more is being asked than can be served"
 logger = logging.getLogger(__name__)
 
@@ -48,10 +48,11 @@ class Queries:
         self._timers: list[asyncio.Handle | None] = [None, None, None]  # those two batches', and the sweep's
         self._untried: dict[object, Flight] = {}  # kinds whose cost isn't known yet go one at a time
         self._window = window.Window()
-        # Second tries queue as one heavy caller, so that a node's return holds up no new query, and starves none.
+        # Old queries that start again queue as one heavy caller, so that a node's return holds up no new query.
         self._second_tries: Account[Flight] = Account(None)
         self._state: tuple[object, ...] = ()
         self._attempt = 0
+        self._blocked_at = -math.inf
 
     @property
     def any_waiting(self) -> bool:
@@ -118,7 +119,7 @@ class Queries:
             flight.reserved_bytes = held_bytes
         if flight.cost_s:
             spending = self._spending
-            self._window.free(flight.share, flight.heavy)
+            self._window.free(flight.share, flight.part)
             spending.in_flight_s = left_s if (left_s := spending.in_flight_s - flight.cost_s) > 1e-12 else 0.0
             flight.share = flight.cost_s = 0.0
             if self._untried:
@@ -128,10 +129,13 @@ class Queries:
         self._spending.learn(item.kind, item.plan, answer.cost_s, answer.size)
         self._window.note_landed(answer.size, self._loop.time())
 
-    def can_spare(self, flight: Flight) -> bool:
-        """Whether its cost is known, and the grant has enough left to pay it twice."""
+    def is_timed(self, flight: Flight) -> bool:
+        return all([self._spending.knows(it.kind) for it in flight.items])
+
+    def can_spare(self) -> bool:
+        """Whether a query could be asked twice at nobody's expense."""
         saved_s = self._spending.saved_s(self._loop.time(), self._picture.vitals.step_s)
-        return not self._spending.shortage(saved_s) and all([self._spending.knows(it.kind) for it in flight.items])
+        return not self._spending.shortage(saved_s) and not self._queue.size
 
     def pump(self) -> None:
         if self._queue.size:
@@ -175,7 +179,8 @@ class Queries:
             self._keep_sweeping()
 
     def _account(self, flight: Flight) -> Account[Flight]:
-        return self._second_tries if flight.tries and flight.caller.has_room() else flight.caller.account
+        old = flight.tries and self._loop.time() > flight.arrived_at + _OLD_S
+        return self._second_tries if old and flight.caller.has_room() else flight.caller.account
 
     def _take_room(self, flight: Flight, account: Account[Flight], mark: tree.Mark, now: float) -> bool:
         """Take what it needs of the credit, the window and the memory, or else nothing."""
@@ -187,20 +192,22 @@ class Queries:
         work_s = window.work_s(cpu_s, size)
         cost_s = work_s * picture.vitals.price if from_frame else cpu_s + _LEAST_S
         untried = [] if flight.stock else [it.kind for it in flight.items if not spending.knows(it.kind)]
-        heavy = account is self._second_tries or self._queue.is_heavy(account)
+        part = window.OLD if account is self._second_tries else int(self._queue.is_heavy(account))
         if not self._flights.leader(flight, mark):
             if len(self._flights.open) >= FLIGHTS_MAX or (untried and not self._untried.keys().isdisjoint(untried)):
                 return False
-            if from_frame and not self._window.has_room(heavy):
+            if from_frame and not self._window.has_room(part):
                 return False
             free = picture.vitals.ended or (from_frame and picture.stuck)  # there is no step to slow down
-            if not free and not spending.affords(cost_s, spending.saved_s(now, picture.vitals.step_s), heavy):
+            if not free and not spending.affords(
+                cost_s, spending.saved_s(now, picture.vitals.step_s), part != window.MODEST
+            ):
                 return False
         if not flight.caller.reserve(reply_bytes):
             return False
         self._queue.charge(flight.caller.account, work_s)
-        flight.reserved_bytes, flight.work_s, flight.cost_s, flight.heavy = reply_bytes, work_s, cost_s, heavy
-        flight.share = self._window.take(work_s, size, heavy, now) if from_frame else 0.0
+        flight.reserved_bytes, flight.work_s, flight.cost_s, flight.part = reply_bytes, work_s, cost_s, part
+        flight.share = self._window.take(work_s, size, part, now) if from_frame else 0.0
         spending.in_flight_s += cost_s
         for kind in untried:
             self._untried[kind] = flight
@@ -279,11 +286,14 @@ class Queries:
         self._queue.advance(now)
         steps_s = 0.0 if picture.regular else 2 * picture.vitals.step_s  # room comes only with a boundary
 
+        if self._window.is_blocked(now):
+            self._blocked_at = now
+
         def is_late(account: Account[Flight], flight: Flight) -> bool:
             if account is self._second_tries or len(account.items) == 1:
                 return flight.deadline < now
             limit_s = constants.BACKLOG_S if len(account.items) > constants.BACKLOG else constants.QUEUED_S
-            return flight.deadline < now or flight.queued_at < now - limit_s - steps_s
+            return flight.deadline < now or max(flight.queued_at, self._blocked_at) < now - limit_s - steps_s
 
         if late := self._queue.remove(is_late):
             refusal = self._refusal()

@@ -24,5 +24,5 @@ SHARED_PRICE = 0.5  # spread over several of the ranks' cores; on a single core 
 # How a gateway spends.
 HEAVY_SHARE = 0.25  # a caller with more of the recent work must leave half of the savings to the others
 RECENT_S = 5.0
-BACKLOG, BACKLOG_S = 32, 0.4  # a caller with more queries queued than the first loses those that have waited this long
+BACKLOG, BACKLOG_S = 16, 0.3  # a caller with more queries queued than the first loses those that have waited this long
 QUEUED_S = 2.0  # and one with fewer loses all but its last after this long

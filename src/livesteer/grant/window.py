@@ -1,7 +1,8 @@
 """How much a gateway may have on its way to the agents at once, whatever the budget.
 
 With more, a modest query would wait behind the rest at a node or on a link, and frames would expire before they were
-read. So queries wait in the fair queue instead, where they can't go stale. Heavy callers share half of the window.
+read. So queries wait in the fair queue instead, where they can't go stale.
+Heavy callers share half of the window, and old queries that start again share a little less, so some is always left.
 """
 
 from __future__ import annotations
@@ -10,8 +11,10 @@ import math
 
 _WORK_S = 0.03
 _QUERY_S, _BYTE_S = 5e-5, 5e-10  # carrying a query and its answer counts as work too
-_BYTES_MIN, _BYTES_AHEAD_S = 4 << 20, 0.12  # or what the links have lately carried in this long, if that is more
-_RATE_S = 0.25
+_BYTES_MIN, _BYTES_AHEAD_S = 2 << 20, 0.05  # or what the links have lately carried in this long, if that is more
+_RATE_S, _BLOCKED_S = 0.25, 0.1
+MODEST, HEAVY, OLD = range(3)
+_PARTS = (1.0, 0.5, 0.4)
 
 
 def work_s(cpu_s: float, size: float) -> float:
@@ -22,24 +25,29 @@ class Window:
     """A query takes a share of the window, for its work or for its bytes, whichever is greater."""
 
     def __init__(self) -> None:
-        self.used = self._heavy = 0.0
+        self.used, self._parts = 0.0, [0.0] * len(_PARTS)
         self._landed_bytes = self._landed_at = 0.0
 
-    def has_room(self, heavy: bool) -> bool:
-        return self.used < 1 and not (heavy and self._heavy >= 0.5)
+    def has_room(self, part: int) -> bool:
+        return self.used < 1 and self._parts[part] < _PARTS[part]
 
-    def take(self, work_s: float, size: float, heavy: bool, now: float) -> float:
+    def take(self, work_s: float, size: float, part: int, now: float) -> float:
         """Returns the share, for `free`. One slow query leaves room for others."""
         rate = self._landed_bytes * math.exp((self._landed_at - now) / _RATE_S) / _RATE_S
         share = min(max(work_s / _WORK_S, size / max(rate * _BYTES_AHEAD_S, _BYTES_MIN)), 0.5)
         self.used += share
-        self._heavy += share * heavy
+        self._parts[part] += share
         return share
 
-    def free(self, share: float, heavy: bool) -> None:
-        self.used, self._heavy = self.used - share, self._heavy - share * heavy
+    def free(self, share: float, part: int) -> None:
+        self.used -= share
+        self._parts[part] -= share
         if self.used < 1e-9:
-            self.used = self._heavy = 0.0
+            self.used, self._parts = 0.0, [0.0] * len(_PARTS)
+
+    def is_blocked(self, now: float) -> bool:
+        """Whether it is full and nothing lands, as in a failover. That is no overload."""
+        return self.used >= 0.5 and now > self._landed_at + _BLOCKED_S
 
     def note_landed(self, size: int, now: float) -> None:
         self._landed_bytes = size + self._landed_bytes * math.exp((self._landed_at - now) / _RATE_S)
