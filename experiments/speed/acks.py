@@ -47,7 +47,7 @@ async def measure(cluster: LocalCluster, rate: float, seconds: float, kill: str)
 
     async def query(run: Any) -> None:
         began = clock()
-        await run["water"].max("level")
+        await run["water"].probe("level", (6000, 4000))
         queries.append((began, clock() - began))
 
     async with livesteer.aio.connect(cluster.folder) as run, asyncio.TaskGroup() as tasks:
