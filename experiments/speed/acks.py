@@ -82,7 +82,10 @@ def main(work: float, shared: bool, **load: Any) -> None:
     os.sched_setaffinity(0, cores[:-2])
     pins, options = Pins(ranks=cores[-2:], agents="ranks" if shared else ()), ["--patches=976", f"--work={work}"]
     size = {"nodes": 2, "ranks": 2, "cell_size": 1, "settings": {"shared_cores": shared}}
-    with tempfile.TemporaryDirectory() as folder, LocalCluster(Path(folder), saltmarsh=options, pins=pins, **size) as it:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        LocalCluster(Path(folder), saltmarsh=options, pins=pins, **size) as it,
+    ):
         asyncio.run(measure(it, **load))
 
 
