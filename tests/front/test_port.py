@@ -113,7 +113,7 @@ def test_tokens_are_stored_hashed_and_privately(tmp_path):
     keyring = tokens.Keyring(tmp_path)
     assert [keyring.check(token).can_steer for token in made] == [True, False, False]
     assert len(tokens.revoke(tmp_path, keyring.check(made[1]).id)) == 1
-    for wrong in (made[1], tokens.grants(tmp_path)[0].digest, "", "\ud800"):
+    for wrong in (made[1], tokens.permits(tmp_path)[0].digest, "", "\ud800"):
         with pytest.raises(livesteer.Unauthorized):
             keyring.check(wrong)
     assert keyring.check(made[2]).user == "bo"

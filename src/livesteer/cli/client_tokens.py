@@ -64,13 +64,15 @@ def list_(folder: Path, as_json: bool) -> None:
     from livesteer.cli import client_output as output
 
     load_cluster(folder)
-    grants = tokens.grants(folder)
+    permits = tokens.permits(folder)
     if as_json:
-        listed = [{"id": g.id, "user": g.user, "can_steer": g.can_steer, "issued_at": g.issued_at} for g in grants]
+        listed = [
+            {"id": it.id, "user": it.user, "can_steer": it.can_steer, "issued_at": it.issued_at} for it in permits
+        ]
         return output.print_json(listed)
     rows = [
-        (g.id, g.user, "steer" if g.can_steer else "watch", time.strftime("%F %R", time.localtime(g.issued_at)))
-        for g in grants
+        (it.id, it.user, "steer" if it.can_steer else "watch", time.strftime("%F %R", time.localtime(it.issued_at)))
+        for it in permits
     ]
     output.table(rows, ("id", "user", "may", "issued"))
 
@@ -84,5 +86,5 @@ def revoke(folder: Path, who: str) -> None:
     revoked = tokens.revoke(folder, who)
     if not revoked:
         raise UsageError("no token has that user or id; see `livesteer token list`")
-    for grant in revoked:
-        click.echo(f"Revoked {grant.id}, of {grant.user}")
+    for permit in revoked:
+        click.echo(f"Revoked {permit.id}, of {permit.user}")

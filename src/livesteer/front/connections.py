@@ -19,7 +19,7 @@ from typing import Any, cast
 
 from msgspec import Struct
 
-from livesteer.front.tokens import Grant, Keyring
+from livesteer.front.tokens import Keyring, Permit
 from livesteer.gateway import Caller, Gateway, memory
 from livesteer.model.errors import Overloaded, Unauthorized
 from livesteer.wire import api, public
@@ -55,7 +55,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def __init__(self, connections: Connections) -> None:
         self.all = connections
-        self.grant: Grant | None = None
+        self.permit: Permit | None = None
         self.caller: Any = None
         self.conversation: Any = None  # for HTTP, which would otherwise have nowhere to keep one between requests
         self.on_revoked: Callable[[], None] = self.drop
@@ -267,14 +267,14 @@ class Connections:
             self.counters["tokens_in_the_clear"] += 1
             raise Unauthorized(IN_THE_CLEAR)
         try:
-            grant = self.keyring.check(token)
+            permit = self.keyring.check(token)
         except Unauthorized:
             self.counters["bad_tokens"] += 1
             raise
         if connection in self._strangers:
             self._give_place(connection)
-        if grant != connection.grant:
-            connection.grant, connection.caller = grant, Caller(grant.user, grant.can_steer, connection.memory)
+        if permit != connection.permit:
+            connection.permit, connection.caller = permit, Caller(permit.user, permit.can_steer, connection.memory)
         return connection.caller
 
     def welcome(self, id: int, caller: Caller) -> api.Session:
@@ -292,15 +292,15 @@ class Connections:
         for connection in list(self.open):
             if connection.stalled_s(now) > patience_s:
                 self.drop(connection, "stalled")
-            elif connection.grant and connection.grant.digest not in self.keyring.grants:
+            elif connection.permit and connection.permit.digest not in self.keyring.permits:
                 self.revoke(connection)
 
     def revoke(self, connection: Connection) -> None:
-        assert connection.grant is not None
-        logger.info("closing a connection of %s: its token was revoked", connection.grant.user)
+        assert connection.permit is not None
+        logger.info("closing a connection of %s: its token was revoked", connection.permit.user)
         self.counters["dropped_revoked"] += 1
         # A peer that won't take its farewell is a stranger past its time, and goes at the next sweep.
-        connection.grant, connection.opened_at, connection.caller.gone = None, -math.inf, True
+        connection.permit, connection.opened_at, connection.caller.gone = None, -math.inf, True
         self._strangers[connection] = None
         connection.on_revoked()
 

@@ -34,11 +34,11 @@ class Conversation:
     def ask(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
         """Pass a request of `size` bytes to the gateway, if this client may make another."""
         connection, connections = self.connection, self.all
-        if connection.grant is None:
+        if connection.permit is None:
             return
         if type(request) in _READS:
             held = held_bytes(size)
-        elif connections.keyring.revoked(connection.grant):
+        elif connections.keyring.revoked(connection.permit):
             return connections.revoke(connection)
         else:
             held = _REQUEST_BYTES + 2 * size

@@ -159,7 +159,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
             raise web.HTTPRequestEntityTooLarge(connections.limits.request_bytes_max, body_bytes)
         if not body_bytes:
             return await handler(request)
-        with reserved(connection, body_bytes if connection.grant else 0):
+        with reserved(connection, body_bytes if connection.permit else 0):
             return await handler(request)
     except SteeringError as error:
         return _failure(api.Failure.of(0, error))

@@ -26,7 +26,7 @@ USER_CHARS_MAX = 64
 ID_CHARS = 8
 
 
-class Grant(msgspec.Struct, frozen=True):
+class Permit(msgspec.Struct, frozen=True):
     digest: str
     user: str
     can_steer: bool
@@ -43,9 +43,9 @@ def issue(folder: str | Path, user: str, can_steer: bool) -> str:
     if not 0 < len(user) <= USER_CHARS_MAX or not user.isprintable() or user != user.strip():
         raise BadRequest(f"a user's name has 1 to {USER_CHARS_MAX} printable characters, and no space at either end")
     token = public.new_token(pin(authority(folder)))
-    grant = Grant(_digest(token), user, can_steer, time.time())
+    permit = Permit(_digest(token), user, can_steer, time.time())
     home = Path(folder) / FOLDER_NAME
-    _create(home / f"{grant.digest}.json", msgspec.json.encode(grant))
+    _create(home / f"{permit.digest}.json", msgspec.json.encode(permit))
     return token
 
 
@@ -82,19 +82,19 @@ def _create(path: Path, content: bytes) -> None:
     sync_folder(path.parent)
 
 
-def grants(folder: str | Path) -> list[Grant]:
+def permits(folder: str | Path) -> list[Permit]:
     """All valid tokens, oldest first."""
     keyring = Keyring(folder)
     keyring.refresh()
-    return sorted(keyring.grants.values(), key=lambda grant: grant.issued_at)
+    return sorted(keyring.permits.values(), key=lambda permit: permit.issued_at)
 
 
-def revoke(folder: str | Path, who: str) -> list[Grant]:
+def revoke(folder: str | Path, who: str) -> list[Permit]:
     """Revoke all of a user's tokens, or the one with this id. Returns those revoked."""
     home = Path(folder) / FOLDER_NAME
-    revoked = [grant for grant in grants(folder) if who in (grant.user, grant.id)]
-    for grant in revoked:
-        (home / f"{grant.digest}.json").unlink(missing_ok=True)
+    revoked = [permit for permit in permits(folder) if who in (permit.user, permit.id)]
+    for permit in revoked:
+        (home / f"{permit.digest}.json").unlink(missing_ok=True)
         sync_folder(home)
     return revoked
 
@@ -104,7 +104,7 @@ class Keyring:
 
     def __init__(self, folder: str | Path) -> None:
         self._home = Path(folder) / FOLDER_NAME
-        self.grants: dict[str, Grant] = {}  # by digest
+        self.permits: dict[str, Permit] = {}  # by digest
 
     def refresh(self) -> None:
         try:
@@ -113,29 +113,29 @@ class Keyring:
             digests = []
         except OSError:
             return  # Being out of descriptors, say, revokes nobody.
-        found = {digest: self.grants.get(digest) or self._read(digest) for digest in digests}
-        self.grants = {digest: grant for digest, grant in found.items() if grant is not None}
+        found = {digest: self.permits.get(digest) or self._read(digest) for digest in digests}
+        self.permits = {digest: permit for digest, permit in found.items() if permit is not None}
 
-    def check(self, token: str) -> Grant:
+    def check(self, token: str) -> Permit:
         digest = _digest(token)
-        grant = self.grants.get(digest)
-        if grant is None:
+        permit = self.permits.get(digest)
+        if permit is None:
             self.refresh()
-            grant = self.grants.get(digest)
-        if grant is None or self.revoked(grant):
+            permit = self.permits.get(digest)
+        if permit is None or self.revoked(permit):
             raise Unauthorized("the token is wrong or has been revoked; `livesteer token add` makes a new one")
-        return grant
+        return permit
 
-    def revoked(self, grant: Grant) -> bool:
+    def revoked(self, permit: Permit) -> bool:
         """Asks the disk, so it is true from the moment that `revoke` returns."""
-        return not os.path.exists(f"{self._home}/{grant.digest}.json")
+        return not os.path.exists(f"{self._home}/{permit.digest}.json")
 
-    def _read(self, digest: str) -> Grant | None:
+    def _read(self, digest: str) -> Permit | None:
         try:
-            grant = msgspec.json.decode((self._home / f"{digest}.json").read_bytes(), type=Grant)
+            permit = msgspec.json.decode((self._home / f"{digest}.json").read_bytes(), type=Permit)
         except (OSError, ValueError, msgspec.DecodeError):
             return None
-        return grant if grant.digest == digest and digest.isascii() else None
+        return permit if permit.digest == digest and digest.isascii() else None
 
 
 def _digest(token: str) -> str:

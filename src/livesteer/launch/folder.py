@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from livesteer.front.tokens import grants, issue, revoke
+from livesteer.front.tokens import issue, permits, revoke
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -41,7 +41,7 @@ def check_replaceable(folder: Path, *names: str) -> None:
         load_cluster(folder)
         return
     taken = [folder / name for name in (FILE_NAME, CONNECTION, *names) if os.path.lexists(folder / name)]
-    if taken and not any(grant.user == OWNER for grant in grants(folder)):
+    if taken and not any(permit.user == OWNER for permit in permits(folder)):
         raise UsageError(f"{taken[0]} would be replaced, and is not from a run in that folder; choose another --dir")
 
 
