@@ -1,5 +1,6 @@
 """Regions as a GIS leaves them: invalid, clipped, and in other coordinate reference systems."""
 
+import json
 import subprocess
 import sys
 import time
@@ -153,3 +154,10 @@ def test_a_region_may_be_named_by_a_number(name):
     spec = ObjectSpec("m", "mesh", regions={name: [0, 0, 2, 2], "100": [0, 0, 2, 2]})
     assert checked(spec, from_text(name, REGION)).bounds == checked(spec, 100).bounds == (0, 0, 2, 2)
     assert from_text("0,0,2,.5", REGION) == [0, 0, 2, 0.5]
+
+
+def test_a_file_may_have_properties_that_are_not_numbers(tmp_path):
+    shapes = layer(polygon(ring(0, 0, 10, 10)))
+    shapes["features"][0]["properties"] = {"depth": float("nan")}
+    (tmp_path / "a.geojson").write_text(json.dumps(shapes))
+    assert Region.load(tmp_path / "a.geojson").bounds == (0, 0, 10, 10)

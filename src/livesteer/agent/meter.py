@@ -27,6 +27,7 @@ class Meter:
         self._lock = threading.Lock()  # bulk streams charge from threads
         self._thread = threading.local()
         self._bulk = (0, 0.0)  # a ballot, and what bulk transfers have been charged since
+        self._bulk_paid_at = 0.0  # when their share of the income will have paid for all that they have done
 
     def place(self, readers: list[RankReader]) -> None:
         """Work out the price, and which ranks pay in turn because they share cores."""
@@ -46,21 +47,24 @@ class Meter:
         self._add(total, self._spent_s() * self.price)
 
     def charge_bulk(self, least_s: float = 0.0) -> None:
-        price = self.price if self.shared else constants.SPARE_BULK_PRICE
-        cost_s, ballot = max(self._spent_s(), least_s) * price, self._ranks.state().funds.ballot
+        """From any thread: charge its CPU time since its last charge, or `least_s` if that is more."""
+        cost_s, funds = max(self._spent_s(), least_s) * self.price, self._ranks.state().funds
         self._add(board.AGENT_S, cost_s)
-        with self._lock:
-            self._bulk = (ballot, cost_s + self._bulk[1] * (self._bulk[0] == ballot))
+        if funds.ballot and not self.free:
+            with self._lock:
+                self._bulk = (funds.ballot, cost_s + self._bulk[1] * (self._bulk[0] == funds.ballot))
+                paid_at = max(self._bulk_paid_at, monotonic() - constants.BULK_AHEAD_S)
+                self._bulk_paid_at = paid_at + cost_s / (constants.BULK_SHARE * funds.income)
 
     def bulk_pause_s(self) -> float:
-        """How long until bulk transfers may go on. They get only what queries leave above half of the savings."""
+        """How long until bulk transfers may go on. They keep an even pace, and leave queries half of the savings."""
         state = self._ranks.state()
         funds, (ballot, spent_s) = state.funds, self._bulk
         if self.free or not funds.ballot:
             return 0.0
         earned_s = funds.income * min(monotonic() - state.counted_at, state.step_s + constants.FRESH_S)
         spare_s = funds.queries_s + earned_s - spent_s * (ballot == funds.ballot) - funds.full_s / 2
-        return max(-spare_s / funds.income, 0.0)
+        return max(-spare_s / funds.income, self._bulk_paid_at - monotonic(), 0.0)
 
     def _spent_s(self) -> float:
         now_s = thread_time()

@@ -18,8 +18,10 @@ FRESH_S = 0.05  # frames this far apart are fresh, however short the steps
 
 # What a second of an agent's CPU time costs the step.
 SPARE_PRICE = 0.1  # on a core of its own, it still shares caches and memory with the ranks
-SPARE_BULK_PRICE = 0.02  # the same for a gather, which mostly copies
 SHARED_PRICE = 0.5  # spread over several of the ranks' cores; on a single core it costs the whole second
+
+# How an agent spends. With long steps, savings would pay for most of a gather at once, so bulk data can't use them.
+BULK_SHARE, BULK_AHEAD_S = 0.75, 0.5  # of the income, and how many seconds of that it may have in hand
 
 # How a gateway spends.
 HEAVY_SHARE = 0.25  # a caller with more of the recent work must leave half of the savings to the others

@@ -6,10 +6,10 @@ that share an edge never share a cell. A flat region reaches through the whole h
 
 from __future__ import annotations
 
+import json
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
@@ -93,10 +93,10 @@ class Region:
                 text = file.read(FILE_BYTES_MAX + 1)
             if len(text) > FILE_BYTES_MAX:
                 raise BadRequest(f"it is over {FILE_BYTES_MAX >> 20} MiB; export only the outline that you need")
-            return cls.parse(msgspec.json.decode(text))
+            return cls.parse(json.loads(text))  # which takes the NaN that pandas leaves in properties
         except UnicodeDecodeError as error:
             raise BadRequest(f"cannot read the region in {path}: it is not UTF-8; save it as UTF-8 GeoJSON") from error
-        except (OSError, BadRequest, msgspec.DecodeError, RecursionError) as error:
+        except (OSError, BadRequest, ValueError, RecursionError) as error:
             raise BadRequest(f"cannot read the region in {path}: {error}") from error
 
     @property
