@@ -86,10 +86,8 @@ enum { SAMPLES, TALLY, ROWS, OUTLINE, SAME };
 /* After it come its blocks, and then the values of each, row by row. */
 typedef struct {
     PartHead head;
-    uint32_t samples; /* that the values stand for */
     uint32_t blocks;
-    int32_t rank;   /* that holds the first block */
-    uint32_t width; /* bytes to a value */
+    int32_t rank; /* that holds the first block */
 } SamplesHead;
 
 /* A rectangle of one level's layer: see samples.c. `last` is included. */

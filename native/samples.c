@@ -144,7 +144,7 @@ static int add_part(Sampling *sampling, Output *out) {
     char *to = output_extend(out, size);
     if (!to) return -1;
     int32_t rank = sampling->mesh->table->owners[items->patch->part].rank;
-    to = mempcpy(to, &(SamplesHead){{size, SAMPLES}, sampling->samples, blocks, rank, width}, sizeof(SamplesHead));
+    to = mempcpy(to, &(SamplesHead){{size, SAMPLES}, blocks, rank}, sizeof(SamplesHead));
     for (const Rectangle *it = joined; it < joined + blocks; it++) {
         Block block = {it->level, {it->box.lo[0], it->box.lo[1]}, {it->box.hi[0] - 1, it->box.hi[1] - 1}};
         to = mempcpy(to, &block, sizeof block);
@@ -446,14 +446,15 @@ static int paint_part(const Canvas *canvas, const char *data, size_t size, int l
     if (size < sizeof(SamplesHead)) return malformed();
     SamplesHead head = LOAD(SamplesHead, data);
     size_t at = sizeof head + (size_t)head.blocks * sizeof(Block);
-    if (at > size || head.width != canvas->width) return malformed();
+    if (at > size) return malformed();
     for (size_t number = 0; number < head.blocks; number++) {
         Block block = LOAD(Block, data + sizeof head + number * sizeof block);
         int64_t columns = block.last[0] - block.first[0] + 1, rows = block.last[1] - block.first[1] + 1;
-        if (block.level >= canvas->grid->levels || columns < 1 || rows < 1 || columns * rows * head.width > size - at)
+        if (block.level >= canvas->grid->levels || columns < 1 || rows < 1 ||
+            columns * rows * canvas->width > size - at)
             return malformed();
         if ((level < 0 || block.level == level) && paint_block(canvas, &block, data + at)) return -1;
-        at += columns * rows * head.width;
+        at += columns * rows * canvas->width;
     }
     return 0;
 }

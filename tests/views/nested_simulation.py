@@ -26,6 +26,14 @@ class Pair:
         return data
 
 
+class Content(livesteer.View):
+    def evaluate(self, pieces, args):
+        return sum(stack["heat"][stack.mask].sum() * stack.cell_area for stack in pieces.stacks())
+
+    def merge(self, partials, args):
+        return sum(partials)
+
+
 def run(rank, pipe):
     os.environ["LIVESTEER_NODE"] = f"node{rank}"
     steering = livesteer.attach(Pair(rank, pipe))
@@ -33,6 +41,7 @@ def run(rank, pipe):
     box = steering.mesh(
         "box", domain=(0, 0, 0, 4, 4, 4), cells=(4, 4, 4), levels=2, ghosts=1, nested=True, fields=fields
     )
+    box.view("content", "nested_simulation:Content")
     box.set_layout(np.array([rank]), np.full((1, 3), 2 * rank), np.full((1, 3), 4 + 2 * rank))
     heat = np.full((6, 6, 6), 1e30, np.float32, order="F")
     heat[1:-1, 1:-1, 1:-1] = 1 + rank

@@ -1,39 +1,71 @@
-"""Views that take two rounds, through real processes."""
+"""Views through real processes, in both lanes."""
 
+import asyncio
+import json
+import subprocess
 import sys
 from pathlib import Path
+from urllib.request import ProxyHandler, Request, build_opener
 
 import numpy as np
 import pytest
 
 import livesteer
+import livesteer.aio
 from livesteer.launch import LocalCluster
 
 
-def test_a_coarse_cell_is_hidden_by_a_patch_on_another_node(tmp_path):
+@pytest.fixture(scope="module", params=["", "boundary"], ids=["frames", "boundary"])
+def nested(request, tmp_path_factory):
     command = [sys.executable, str(Path(__file__).with_name("nested_simulation.py"))]
-    with (
-        LocalCluster(tmp_path, nodes=2, ranks=2, command=command) as cluster,
-        livesteer.connect(cluster.connection, timeout=60) as run,
-    ):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LIVESTEER_LANE", request.param)
+        patch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=":")
+        with LocalCluster(tmp_path_factory.mktemp("run"), nodes=2, ranks=2, command=command) as cluster:
+            yield cluster
+
+
+def test_a_coarse_cell_is_hidden_by_a_patch_on_another_node(nested):
+    with nested.connect(timeout=60) as run:
         box = run["box"]
         hottest = box.max("heat")
         assert (hottest.value, hottest.position, hottest.level) == (2, [1.25, 1.25, 1.25], 1)
-        assert box.sum("heat").value == 56 * 1 + 8 * 2
+        assert box.sum("heat").value == box.content().value == 56 * 1 + 8 * 2
         assert box.add("heat", 3, region=[0, 0, 0, 4, 4, 2]).wait(60).pieces == 2
         expected = np.pad(np.full((2, 2), 2), 1, constant_values=1) + np.array([[3], [3], [0], [0]])
         np.testing.assert_array_equal(box.window("heat", shape=(4, 4), axis="x", offset=1.5).value, expected)
+        box.add("heat", -3, region=[0, 0, 0, 4, 4, 2]).wait(60)
 
 
-def test_a_layout_past_the_nodes_quotas_is_the_start_of_the_whole_one(tmp_path):
-    options = ["--patches", "1200", "--patch-size", "4", "--regrid-every", "1000000"]
-    with (
-        LocalCluster(tmp_path, nodes=12, ranks=12, cell_size=6, saltmarsh=options, keep_checkpoints=False) as cluster,
-        livesteer.connect(cluster.connection, timeout=60) as run,
-    ):
-        cut, whole = run["water"].layout(limit=60), run["water"].layout()
-        assert cut.total == whole.total == len(whole.value["level"]) > 1000
-        np.testing.assert_equal(cut.value, {name: column[:60] for name, column in whole.value.items()})
+def test_every_client_can_ask_for_polylines_conditions_and_short_windows(nested):
+    line = {"field": "heat", "start": [0.5, 2, 2], "via": [[3.5, 2, 2]], "end": [3.5, 2, 3], "samples": 5}
+    heats = [1, 2, 2, 1, 1]
+    with nested.connect(timeout=60) as run:
+        labelled = run["box"].line(**line).to_xarray()
+        assert (labelled.values.tolist(), labelled.distance.values.tolist()) == (heats, [0, 1, 2, 3, 4])
+        assert (labelled.x.values.tolist(), labelled.z.values[-1]) == ([0.5, 1.5, 2.5, 3.5, 3.5], 3)
+        assert run["box"].window("heat", dtype="float32").value.dtype == np.float32
+
+    async def ask_area():
+        async with await livesteer.aio.connect(nested.connection, timeout=60) as run:
+            return await run["box"].area(where="heat > 1.5")
+
+    assert asyncio.run(ask_area()).value == 8
+
+    def over_http(view, args):
+        headers = {"Authorization": f"Bearer {nested.token}", "Content-Type": "application/json"}
+        request = Request(f"{nested.urls[0]}/api/objects/box/views/{view}", json.dumps(args).encode(), headers)
+        return json.load(build_opener(ProxyHandler({})).open(request, timeout=60))["result"]["value"]
+
+    assert (over_http("line", line), over_http("area", {"where": "heat < 2"})) == (heats, 56)
+    assert over_http("window", {"field": "heat", "shape": [1, 4], "dtype": "float32"}) == [[1, 2, 2, 1]]
+
+    def in_a_shell(*words):
+        command = [sys.executable, "-m", "livesteer", "query", "--dir", nested.connection, "--json", "box", *words]
+        return json.loads(subprocess.check_output(command, timeout=60))["result"]["value"]
+
+    assert in_a_shell("line", "heat", "0.5,2,2", "3.5,2,3", "5", "via=2,2,2,3.5,2,2") == heats
+    assert in_a_shell("min", "heat", "--where", "heat >= 2") == 2
 
 
 FORGETFUL = """

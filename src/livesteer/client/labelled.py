@@ -92,8 +92,10 @@ def _coordinates(reply: Reply, value: np.ndarray) -> tuple[list[str], dict[str, 
         x0, y0, x1, y1 = result["extent"]
         return [up, across], {across: _centres(x0, x1, value.shape[1]), up: _centres(y0, y1, value.shape[0])}
     if "start" in result and "end" in result and value.ndim == 1:
-        points = np.linspace(result["start"], result["end"], len(value))
-        distance = np.linalg.norm(points - points[0], axis=1)
+        vertices = np.array([result["start"], *result.get("via", ()), result["end"]])
+        reached = np.append(0, np.linalg.norm(np.diff(vertices, axis=0), axis=1).cumsum())
+        distance = np.linspace(0, reached[-1], len(value))
+        points = np.column_stack([np.interp(distance, reached, axis) for axis in vertices.T])
         return ["distance"], {"distance": distance} | _positions("distance", points)
     if "ids" in result and value.ndim:
         dims = ["id", *(f"dim_{axis}" for axis in range(1, value.ndim))]

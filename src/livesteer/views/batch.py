@@ -25,7 +25,7 @@ from typing import Any, overload
 from msgspec import Raw, Struct
 
 from livesteer import _native
-from livesteer.model import cover
+from livesteer.model import cover, outlines
 from livesteer.model.errors import BadRequest
 from livesteer.model.pieces import Pieces
 from livesteer.model.spec import ObjectSpec
@@ -139,6 +139,8 @@ def finish(
     view, partials = load_view(path), answer.partials if answer else []
     if not isinstance(view, PartsView):
         partials = list(map(codec.decode, partials))
+    elif view.needs_tiling and answer and plan.needed is not None and answer.area > plan.needed:
+        outlines.refuse_overlap(spec)
     result = view.conclude(spec, partials, plan.args, 0 if whole else cover.ALL if silent is None else silent, whole)
     if not isinstance(result, dict | Again):
         raise BadRequest(f"the view's finish must return a dict with 'value', not {type(result).__name__}")

@@ -17,7 +17,7 @@ REGION = Param(type="region", nullable=True, doc="The whole domain by default.")
 
 # For Plan.cost_s, from cold runs on one machine. Only their rough size matters.
 QUERY_S = 5e-6
-SAMPLE_S = 2e-9
+SAMPLE_S = 5e-9
 EDGE_S = 2e-6
 SMALL_REPLY_BYTES = 1024
 
@@ -32,6 +32,7 @@ class PartsView(View):
 
     in_ranks = True
     kernel: ClassVar[int] = formats.IN_PYTHON
+    needs_tiling: ClassVar[bool] = False  # whether more area than `Plan.needed` shows that the answer would be wrong
 
 
 def likely_nodes(tiles: int | None, nodes: int) -> int:

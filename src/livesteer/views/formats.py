@@ -26,7 +26,7 @@ NOTHING, ERROR, VALUE, PARTS = range(4)
 
 PART = struct.Struct("=II")  # size and type
 SAMPLES, TALLY, ROWS, OUTLINE, SAME = range(5)
-SAMPLES_HEAD = struct.Struct("=8xIIiIH")  # samples, blocks, rank, bytes to a value, and the first block's level
+PROBED = struct.Struct("=12xiH8x")  # a part of one block: its rank and its level, after which comes its value
 TALLY_BODY = struct.Struct("=8x2q2Q8q8d")
 
 

@@ -21,12 +21,12 @@ from livesteer.views import conditions, formats
 from livesteer.views.common import FIELD, REGION, SMALL_REPLY_BYTES, Selection
 from livesteer.views.tally import Reduction, Tally, exactly
 
-_SEARCH_S, _SCAN_S = 3e-5, 2e-3  # for all of a node's cells: with the solver's bounds, and reading every one
+_SEARCH_S, _SCAN_S = 5e-5, 2e-3  # for all of a node's cells: with the solver's bounds, and reading every one
 
 
 class _OverCells(Reduction):
     params: ClassVar = {"field": FIELD, "region": REGION, "where": conditions.WHERE}
-    kernel = formats.REDUCTION
+    kernel, needs_tiling = formats.REDUCTION, True
 
     def report(self, spec: ObjectSpec, field: str, tally: Tally) -> dict[str, Any]:
         raise NotImplementedError
@@ -54,8 +54,8 @@ class _OverCells(Reduction):
                 return _again(spec, args, formats.NESTED, guess)
         elif flags:
             outlines.checked(spec, boxes)
-        elif args["needed"] is not None and tally.area >= args["needed"]:
-            if tally.area > args["needed"] or tally.fingerprint != _native.fingerprint(np.array((*reach, 0))):
+        elif args["needed"] is not None and tally.area == args["needed"]:
+            if tally.fingerprint != _native.fingerprint(np.array((*reach, 0))):
                 outlines.refuse_overlap(spec)
         elif whole and tally.count and not self.sign:
             return _again(spec, args, 0, None)

@@ -13,7 +13,7 @@ from livesteer.model import cover
 from livesteer.model.coordinates import coordinates
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import Grid, grid_of
-from livesteer.model.outlines import is_nested, refuse_overlap
+from livesteer.model.outlines import is_nested
 from livesteer.model.params import check
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Plan, Result
@@ -24,14 +24,6 @@ LINE_SAMPLES_MAX = 1 << 16
 VIA_MAX = 4096
 
 _POINT = Param(type="point", required=True)
-
-
-def check_tiling(spec: ObjectSpec, partials: list[Any], needed: int) -> None:
-    """Patches that tile hold each sample once, and the proof that an answer is whole rests on that."""
-    if not is_nested(spec):
-        held = [formats.SAMPLES_HEAD.unpack_from(part)[0] for part in formats.parts(partials, formats.SAMPLES)]
-        if sum(held) > needed:
-            refuse_overlap(spec)
 
 
 def doubts(spec: ObjectSpec, silent: int) -> bytes:
@@ -58,7 +50,7 @@ class Probe(PartsView):
     """The value at a point."""
 
     params: ClassVar = {"field": FIELD, "at": _POINT}
-    kernel = formats.PROBE
+    kernel, needs_tiling = formats.PROBE, True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid, cell = check(spec, self.params, args), grid_of(spec), [0, 0, 0]
@@ -72,12 +64,11 @@ class Probe(PartsView):
         return Plan(args, grid.cover(reach), None if is_nested(spec) else 1, QUERY_S, SMALL_REPLY_BYTES)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        check_tiling(spec, partials, 1)
         field, grid, level = spec.fields[args["field"]], grid_of(spec), -1
         for part in formats.parts(partials, formats.SAMPLES):
-            *_, owner, width, own_level = formats.SAMPLES_HEAD.unpack_from(part)
+            owner, own_level = formats.PROBED.unpack_from(part)
             if own_level > level:
-                level, rank, data = own_level, owner, part[-width:]
+                level, rank, data = own_level, owner, part[formats.PROBED.size :]
         if level < 0 or (level < spec.levels - 1 and is_nested(spec) and silent & grid.cover(args["reach"])):
             return {"value": math.nan, "mask": True, "level": None, "rank": None, "position": None, "unit": field.unit}
         value = np.frombuffer(data, formats.DTYPES[formats.kind_of(field)]).item()
@@ -97,7 +88,7 @@ class Line(PartsView):
         "samples": Param(256, low=2, high=LINE_SAMPLES_MAX, type="int"),
         "via": Param(type="array", nullable=True, doc="Points that the line passes through on its way, in order."),
     }
-    kernel = formats.LINE
+    kernel, needs_tiling = formats.LINE, True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid = check(spec, self.params, args), grid_of(spec)
@@ -107,13 +98,12 @@ class Line(PartsView):
         args["question"] = formats.question(
             grid.cells, field=field, kind=kind, flags=nesting(spec), samples=(samples, 1), segments=segments
         )
-        args["inside"], tiles = _native.trace(grid.native, args["question"])
-        cost_s = QUERY_S * (1 + len(args["via"])) + 8 * SAMPLE_S * args["inside"]
+        inside, tiles = _native.trace(grid.native, args["question"])
+        cost_s = QUERY_S * (1 + len(args["via"])) + 8 * SAMPLE_S * inside
         size = SMALL_REPLY_BYTES + 17 * samples + 32 * len(args["via"])
-        return Plan(args, int.from_bytes(tiles, "little"), None if is_nested(spec) else args["inside"], cost_s, size)
+        return Plan(args, int.from_bytes(tiles, "little"), None if is_nested(spec) else inside, cost_s, size)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        check_tiling(spec, partials, args["inside"])
         field, samples, length = spec.fields[args["field"]], args["samples"], args["length"]
         kind = formats.kind_of(field)
         values, missing = picture(grid_of(spec), args["question"], partials, doubts(spec, silent), (samples,), kind)
@@ -129,7 +119,7 @@ class Line(PartsView):
 def _checked_via(spec: ObjectSpec, via: np.ndarray | None) -> list[list[float]]:
     if via is None or not via.size:
         return []
-    if via.shape[-1] != spec.dim or via.ndim > 2:
+    if via.size % spec.dim or via.shape[1:] not in ((), (spec.dim,)):  # a shell gives x1,y1,x2,y2
         raise BadRequest(f"via must be a list of points with {spec.dim} numbers each, not of shape {via.shape}")
     if via.size > VIA_MAX * spec.dim:
         raise BadRequest(f"via may have {VIA_MAX} points at most; simplify the line")

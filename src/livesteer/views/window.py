@@ -30,7 +30,7 @@ from livesteer.views.common import (
     likely_nodes,
     nesting,
 )
-from livesteer.views.sampling import check_tiling, doubts, masked, picture
+from livesteer.views.sampling import doubts, masked, picture
 
 _AXES = {"z": (0, 1, 2), "y": (0, 2, 1), "x": (1, 2, 0)}  # along a row, along a column, through the plane
 
@@ -47,7 +47,7 @@ class Window(PartsView):
         "packed": Param(False, type="bool", doc="Reply with the nodes' blocks, for a client that can unpack them."),
         "dtype": Param("exact", choices=("exact", "float32"), type="str", doc="float32 halves the reply's size."),
     }
-    kernel = formats.WINDOW
+    kernel, needs_tiling = formats.WINDOW, True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args, grid = check(spec, self.params, args), grid_of(spec)
@@ -66,16 +66,16 @@ class Window(PartsView):
             reach, box, field=field, kind=kind, flags=nesting(spec), samples=(columns, rows), axes=(u, v)
         )
         planned = {"question": question, "field": field, "shape": args["shape"], "kind": kind, "short": short}
-        planned |= {"frame": [box[u], box[v], box[u + 3], box[v + 3]], "inside": samples, "packed": args["packed"]}
+        planned |= {"frame": [box[u], box[v], box[u + 3], box[v + 3]], "packed": args["packed"]}
         if polygon is not None:
             planned |= {"polygon": args["region"], "offset": offset, "axes": axes}
         tiles, distinct = grid.cover(reach) if samples else 0, min(samples, (right - left + 1) * (top - bottom + 1))
         cost_s = 2 * QUERY_S + SAMPLE_S * distinct / likely_nodes(tiles, nodes)
-        size = SMALL_REPLY_BYTES + (5 if short else 9) * rows * columns
+        blocks = distinct * formats.DTYPES[kind].itemsize * 17 // 16
+        size = SMALL_REPLY_BYTES + (blocks if args["packed"] else (5 if short else 9) * rows * columns)
         return Plan(planned, tiles, None if samples and is_nested(spec) else samples, cost_s, size)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        check_tiling(spec, partials, args["inside"])
         grid = [
             spec.domain,
             spec.cells,
