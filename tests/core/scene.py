@@ -17,8 +17,8 @@ DOMAIN = (0, 0, 6, 1)
 class Scene:
     """A mesh of six patches. They are too large to go in a header, unless `cells` is small."""
 
-    def __init__(self, folder, ghosts=0, cells=32):
-        self.writer = FrameWriter(folder / "node", 1, 0, 1)
+    def __init__(self, folder, ghosts=0, cells=32, rank=0):
+        self.writer = FrameWriter(folder / "node", 1, rank, 2)
         self.writer.appear(0, 0)
         self.publisher, self.frames = Publisher(self.writer), NodeFrames(folder / "node")
         fields = {"level": "m", "bed": Field("m", static=True)}

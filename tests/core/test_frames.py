@@ -167,7 +167,7 @@ def test_a_forked_child_has_arrays_of_its_own(tmp_path, in_place):
 
 @pytest.mark.parametrize("lasting", [True, False])
 def test_a_rank_holds_two_copied_frames_and_the_older_lasts_until_the_newer_is_proved(tmp_path, lasting):
-    scene = Scene(tmp_path, cells=128)
+    scene = Scene(tmp_path, cells=160)
     level = scene.water["level"] = np.zeros(scene.shape)
     for scene.step in range(1, 30):
         level[...] = scene.step
@@ -177,8 +177,17 @@ def test_a_rank_holds_two_copied_frames_and_the_older_lasts_until_the_newer_is_p
     assert scene.copies == 2 + 1  # and the bed
 
 
+def test_small_frames_stay_whole_until_the_third_after_them_is(tmp_path):
+    scene = Scene(tmp_path)
+    for _ in range(20):
+        scene.water.edit("bed", [1])[1] = scene.step + 1
+        scene.advance()
+        for serial in range(max(scene.serial - 3, 1), scene.serial + 1):
+            assert (scene.read(serial, "level") == serial).all() and (scene.read(serial, "bed")[1] == serial).all()
+
+
 def test_the_last_proved_frame_outlasts_any_number_that_another_rank_missed(tmp_path):
-    scene = Scene(tmp_path, cells=128)
+    scene = Scene(tmp_path, cells=160)
     level = scene.water["level"] = np.zeros(scene.shape)
     for scene.step in range(1, 40):
         level[...] = scene.step
@@ -189,7 +198,7 @@ def test_the_last_proved_frame_outlasts_any_number_that_another_rank_missed(tmp_
 
 @pytest.mark.parametrize("every", [1, 5])
 def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_one_for_an_edited_static_field(tmp_path, every):
-    scene = Scene(tmp_path, cells=128)
+    scene = Scene(tmp_path, cells=160)
     for _ in range(60):
         scene.compute()
         scene.water.edit("bed", [1])[1] = scene.step
@@ -201,7 +210,7 @@ def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_one_for_an_edite
 
 
 def test_buffers_that_lie_idle_lose_their_pages(tmp_path, monkeypatch):
-    scene = Scene(tmp_path, cells=128)
+    scene = Scene(tmp_path, cells=160)
     for array in [scene.filled(0.0) for _ in range(9)]:
         scene.publisher.release(array)
     for minute in range(100):
@@ -243,6 +252,25 @@ def test_a_binding_that_goes_wrong_in_mid_run_is_the_clients_error_until_it_is_m
     assert (field(frame, "bed") == -1).all() and "has patches of shape" in scene.frames.problem()
     assert (field(scene.advance(), "level") == 2).all() and not scene.frames.problem()
     assert scene.water.live_part().fields["level"] is scene.water["level"]
+
+
+def test_a_quiet_frame_is_read_from_one_rank_and_the_others_only_when_a_query_needs_them(tmp_path):
+    scenes = [Scene(tmp_path, rank=rank) for rank in range(2)]
+
+    def advance():
+        return [scene.advance() for scene in scenes][-1]
+
+    first, quiet = advance(), advance()
+    assert len(quiet.unread) == 1 and quiet.inventory is first.inventory
+    assert [part.fields["level"].max() for part in quiet.pieces(KEY).parts] == [2, 2]
+    scenes[1].water.set_layout([0], scenes[1].lo[:1], scenes[1].lo[:1] + 32)
+    assert advance().pieces(KEY).count == 7
+    unread = advance()
+    for _ in range(5):
+        scenes[1].advance()
+    with pytest.raises(FrameLost):
+        unread.pieces(KEY)
+    assert scenes[1].frames.frame(1, 4).pieces(KEY).owners == [0]
 
 
 def test_a_header_that_was_overwritten_before_it_was_needed_is_a_lost_frame(tmp_path):

@@ -36,11 +36,12 @@ def update(scene, level, **options):
         lambda scene, level: scene.publisher.writing(()),
         lambda scene, level: scene.publisher.writing((level.T[0],)),
         lambda scene, level: scene.water.edit("level", [2]),
+        lambda scene, level: scene.water.handlers[scene.water.command(lambda target: None).__name__].apply(scene.water),
     ],
-    ids=["all", "view", "command"],
+    ids=["all", "view", "stock command", "own command"],
 )
 def test_a_frame_reads_the_solvers_own_array_until_it_is_about_to_be_written(tmp_path, write):
-    scene, level = shared_scene(tmp_path, ghosts=1)
+    scene, level = shared_scene(tmp_path, ghosts=1, cells=160)
     for _ in range(12):
         frame = update(scene, level)
         level[:, 0] = level[:, :, -1] = np.nan  # ghosts
@@ -65,12 +66,12 @@ def test_with_two_arrays_a_frame_lasts_through_the_next_step(tmp_path):
 
 
 def test_the_last_copied_frame_outlasts_those_that_are_read_in_place(tmp_path):
-    scene, level = shared_scene(tmp_path, cells=128)
+    scene, level = shared_scene(tmp_path, cells=160)
     for _ in range(4):
         assert not update(scene, level, lasting=True).fleeting
         lasting = scene.serial
         for _ in range(3 * control.FRAME_RING):
-            scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + 128)
+            scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + 160)
             update(scene, level)
         assert (scene.read(lasting, "level") == lasting).all()
     assert scene.copies == 2 + 2

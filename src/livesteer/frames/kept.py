@@ -18,6 +18,7 @@ class Kept:
         self.unproved: tuple[int, ...] = ()  # what must stay until the newest is proved
         self.proved: tuple[int, ...] = ()  # and from then on
         self.least: tuple[int, ...] = ()  # and from then on, if there would otherwise be a further copy
+        self.recent: tuple[int, ...] = ()  # what stays as well in buffers so small that their memory doesn't matter
         self._lasting: tuple[int, ...] = ()
 
     def begin(self, serial: int, proved: int) -> None:
@@ -34,7 +35,7 @@ class Kept:
             self._lasting += (serial,)
         self.least = (*self._lasting[-1:], serial)
         self.proved = self.least if lasting else (*self.least, self.newest)
-        self.newest = serial
+        self.newest, self.recent = serial, (serial, *self.recent[:2])
 
     def abandon(self) -> None:
         self.unproved, self.proved = self.unproved[:-1], self.least

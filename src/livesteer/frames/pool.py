@@ -45,6 +45,7 @@ PINNED_MAX = 10  # of one size; beyond this the shortest pin is overruled, and i
 UNTIL_DROPPED = 1 << 62  # as the last frame that names a buffer
 _IDLE_S, _IDLE_FRAMES = 10.0, 32
 _KINDS_MAX = 256
+_SMALL_BYTES = 1 << 20
 _UNMAPPED = memoryview(b"")
 
 
@@ -93,6 +94,8 @@ class Pool:
         """A buffer for the caller to own until it drops it."""
         free, kept, pins = self._free[span or span_of(size)], self.kept, self._pins
         needed = kept.proved if self._ints[PROVED] >= kept.newest else kept.unproved
+        if size <= _SMALL_BYTES:
+            needed = kept.recent + needed
         for buffer in reversed(free):  # the latest dropped, so that surplus buffers go idle
             for serial in needed:
                 if buffer.first <= serial <= buffer.last:
@@ -136,6 +139,8 @@ class Pool:
         """Lend a buffer that the caller owns, with its old contents, if nobody else needs it."""
         kept = self.kept
         needed = kept.least if self._ints[PROVED] >= kept.newest else kept.unproved
+        if like.nbytes <= _SMALL_BYTES:
+            needed += kept.recent
         if _is_named(buffer, needed) or self._pins[buffer.slot] > monotonic():
             return None
         self._renew(buffer)
@@ -157,11 +162,12 @@ class Pool:
         del self.lent[id(buffer.lent)]
         buffer.lent, buffer.last = None, min(buffer.last, self.kept.newest)
 
-    def withdraw(self, buffer: Buffer) -> None:
-        """Let its owner write to a buffer. The frames that name it lose it."""
-        if buffer.first:
-            self._renew(buffer)
-            full_fence()  # a solver's streaming stores keep no order with this one, even on x86
+    def withdraw(self, *buffers: Buffer) -> None:
+        """Let their owner write to these buffers. The frames that name them lose them."""
+        for buffer in buffers:
+            if buffer.first:
+                self._renew(buffer)
+        full_fence()  # a solver's streaming stores keep no order with these, even on x86
 
     def trim(self) -> None:
         """Now and then, return the pages of buffers that have lain idle since the last time."""

@@ -66,9 +66,8 @@ class Publisher:
             buffers = map(pool.find, arrays) if arrays else [it for it in pool.lent.values() if it.in_place]
             if named := [it for it in buffers if it and it.first]:
                 for showing in self._showings.values():
-                    showing.verify()
-                for buffer in named:
-                    pool.withdraw(buffer)
+                    showing.verify(named)
+                pool.withdraw(*named)
 
     def enrol(self, owner: Fielded) -> None:
         self.forget(owner.key)

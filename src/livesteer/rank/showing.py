@@ -25,7 +25,7 @@ from livesteer.rank.objects import Fielded, Mesh
 
 INLINE_BYTES = 1 << 14
 NOTHING = Raw(msgpack.encode(None))
-_LENT_SAMPLE_FRAMES = 8  # a lent array is sampled in each of a run's first so many frames, and then once in so many
+_THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
 _FLOAT64, _to_bytes = np.dtype(np.float64), np.ndarray.tobytes  # some subclasses refuse their own
 
 
@@ -52,7 +52,7 @@ class Showing:
         self._held: dict[str, Buffer] = {}  # copies of static fields, and under "" that of the table
         self._samples: dict[str, Sample] = {}
         self._rows, self._ghosts = b"", owner.spec.ghosts  # to sample
-        self._frames = 0
+        self._frames, self._thorough = 0, True
 
     def update(self, serial: int, lasting: bool) -> None:
         """Bring it up to date for a frame. Raises OSError if there is no room.
@@ -62,8 +62,9 @@ class Showing:
         owner, fields, lent = self._owner, self.share.fields, self._pool.lent
         if owner.functions or owner.watches:
             owner.follow()
+        self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
-            self.verify()
+            self.verify(None, self._thorough)
         if owner.table is not self.shown_table:
             self._store_table(serial)
         self.fleeting = False
@@ -89,15 +90,22 @@ class Showing:
             }
         self._frames += 1
 
-    def verify(self) -> None:
-        """Look for writes that the solver has not told of."""
+    def verify(self, buffers: list[Buffer] | None = None, thorough: bool = True) -> None:
+        """Look for writes that the solver has not told of, in these buffers or anywhere.
+
+        Unless it is `thorough`, it leaves out static fields that are lent.
+        """
         for field, it in list(self._samples.items()):
-            if it.buffer.generation != it.generation if it.buffer else field not in self._owner.unchanged:
+            buffer = it.buffer
+            if buffers and buffer not in buffers:
                 continue
-            if checksum(it.array, it.rows, self._ghosts, it.generation) != it.checksum:
-                self._distrust(field, it.buffer)
-            elif it.buffer and not it.buffer.in_place and field not in self._owner.static:
+            if buffer.generation != it.generation if buffer else field not in self._owner.unchanged:
                 del self._samples[field]
+            elif thorough or not buffer or buffer.last != UNTIL_DROPPED:
+                if checksum(it.array, it.rows, self._ghosts, it.generation) != it.checksum:
+                    self._distrust(field, buffer)
+                elif buffer and not buffer.in_place and buffer.last != UNTIL_DROPPED:
+                    del self._samples[field]
 
     def close(self) -> None:
         while self._held:
@@ -130,7 +138,7 @@ class Showing:
         if field in self._owner.static:
             buffer.last = UNTIL_DROPPED
             self._settle(field, array, buffer, None)
-        elif serial <= _LENT_SAMPLE_FRAMES or not serial % _LENT_SAMPLE_FRAMES:
+        elif self._thorough or buffer.first != serial:  # a solver that publishes it twice may mean to write to it
             self._sample(field, array, buffer)
         return Ref(buffer.slot, buffer.generation, form)
 
