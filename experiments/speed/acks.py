@@ -1,6 +1,6 @@
-"""How long commands wait for their acks and outcomes: `python -m experiments.speed.acks --help`. It runs at 61162b4 too.
+"""How long commands wait for their acks and outcomes: `python -m experiments.speed.acks --help`.
 
-Two ranks get the last two cores, and everything else the others. The disk's sync is timed beside the log, in the same
+It also runs at 61162b4. Two ranks get the last two cores. The disk's sync is timed beside the log, in the same
 seconds. With `--kill`, that process is killed every 3 s, and the slowest command and query after each kill are shown.
 """
 

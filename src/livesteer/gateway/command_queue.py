@@ -2,7 +2,8 @@
 
 A command is open from when it is let in until its outcome is saved. A new one is let in if the commands' balance is
 more than the open ones will cost. A caller that has several open, or has lately sent more than
-were let in, must leave half of the savings to the others.
+were let in, must leave half of the savings to the others. Those of the second kind are also let in by bursts, since a
+command that comes alone costs the nodes many times what one of a batch does.
 
 Other commands wait here for a moment, and users take turns, as do each user's callers. One that has waited too long is
 refused, with those behind it, and nothing is logged: the client may send them again.
@@ -31,7 +32,7 @@ _FEW_OPEN = 4  # of one caller
 _OPEN_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
 _OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
-_TICK_S, _RETRY_AFTER_S, _PRESSING_S = 0.01, 0.05, 1.0
+_TICK_S, _RETRY_AFTER_S, _PRESSING_S, _BURST_GAP_S = 0.01, 0.05, 1.0, 0.1
 _TOO_FAST = "commands are coming faster than the budget lets them apply, and many are waiting"
 
 
@@ -60,6 +61,7 @@ class CommandQueue:
         self._user_turns: dict[str, int] = {}  # since the queue was last empty
         self._unsaved: deque[tuple[int, _Share]] = deque()  # by index
         self._committing = self._turns = self._waiting = self._waiting_bytes = 0
+        self._burst_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 
     def offer(self, caller: Caller, request: Request) -> None:
@@ -89,6 +91,8 @@ class CommandQueue:
         if log.sealed or not funds.ballot:
             return log.sealed or count < _OPEN_UNPRICED_MAX
         now = self._loop.time()
+        if now < share.pressing_until and _TICK_S <= now - self._burst_at < _BURST_GAP_S:
+            return False
         balance_s = funds.commands_s + (now - picture.funds_at) * funds.income * constants.COMMANDS_SHARE
         reserve_s = funds.full_s / 2 if share.open >= _FEW_OPEN or now < share.pressing_until else 0.0
         return count < _OPEN_MAX and count * funds.command_s + reserve_s < min(balance_s, funds.full_s)
@@ -110,6 +114,8 @@ class CommandQueue:
     def _let_in(self, caller: Caller, share: _Share) -> None:
         if (logged := self._next_of(caller).enter()) is None:
             return
+        if (now := self._loop.time()) < share.pressing_until and now - self._burst_at >= _BURST_GAP_S:
+            self._burst_at = now
         share.open += 1
         share.turn = self._user_turns[caller.user] = self._turns = self._turns + 1
         self._committing += 1
