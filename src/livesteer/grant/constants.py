@@ -3,15 +3,14 @@
 # What the ranks earn.
 PERIOD_S = 0.1
 EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
+UPKEEP_SHARE = 1 / 3  # of the income, at most: calls that can't be made cheaper must not shut everybody out
 COMMANDS_SHARE = 1 / 3  # of what is left after upkeep and the loan; queries get the remainder
 LOAN_SHARE = 1 / 4  # of what is left after upkeep, while there is a loan to repay
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of whichever is longer
 
 # What the ranks spend unasked.
-BALLOTS_SHARE = (
-    0.2  # for waits in the ballots of a solver that has no reduction; they are spread over more steps if not
-)
-FRAMES_SHARE = 0.4  # fresh frames are kept if they cost less, and otherwise the ranks answer queries themselves
+BALLOTS_SHARE = 0.1  # if steps are too short for a ballot each, some boundaries are skipped
+FRAMES_SHARE = 0.3  # fresh frames are kept if they cost less, and otherwise the ranks answer queries themselves
 WANTED_FRAMES_SHARE = 0.2  # for gathers and a simulation's own views, even while queries leave nothing over
 SPARE_FRAMES_SHARE = 0.04  # for a frame now and then, so that a hung or dead run can be inspected
 FRESH_S = 0.05  # frames this far apart are fresh, however short the steps

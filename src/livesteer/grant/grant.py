@@ -19,6 +19,7 @@ from livesteer.grant import constants
 
 KINDS = ("upkeep", "commands", "frames", "answers", "agents")
 _PAUSE_STEPS, _PAUSE_US_MIN = 3, 200_000  # a period that is longer than usual by more had a pause, which earns nothing
+_BALLOT_GAP_US_MAX, _SKIPPED_MAX = 20_000, 200
 _FRAME_GAP_US = 15_000  # frames that came faster would be gone before a query reached them
 _SPARE_FRAME_GAP_US = 500_000
 _HYSTERESIS = 1.25
@@ -62,6 +63,8 @@ class Grant:
         self.regular = True  # fresh frames are kept, so agents answer; otherwise the ranks do
         self.frame_steps = 1  # how many steps apart they are
         self.lasting_due = True
+        self.skipped_steps = 0  # after each that has a ballot
+        self._ballot_us = 0
         self._promised_us = 0  # to commands, in this period
         self._unlasting_us = 0  # since the last lasting frame
         self._recent_us = [0] * (1 + len(KINDS))  # time passed and time spent, both fading
@@ -98,8 +101,8 @@ class Grant:
             self.command_us / 1e6,
         )
 
-    def settle(self, usage: Usage, steps: int, commands: int) -> None:
-        """End a period, in which so many steps have passed and so many commands have applied."""
+    def settle(self, usage: Usage, steps: int, ballots: int, commands: int) -> None:
+        """End a period, which has had so many steps, ballots and commands."""
         self.ballots, self._promised_us = self.ballots + 1, 0
         elapsed_us = usage.elapsed_us
         if self.step_us:
@@ -110,8 +113,10 @@ class Grant:
             self.command_us = _follow(self.command_us, usage.commands_us // commands + 1, 4)
         self._earn(elapsed_us, usage.upkeep_us)
         self._charge(usage.commands_us, usage.frames_us + usage.answers_us + usage.agents_us)
+        step_us = max(usage.elapsed_us // (steps or 1) + 1, self.step_us)  # as soon as steps lengthen, none is left out
+        self._plan_ballots(usage.upkeep_us // (ballots or 1), step_us)
         self._choose_lane(usage)
-        self._plan_frames(usage, usage.elapsed_us // (steps or 1) + 1)
+        self._plan_frames(usage, step_us)
         kept = max(1 - elapsed_us / (constants.RECENT_S * 1e6), 0.5)
         spent_us = (elapsed_us, *usage[1 : 1 + len(KINDS)])
         self._recent_us = [int(old * kept) + new for old, new in zip(self._recent_us, spent_us, strict=True)]
@@ -125,8 +130,9 @@ class Grant:
     def _earn(self, elapsed_us: int, upkeep_us: int) -> None:
         share = self.budget * constants.EARNED_SHARE
         full_us = self.full_us = int(share * max(constants.SAVED_S * 1e6, constants.SAVED_STEPS * self.step_us))
-        income_us = int(elapsed_us * share) - upkeep_us
-        repaid_us = min(int(max(income_us, 0) * constants.LOAN_SHARE), self.loan_us)
+        earned_us = int(elapsed_us * share)
+        income_us = earned_us - min(upkeep_us, int(earned_us * constants.UPKEEP_SHARE))
+        repaid_us = min(int(income_us * constants.LOAN_SHARE), self.loan_us)
         for_commands_us = int((income_us - repaid_us) * constants.COMMANDS_SHARE)
         commands_us = self.commands_us + for_commands_us
         queries_us = self.queries_us + income_us - repaid_us - for_commands_us + max(commands_us - full_us, 0)
@@ -145,6 +151,11 @@ class Grant:
         else:
             self.queries_us -= queries_us
 
+    def _plan_ballots(self, ballot_us: int, step_us: int) -> None:
+        self._ballot_us = _follow(self._ballot_us, min(ballot_us, 2 * self._ballot_us + 50), 4)
+        gap_us = min(self._ballot_us / (self.budget * constants.BALLOTS_SHARE), _BALLOT_GAP_US_MAX)
+        self.skipped_steps = min(max(int(gap_us / step_us) - 1, 0), _SKIPPED_MAX) if self.period_s else 0
+
     def _choose_lane(self, usage: Usage) -> None:
         if usage.frame_us:
             often = self.regular and self.frame_us
@@ -157,8 +168,10 @@ class Grant:
         self.regular = self.frame_us <= affordable_us and not usage.cramped
 
     def _plan_frames(self, usage: Usage, step_us: int) -> None:
-        gap_us = max(self.frame_us / (self.budget * constants.FRAMES_SHARE * _HYSTERESIS), _FRAME_GAP_US)
-        self.frame_steps = math.ceil(gap_us / max(step_us, self.step_us))
+        """Every step is kept while there is plenty to pay with. Otherwise frames are only just fresh."""
+        affordable = self.frame_us <= step_us * self.budget * constants.FRAMES_SHARE * _HYSTERESIS
+        every = affordable and self.rich and step_us >= _FRAME_GAP_US
+        self.frame_steps = 1 if every else math.ceil(constants.FRESH_S * 1e6 / step_us)
         self.lasting_us = usage.lasting_us or self.lasting_us
         self._unlasting_us += usage.elapsed_us
         earned_us = self._unlasting_us * self.budget

@@ -13,7 +13,7 @@ from livesteer.model.view import Plan
 
 _KINDS_MAX = 1024
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.05
-_FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 6  # in a step, where cores are shared
+_FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 6, 0.012  # in a step, and the least gap, where cores are shared
 _EARLY = 0.6  # of a step: no boundary is expected so soon after the last, so nothing is sent to the ranks
 
 
@@ -77,12 +77,14 @@ def frame_gap_s(step_s: float, shared: bool, nodes: int, shortage: float) -> flo
     """The least time between two batches for the agents."""
     gap_s = min(nodes * _GAP_S_PER_NODE, _GAP_S_LARGE)
     if shared:
-        gap_s = max(gap_s, min(step_s / _FRAME_BATCHES, _GAP_S_MAX / 2))
-    gap_s += shortage * min(step_s / 2, _GAP_S_MAX)
+        gap_s = min(max(step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
+    gap_s += shortage * min(max(step_s / 2, _SHARED_GAP_S), _GAP_S_MAX)
     return gap_s if gap_s >= _GAP_S_MIN else 0.0
 
 
 def boundary_due_at(sent_at: float, answered_at: float, step_s: float, shortage: float) -> float:
     """When the next batch for the ranks may go. Any time before the boundary is as good, so it waits for company."""
-    gap_s = max(step_s / _BOUNDARY_BATCHES * (1 + 2 * shortage), _GAP_S_MIN)
+    gap_s = max(
+        step_s / _BOUNDARY_BATCHES * (1 + 2 * shortage), _SHARED_GAP_S * (1 + 2 * shortage) * (step_s < _SHARED_GAP_S)
+    )
     return max(sent_at + gap_s, answered_at + _EARLY * step_s)

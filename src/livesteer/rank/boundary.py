@@ -3,6 +3,8 @@
 A ballot settles the next boundary's work, alike on all ranks: the last command to apply, the frame to keep and the
 questions to answer. `apply` takes that over, since a solver may call `agree` again before `publish`. Work that a
 boundary has not done, because the solver didn't publish there, stays due.
+
+If steps are too short to pay for a ballot each, the grant says how many boundaries to skip after each one.
 """
 
 from __future__ import annotations
@@ -17,7 +19,7 @@ from livesteer.frames import control
 from livesteer.frames.writer import FrameWriter
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
-from livesteer.rank.commands import Commands
+from livesteer.rank.commands import NOTHING, Commands
 from livesteer.rank.costs import Costs
 from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
@@ -25,7 +27,8 @@ from livesteer.rank.opening import Opening
 from livesteer.rank.publisher import Publisher
 from livesteer.rank.voter import Voter
 
-_CALLS_S = 1e-5  # what `apply` and `publish` are charged when they have nothing to do; timing that would double it
+# What `apply` and `publish` are charged when they have nothing to do, and when skipped. Timing that would double it.
+_CALLS_S, _SKIPPED_S = 1e-5, 2e-6
 _FIRST_FRAMES = 3  # they fault their pages in, so their times say nothing of those to come
 
 
@@ -64,24 +67,28 @@ class Boundary:
         self._applied_at: tuple[float, bool] | None = None  # and whether commands had effects
         self._shown = 0  # the commands' changes, as the last frame had them
         self._regular_from = self._announced = self._unframed_steps = 0
+        self._skips = 0  # boundaries until the next with a ballot
+        self._idle = False  # nothing is due at them
+        self._passed: tuple[int, float | None] | None = None  # the last boundary, if it was skipped with nothing due
+        self._passed_steps = 0
         self._join_node()
 
     @property
     def looking(self) -> bool:
-        return (
-            not self._agreed
-            or self._frame is not _NONE
-            or self._lane.due
-            or self._last > self._ledger.applied
-            or self._commands.expecting
-        )
+        return not self._agreed or (not self._idle and self._is_due())
 
     def agree(self, value: float, step: int) -> float:
         voter, costs, self._agreed = self._voter, self._costs, True
+        if self._skips and not voter.under_way:
+            value, overdue = voter.skip(value)
+            self._skips *= not overdue
+            return value
         if voter.under_way:
             voter.finish()
             self._settle()
         started = thread_time()
+        if self._passed:
+            self.catch_up()
         votes = voter.cast(value, step)
         cast_s = thread_time() - started
         self._comm.minimum(votes)
@@ -92,11 +99,23 @@ class Boundary:
         return value
 
     def apply(self, step: int, time: float | None) -> frozenset[str]:
+        if self._skips and self._idle:
+            self._skips, self._agreed, self._passed = self._skips - 1, False, (step, time)
+            self._passed_steps += 1
+            return NOTHING
         costs, commands, voter = self._costs, self._commands, self._voter
+        if self._passed:
+            self.catch_up()
+            self._passed = None
         costs.steps += 1
         self._unframed_steps += 1
-        if not self._agreed and voter.vote_alone(step):
-            self._settle()
+        if self._skips:
+            self._skips -= 1
+        else:
+            if not self._agreed and voter.vote_alone(step):
+                self._settle()
+            self._skips = self._grant.skipped_steps * voter.voted
+        voter.voted = self._idle = False
         self._agreed, self._keeping, self._answering = False, self._frame, self._lane.begin()
         if voter.compare_due:
             voter.compare_due = False
@@ -114,6 +133,25 @@ class Boundary:
         return effects
 
     def publish(self, step: int, time: float) -> None:
+        if self._passed:
+            self._passed = step, time
+            if self._writer:
+                self._writer.ints[control.BALLOTS] += 1  # the agent's sign of life
+        else:
+            self._publish(step, time)
+        for it in self._objects.own.values():
+            it.touched()
+
+    def catch_up(self) -> None:
+        """Tell the rest of the rank about the boundaries that were skipped."""
+        if self._passed:
+            self._commands.pass_over(*self._passed)
+            self._costs.steps += self._passed_steps
+            self._costs.upkeep_s += self._passed_steps * _SKIPPED_S
+            self._unframed_steps += self._passed_steps
+            self._passed_steps = 0
+
+    def _publish(self, step: int, time: float) -> None:
         costs, objects = self._costs, self._objects
         if self._applied_at:
             costs.note_aftermath(monotonic() - self._applied_at[0], self._applied_at[1])
@@ -122,11 +160,12 @@ class Boundary:
         objects.check()
         if self._settled or news or self._keeping or self._answering or objects.unshown:
             self._show(step, time, news)
-        for it in objects.own.values():
-            it.touched()
+        if self._skips:
+            self._idle = not self._is_due()
 
     def close(self, step: int, time: float, begun: bool) -> None:
         voter, writer = self._voter, self._writer
+        self.catch_up()
         voter.finish()
         self._commands.close()
         self._objects.check()
@@ -141,10 +180,16 @@ class Boundary:
         if self._node:
             self._node.close()
 
+    def _is_due(self) -> bool:
+        return (
+            self._frame is not _NONE or self._lane.due or self._last > self._ledger.applied or self._commands.expecting
+        )
+
     def _settle(self) -> None:
         """After a ballot."""
         grant, applied, frontier = self._grant, self._ledger.applied, self._voter.ballot.frontier
         self._settled |= self._voter.settled
+        self._idle = False
         if frontier > applied:
             self._last = min(frontier, applied + grant.commands_affordable)
         if grant.lasting_due:

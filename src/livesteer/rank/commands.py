@@ -102,6 +102,10 @@ class Commands:
         effects, self._effects = frozenset(self._effects), set()
         return effects
 
+    def pass_over(self, step: int, time: float | None) -> None:
+        """In place of `apply` and `publish`, for the last of some boundaries at which nothing was due."""
+        self._now = Moment(step, time)
+
     def publish(self, time: float) -> bool:
         """Call it in `publish`, before anything is shown. Collective. True if there are receipts for the agent.
 

@@ -28,7 +28,7 @@ class Costs:
     def __init__(self, budget: float, first: bool) -> None:
         self.grant = Grant(budget)
         self.upkeep_s = self.commands_s = self.frames_s = self.queries_s = 0.0
-        self.steps = self.commands = self.collectives = 0  # the same on all ranks
+        self.steps = self.ballots = self.commands = self.collectives = 0  # the same on all ranks
         self.cramped = False  # this rank could not keep its last frame
         self.wanted = 0  # the agent's count of requests for a frame, as last seen
         self._first, self._cast_at = first, monotonic()
@@ -39,7 +39,7 @@ class Costs:
         self._agent_commands_s: float | None = None
         self._frames: list[float] = []
         self._lasting_s = self._aftermath_s = self._plain_s = 0.0
-        self._counts = (0, 0)
+        self._counts = (0, 0, 0)
         self._lane = os.environ.get("LIVESTEER_LANE", "")
 
     def note_frame(self, frame_s: float, lasting_s: float) -> None:
@@ -102,8 +102,8 @@ class Costs:
             -(self.wanted != self._served),
             -(self.cramped or (self._lane != "" and self._keeps_no_frames(now))),
         )
-        self._counts, self._cast_at, self._frames = (self.steps, self.commands), now, []
-        self.steps = self.commands = self.collectives = 0
+        self._counts, self._cast_at, self._frames = (self.steps, self.ballots, self.commands), now, []
+        self.steps = self.ballots = self.commands = self.collectives = 0
         self.upkeep_s = self.commands_s = self.frames_s = self._answers_s = self._lasting_s = self._aftermath_s = 0.0
         return votes
 

@@ -33,7 +33,7 @@ from livesteer.rank.node import Node
 _HEAD = 8
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
-_BALLOT_GAP_US, _DRIFT_STEPS_MAX = 10_000, 64.0  # of ballots that the library has to run itself
+_DRIFT_STEPS_MAX = 64.0
 
 
 class Voter:
@@ -49,6 +49,7 @@ class Voter:
         self.ballot = Ballot(commands.ledger, comm)
         self.node: Node | None = None
         self.published = 0  # the serial of the newest frame
+        self.voted = False  # a ballot has moved on, and the caller has not cleared this since
         self.settled = False  # the last reduction has settled the accounts
         self.under_way = False  # one that `vote_alone` has begun
         self.compare_due = False  # some rank has declarations that the ranks have not compared
@@ -63,11 +64,20 @@ class Voter:
         self._votes = np.zeros((self._ballot_at + self._ballot.size) // 8)
         self._words: Any = self._votes.data.cast("B")
         self._copy = bytearray(len(self._words))
+        self._short_votes = np.zeros(2)
+        self._short: Any = self._short_votes.data
         self._called, self._cast = True, (-1, -1)
         self._cast_at = self._call_at = monotonic()
         self._wait_s = self._drift_steps = self._take_at = self._blocked_most_s = 0.0
         self._reductions = self._relayed = self._calls = self._calls_left = 0
         self._request: Any = None
+
+    def skip(self, value: float) -> tuple[float, bool]:
+        """A reduction with no ballot. Returns the minimum, and whether some rank finds a ballot overdue. Collective."""
+        short = self._short
+        short[0], short[1] = value if value == value else -math.inf, -(monotonic() > self._cast_at + constants.FRESH_S)
+        self._comm.minimum(self._short_votes)
+        return short[0] if short[0] > -math.inf else math.nan, short[1] < 0
 
     def cast(self, value: float, step: int) -> np.ndarray:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
@@ -114,7 +124,8 @@ class Voter:
         self._blocked_most_s = -lane.pop()
         self._costs.queries_s -= queries_s
         self._lane.count(lane, self._cast_at)
-        self.settled, self._called = self._called, call < 0
+        self.voted, self.settled, self._called = True, self._called, call < 0
+        self._costs.ballots += 1
         if declared:
             self.compare_due = True
         if self.settled:
@@ -139,11 +150,9 @@ class Voter:
         Where the communicator can, the reduction starts at one boundary and is finished some steps later, so it
         makes a rank wait only if another is further behind than that. Ballots lengthen until such waits are small.
         """
-        start, costs = getattr(self._comm, "start_minimum", None), self._costs
+        start, self.voted = getattr(self._comm, "start_minimum", None), True
         if not self._calls_left:
-            grant = costs.grant
-            steps = max(round(self._drift_steps), int(_BALLOT_GAP_US / grant.step_us)) if grant.step_us else 0
-            self._calls = self._calls_left = 1 + min(steps, 2 * self._calls, 10_000)  # early steps may mislead
+            self._calls = self._calls_left = 1 + round(self._drift_steps)
             if start:
                 self._request, self.under_way = start(self._timed_cast(step)), True
         self._calls_left -= 1
@@ -174,7 +183,7 @@ class Voter:
         self._accounts.pack_into(
             self._words, self._head.size, self._wait_s, *costs.cast(self.node, now, self.collective_s)
         )
-        self._call_at = now + grant.period_s - 1.5e-6 * grant.step_us
+        self._call_at = now + grant.period_s - 1.5e-6 * grant.step_us * (grant.skipped_steps + 1)
         if self._writer:
             self._writer.floats[control.STEP_S] = grant.step_us / 1e6
 
@@ -189,7 +198,8 @@ class Voter:
         started, grant = thread_time(), self._costs.grant
         self.blocked_s += monotonic() - blocked_at
         self.count(blocking)
-        if 1e6 * self._blocked_most_s > 2 * constants.BALLOTS_SHARE * grant.budget * grant.step_us * self._calls:
+        spanned_us = grant.step_us * (grant.skipped_steps + 1) * self._calls
+        if 1e6 * self._blocked_most_s > 4 * constants.BALLOTS_SHARE * grant.budget * spanned_us:
             self._drift_steps = min(1.25 * self._drift_steps + 1, _DRIFT_STEPS_MAX)
         else:
             self._drift_steps *= 0.95
