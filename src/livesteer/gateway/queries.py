@@ -44,7 +44,7 @@ class Queries:
         self._queue: FairQueue[Flight] = FairQueue()
         self._parked: list[Flight] = []
         self._boarding: tuple[list[Flight], list[Flight]] = ([], [])  # for the agents, and for the ranks
-        self._sent_at = [-math.inf, -math.inf]
+        self._sent_at, self._gap_s = [-math.inf, -math.inf], 0.0
         self._timers: list[asyncio.Handle | None] = [None, None, None]  # those two batches', and the sweep's
         self._untried: dict[object, Flight] = {}  # kinds whose cost isn't known yet go one at a time
         self._window = window.Window()
@@ -247,7 +247,8 @@ class Queries:
         if lane:
             due_at = pacing.boundary_due_at(self._sent_at[1], picture.answered_at, step_s, shortage)
         else:
-            due_at = self._sent_at[0] + pacing.frame_gap_s(step_s, picture.vitals.shared, self._nodes, shortage)
+            self._gap_s = pacing.frame_gap_s(step_s, picture.vitals.shared, self._nodes, shortage)
+            due_at = self._sent_at[0] + self._gap_s
         if due_at < now + 0.0005:
             self._timers[lane] = self._loop.call_soon(self._send_batch, lane)
             return True
@@ -257,7 +258,8 @@ class Queries:
     def _send_batch(self, lane: int) -> None:
         boarding, now = self._boarding[lane][:], self._loop.time()
         self._boarding[lane].clear()
-        self._timers[lane], self._sent_at[lane] = None, now
+        self._timers[lane] = None
+        self._sent_at[lane] = now if lane else pacing.frame_turn(self._sent_at[0], self._gap_s, now)
         batches: dict[object, tuple[tree.Mark, list[Flight]]] = {}
         for flight in boarding:
             mark = self._lanes.choose(flight, now)

@@ -11,7 +11,7 @@ import math
 from livesteer.grant.grant import Funds
 from livesteer.model.view import Plan
 
-_KINDS_MAX = 1024
+_KINDS_MAX, _SAVED_TURNS = 1024, 3
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.05
 _FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 6, 0.012  # in a step, and the least gap, where cores are shared
 _EARLY = 0.6  # of a step: no boundary is expected so soon after the last, so nothing is sent to the ranks
@@ -80,6 +80,11 @@ def frame_gap_s(step_s: float, shared: bool, nodes: int, shortage: float) -> flo
         gap_s = min(max(step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
     gap_s += shortage * min(max(step_s / 2, _SHARED_GAP_S), _GAP_S_MAX)
     return gap_s if gap_s >= _GAP_S_MIN else 0.0
+
+
+def frame_turn(last_turn: float, gap_s: float, now: float) -> float:
+    """When a batch that goes now counts as sent. Turns that weren't used lately let a few batches go at once."""
+    return min(max(last_turn + gap_s, now - _SAVED_TURNS * gap_s), now)
 
 
 def boundary_due_at(sent_at: float, answered_at: float, step_s: float, shortage: float) -> float:
