@@ -1,5 +1,7 @@
 # Answering with cold caches
 
+This describes the Numba kernels, and its experiments run at commit 61162b4. `views-native.md` says what replaced them.
+
 **Problem.** An agent on its ranks' cores gets a few percent of one, and wakes with caches that the stencil has emptied.
 At the standard load on the Desk size it took 4 to 8% of a core. `perf` put 46% of that in the interpreter, 18% in the
 kernel and 17% in compiled views. No Python function stood out: cold, each distinct call costs a few microseconds.

@@ -1,5 +1,7 @@
 # Finding a maximum
 
+This describes the Numba kernels, and its experiments run at commit 61162b4. `views-native.md` says what replaced them.
+
 **Problem.** One of the commonest queries asks for the greatest speed in a region. Speed is derived from two
 stored fields, so a whole node's answer means reading 38 MB. On 1,000 one-core nodes an agent has about 3 ms of a
 100 ms step for everything.

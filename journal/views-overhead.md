@@ -1,5 +1,7 @@
 # What a query costs a node before it reads anything
 
+This describes the Numba kernels, and its experiments run at commit 61162b4. `views-native.md` says what replaced them.
+
 **Problem.** Most nodes have little or nothing to add to most queries, and a node may have 32 ranks and 16,000
 patches. Per-rank or per-patch Python would cost more than the reading.
 

@@ -1,5 +1,7 @@
 # Carrying a window
 
+This describes the Numba kernels, and its experiments run at commit 61162b4. `views-native.md` says what replaced them.
+
 **Problem.** A 320x200 window is 512 kB as float64, and crosses three links. The one gateway has to put it together,
 without a compiler, from nodes whose patches may be dealt out in no spatial order.
 
