@@ -176,3 +176,14 @@ def test_the_history_shows_groups_schedules_and_model_time(cluster, console):
         run.schedule("gate", "set", {"opening": 3}, at_step=due).wait()
         console.shows("#history li:first-child", f"schedule for step {due}applied at step {due}")
         console.shows("#history li:first-child", f"time {due / 2:g} s")
+
+
+def test_a_change_of_declarations_does_not_change_what_the_form_would_send(cluster, console, page):
+    with cluster.connect() as run:
+        console.form("sluice", "set", opening=4)
+        run["gate"].extend()
+        console.shows("#action", "flush")
+        expect(page.locator("[name=opening]")).to_have_value("4")
+        run["gate"].remove()
+        console.shows("#target option:checked", "sluice (deleted)")
+        expect(page.locator("#send")).to_be_disabled()

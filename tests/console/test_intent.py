@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import re
 
 import pytest
@@ -148,6 +149,37 @@ def test_a_command_sent_during_an_outage_applies_once_unless_it_is_withdrawn(clu
         cluster.release("gateway0")
     console.shows("#fate", "applied at step")
     assert [args["value"] for args in sent()] == [7]
+
+
+def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, sent, page):
+    copies = []
+
+    def turn_commands_away(socket):
+        def relay(text):
+            request = json.loads(text)
+            if request["type"] != "Submit" or request.get("void"):
+                return server.send(text)
+            copies.append(request)
+            socket.send(json.dumps({"type": "Failure", "id": request["id"], "code": "unavailable", "message": "it is"}))
+
+        server = socket.connect_to_server()
+        socket.on_message(relay)
+
+    page.route_web_socket("**/api/ws", turn_commands_away)
+    console = Console(page).open(cluster)
+    console.form("water", "add", field="inflow", value=11)
+    console.send("Still trying")
+    console.press("Withdraw")
+    console.shows("#fate", "It will never apply")
+    late = {name: copies[0][name] for name in ("client", "seq", "born", "incarnation")}
+    answer = page.request.post(
+        f"{cluster.urls[0]}/api/objects/water/commands/add",
+        params=late,
+        data=copies[0]["args"],
+        headers={"Authorization": f"Bearer {cluster.token}"},
+    )
+    assert "withdrawn" in answer.json()["message"]
+    assert sent() == []
 
 
 def test_a_reload_carries_on_with_a_command_whose_ack_was_lost(cluster, sent, page):

@@ -18,7 +18,12 @@ def main():
     fields = {"bed": "m", "age": "steps", "pressure": "Pa", "cell": Field(dtype="int64")}
     valley = steering.mesh("valley", cells=(16, 8), levels=3, ratio=(2, 4), fields=fields, **units)
     gauges = steering.points("gauges", fields={"level": "m"}, **units)
-    steering.parameters("gate", opening=Param(0.0, "m"), label=Param(FORMULA))
+    gate = steering.parameters("gate", opening=Param(0.0, "m"), label=Param(FORMULA))
+    sluice = steering.parameters("sluice", opening=Param(0.0, "m"))
+    for effect in ("extend", "remove"):
+        gate.command(lambda target: None, name=effect, effects=(effect,))
+    steering.react("extend", lambda: sluice.command(lambda target: None, name="flush"))
+    steering.react("remove", lambda: steering.delete("sluice"))
     y, x = np.indices((8, 16), float)
     arrays = {"bed": x + 100 * y, "age": 0 * x, "pressure": 1e9 + x, "cell": (x + 2**40).astype(np.int64)}
     gauges["level"] = np.array([1.5, 2.5])
