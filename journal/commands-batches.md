@@ -1,5 +1,7 @@
 # Writing a step's boxes together
 
+This design was replaced: see `commands-writes.md`. It runs at 61162b4.
+
 2,000 mesh commands a second in 3% of step time leaves 15 µs for each on the busiest rank. They took about 50, nearly all
 of it the overhead of small NumPy calls. A batch now shares its search, its copy on write and its check of limits. A
 write to a patch is dropped if a later `set` covers that patch. The rest are made in order, so no sum is regrouped.

@@ -1,5 +1,7 @@
 # Compiling writes to meshes
 
+This design was replaced: see `commands-writes.md`. It runs at 61162b4.
+
 At 34 ms steps the budget leaves commands about 1.5% of the time, or 7.5 µs each at 2,000 a second. In a running solver they
 took 45, of which two thirds went in finding and writing slices (`commands-batches.md`).
 

@@ -1,5 +1,7 @@
 # Holding writes in runs
 
+This design was replaced: see `commands-writes.md`. It runs at 61162b4.
+
 At about 35 ms steps commands get 1% of the time, or 5 µs each at 2,000 a second. Timers in a running solver, on a busy
 machine, found 37: every rank hashed, decoded, sorted and recorded each command, and indexed its patches for kernels that
 don't need the index. A run now holds consecutive writes of one kind as columns, and a rank applies and records it whole.

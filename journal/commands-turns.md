@@ -1,5 +1,7 @@
 # Keeping a storm out of other clients' way
 
+This design was replaced: see `commands-admission.md`. It runs at 61162b4.
+
 Commands apply in log order, and each of 40 clients could have 64 waiting. So a storm held every confirmation for 2 to
 6 s. Only the gateway can cure that: once an entry is logged, its place is fixed.
 
