@@ -19,8 +19,8 @@ columns of a row ran at the same time on a busy machine.
 | `add`, all | 1,079 | 1,294 | 287 | 854 |
 | `set`, all | 723 | 731 | 30 | 321 |
 
-The first version searched in NumPy (71d37ab). It was no quicker than 61162b4 when cold, and four to ten times slower when warm: each of a dozen
-small array calls costs 10 to 20 µs from cold. So the search, and only the search, became a kernel.
+The first version searched in NumPy (71d37ab). It was no quicker than 61162b4 when cold, and three to ten times slower when warm: it made a dozen
+small array calls. So the search, and only the search, became a kernel.
 
 The aim was a third of the fixed cost, and this is about a half. What is left is mostly the path that a parameter takes too: some 25 Python calls,
 each missing the cache. Moving the arithmetic into C would not change that, and would give cells and points two sets of rules for limits.
