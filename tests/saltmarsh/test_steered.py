@@ -79,7 +79,11 @@ def test_a_replay_on_other_ranks_reproduces_a_steered_run(start_cluster, frames,
     with cluster.connect() as client:
         refined, level = steer_water(client["water"])
         steer_gauges(client["gauges"])
-        applied(client["breach"].command("set", inflow=900.0, wind=5.0))
+        flood = [("breach", "set", {"inflow": 900.0, "wind": 5.0}), ("water", "add", {"field": "level", "value": 0.1})]
+        step, ahead = applied(client.command_all(flood)).step, 20
+        while client.schedule(flood, at_step=step + ahead).wait(timeout=60).status == "rejected":  # it came too late
+            ahead *= 2
+        wait_until(lambda: not client.schedules())
         assert client["gauges"].command("create", at=(5.0, 5.0), id=77).wait(timeout=60).status == "rejected"
         assert client["gauges"].command("create", at=(-5.0, 5.0)).wait(timeout=60).status == "rejected"
     steered = cluster.end_simulation()
