@@ -12,6 +12,7 @@ import pytest
 
 import livesteer
 from livesteer.model.cluster import load_cluster
+from tests.log.members import free_ports
 from tests.support import wait_until
 from tests.system.support import LIVESTEER, TIMEOUT_S, ps, running
 
@@ -142,3 +143,17 @@ def test_of_agents_that_start_at_once_one_serves_the_node(tmp_path):
         for agent in agents:
             agent.terminate()
     assert sorted(agent.wait(TIMEOUT_S) for agent in agents)[1:] == [2, 2]
+
+
+def test_a_run_moves_to_other_hosts_only_once_its_gateway_is_gone(tmp_path):
+    def init(*options):
+        ports = ["--port", str(free_ports(1)[0])]
+        return subprocess.run([*LIVESTEER, "init", *ports, *options], cwd=tmp_path, capture_output=True, text=True)
+
+    init()
+    first = load_cluster(tmp_path / "run")
+    with running([*LIVESTEER, "gateway"], tmp_path / "out", cwd=tmp_path) as gateway:
+        wait_until(lambda: "serving clients" in (tmp_path / "out").read_text())
+        assert "still running" in init("--resume").stderr and load_cluster(tmp_path / "run") == first
+        gateway.kill()
+    assert init("--resume").returncode == 0 and load_cluster(tmp_path / "run").gateways != first.gateways
