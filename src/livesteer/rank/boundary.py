@@ -114,6 +114,8 @@ class Boundary:
         else:
             if not self._agreed and voter.vote_alone(step):
                 self._settle()
+            elif not self._agreed and voter.in_step and self._grant.regular and self._frame is _NONE:
+                self._frame = _FRESH if self._unframed_steps >= self._grant.frame_steps else _NONE
             self._skips = self._grant.skipped_steps * voter.voted
         voter.voted = self._idle = False
         self._agreed, self._keeping, self._answering = False, self._frame, self._lane.begin()

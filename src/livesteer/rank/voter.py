@@ -34,6 +34,7 @@ _HEAD = 8
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
 _DRIFT_STEPS_MAX = 64.0
+_IN_STEP_CALLS_MAX = 5
 
 
 class Voter:
@@ -143,6 +144,11 @@ class Voter:
             ints[control.VOTING] = 0
             ints[control.BALLOTS] += 1  # the agent's sign of life
         return value if value > -math.inf else math.nan
+
+    @property
+    def in_step(self) -> bool:
+        """Whether the ballot under way is so short that no rank gets far ahead, and frames need not wait for it."""
+        return self._calls <= _IN_STEP_CALLS_MAX
 
     def vote_alone(self, step: int) -> bool:
         """For a solver with no reduction of its own: run a ballot over a few steps. True when one is counted.
