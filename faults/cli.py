@@ -64,6 +64,7 @@ def _report(results: list[Result]) -> None:
 @click.option("--rate", type=click.FloatRange(1), help="Queries a second in each lane. Default: 400, or 2,000 at peak.")
 @click.option("--peak", is_flag=True, help="Peak load, from 200 clients. Use one lane.")
 @click.option("--shared-cores", is_flag=True, help="Charge agents' time in full, so that faults meet refusals.")
+@click.option("--in-place", is_flag=True, help="Let agents read the arrays that the solver updates, and race it.")
 @click.option("--budget", type=click.FloatRange(0, 1, min_open=True), default=Setting.budget, show_default=True)
 @click.option("--out", type=click.Path(path_type=Path), help="A new folder for records and logs. Default: temporary.")
 def main(
@@ -73,6 +74,7 @@ def main(
     rate: float | None,
     peak: bool,
     shared_cores: bool,
+    in_place: bool,
     budget: float,
     out: Path | None,
 ) -> None:
@@ -94,7 +96,7 @@ def main(
         gateways, scenario, _ = TRIALS[name]
         crowd = Crowd(seed, rate or 2000.0, 200, processes=6) if peak else Crowd(seed, rate or 400.0)
         crowd = msgspec.structs.replace(crowd, **CROWDS.get(name, {}))
-        setting = Setting(crowd, gateways, core=free.get(), shared_cores=shared_cores, budget=budget)
+        setting = Setting(crowd, gateways, core=free.get(), shared_cores=shared_cores, budget=budget, in_place=in_place)
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
             result = process.submit(run_trial, name, scenario, setting, folder / f"{name}-{seed}").result()
         free.put(setting.core)

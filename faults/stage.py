@@ -46,6 +46,7 @@ class Setting:
     core: int | None = None  # that all ranks share
     shared_cores: bool = False  # the budget then turns much of the load away from so small a run
     budget: float = LocalCluster.budget
+    in_place: bool = False  # agents read the arrays that the solver updates
 
     @property
     def problem(self) -> dict[str, Any]:
@@ -191,6 +192,7 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -
     """Play a scenario under load. Every trial then recovers, and ends with commands in flight."""
     options = setting.problem | {"work": setting.work, "step_log": folder / "steps"}
     options["checkpoint_every"] = CHECKPOINT_STEPS
+    switches = ["--witness", *["--frames", "shared", "--in-place"] * setting.in_place]
     with ExitStack() as stack:
         network = Network()
         stack.callback(network.close)
@@ -200,7 +202,7 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -
             ranks=setting.nodes,
             cell_size=setting.nodes // 2,
             gateways=setting.gateways,
-            saltmarsh=["--witness", *(word for name, value in options.items() for word in (flag(name), str(value)))],
+            saltmarsh=[*switches, *(word for name, value in options.items() for word in (flag(name), str(value)))],
             pins=Pins(ranks=[] if setting.core is None else [setting.core]),
             budget=setting.budget,
             settings={"shared_cores": setting.shared_cores},

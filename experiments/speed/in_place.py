@@ -37,10 +37,8 @@ def measure(run: livesteer.Run) -> str:
             waits.append(pool.submit(ask, due))
     median, p90, p99 = np.percentile([it.result() * 1e3 for it in waits[2 * RATE :]], [50, 90, 99])
     status = run.status()
-    return (
-        f"steps of {status.step_s * 1e3:.0f} ms, lane {status.lane}: median {median:.1f}, p90 {p90:.1f}, p99 {p99:.1f} ms; "
-        f"steering {status.overhead:.1%} {status.problems}"
-    )
+    waited = f"median {median:.1f}, p90 {p90:.1f}, p99 {p99:.1f} ms"
+    return f"steps of {status.step_s * 1e3:.0f} ms, lane {status.lane}: {waited}; steering {status.overhead:.1%}"
 
 
 def main(size: str = "4", ranks: str = "2") -> None:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import traceback
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from random import Random
 
@@ -12,7 +12,7 @@ from tests.simulator import checks
 from tests.simulator.checks import require
 from tests.simulator.loop import Violation
 from tests.simulator.scripts import split_history
-from tests.simulator.toy import PATCHES, Checkpoint
+from tests.simulator.toy import PATCHES, Checkpoint, Toy
 from tests.simulator.users import User
 from tests.simulator.world import Shape, World
 
@@ -285,9 +285,9 @@ class Trial:
         require(asked.reply and asked.reply.complete, "not whole", f"after closing: {asked}")
 
 
-def run_trial(seed: int) -> Result:
+def run_trial(seed: int, toy: type[Toy] = Toy) -> Result:
     random, kind, detail = Random(seed), "", ""
-    with World(random_shape(random), seed) as world:
+    with World(replace(random_shape(random), toy=toy), seed) as world:
         trial = Trial(world, random)
         world.say(str(world.shape))
         try:
