@@ -1,7 +1,7 @@
 """Keeps the cores that no rank uses from halting, as `idle=poll` does.
 
 A virtual machine's core that halts must be woken by the host, which may then run it beside a rank's. So a load on
-other cores slows even a run that it never touches (`experiments.speed.neighbour`). These loops run in bare and
+other cores slows even a run that it never touches (journal/bench-neighbour.md). These loops run in bare and
 steered turns alike, and only when a core has nothing else to do.
 """
 

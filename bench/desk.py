@@ -114,8 +114,9 @@ class Watch:
             if size:
                 self.memory_mb[role] = round(max(self.memory_mb.get(role, 0), size))
 
-    def figures(self, queries: int, seconds: float) -> dict[str, Any]:
+    def figures(self, row: dict[str, Any], seconds: float) -> dict[str, Any]:
         """The memory of `rank` is that of all ranks and the shared files. Other roles give their largest process."""
+        queries = row["queries"] + row.get("runaway_per_s", 0) * seconds
         cpu_us = {role: round(used / queries * 1e6) for role, used in self.cpu_s.items() if queries}
         percent = {role: round(used / seconds * 100, 1) for role, used in self.cpu_s.items()}
         return {"cpu_us": cpu_us, "cpu_percent": percent, "memory_mb": self.memory_mb}
@@ -145,7 +146,7 @@ def run_case(system: System, setting: Setting, trial: Trial, step_ms: float, see
             driver = Driver(served.connection, lambda: Steps.read(folder / "steps"), folder, base, cycle, cores)
             for row in (row for row in rows if trial.steady_s and row["load"] != "control"):
                 phases.append((row, phase := driver.steady(row["load"], trial.steady_s, watch := Watch(served))))
-                row |= phase.row | watch.figures(phase.row["queries"], trial.steady_s)
+                row |= phase.row | watch.figures(phase.row, trial.steady_s)
             for row in rows if trial.turns_s else ():
                 step_s = min(it.get("step_ms", step_ms) for it in rows) / 1e3
                 phases.append((row, phase := driver.by_turns(row["load"], trial.turns_s, step_s)))

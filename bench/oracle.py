@@ -7,6 +7,7 @@ shares are added up and compared with the record afterwards.
 from __future__ import annotations
 
 import dataclasses
+import logging
 import math
 import tempfile
 from collections import defaultdict
@@ -169,6 +170,7 @@ def replay(
                 held = Held(grid, boundary.comm.rank, boundary, boundary.fields)
                 shares.extend(held.share(asked) for asked in by_step[boundary.step])
             if boundary.step == last:
+                logging.disable(logging.WARNING)  # that the log goes on beyond this step
                 Path(folder, str(boundary.comm.rank)).write_bytes(msgspec.msgpack.encode(shares))
 
         saltmarsh.launch(dataclasses.replace(options, steps=max(last, 1), duration=0), hook)

@@ -39,7 +39,7 @@ def measure(
 ) -> Iterator[Row]:
     """`work` is used as it is, in place of calibrating. Seconds in `trial` grow with the step time."""
     warm_up()
-    calibration = None if work or trial.solver != "saltmarsh" else Calibration.measure(setting, fresh_seed())
+    calibration = None if work or trial.solver != "saltmarsh" else Calibration.measure(setting)
     for step_ms in steps_ms:
         sized = replace(setting, work=calibration.work_for(step_ms) if calibration else work or 1.0)
         stretch = max(1.0, math.sqrt(step_ms / 200))

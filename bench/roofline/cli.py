@@ -59,7 +59,7 @@ def roofline(rates: list[int], rounds: int, turn_s: float, out: Any, **given: An
     warm_up()
     setting, seed = Setting(**take(Setting, given)), fresh_seed()
     if not given["work"]:
-        setting = replace(setting, work=Calibration.measure(setting, seed).work_for(given["step_ms"]))
+        setting = replace(setting, work=Calibration.measure(setting).work_for(given["step_ms"]))
     with _comparison(setting, seed, given["unix"]) as comparison:
         commands = _commands(comparison, limits, given["commands_s"]) if given["commands_s"] else {}
         for rate in rates:
