@@ -25,3 +25,7 @@ the price of writing one command at a time (`commands-writes.md`), and on shared
 
 A reserve only for callers with several commands open was not enough either: many callers with a few each spent the balance, and with
 three gateways a modest client's ack took 43 ms in the simulator. A caller that has lately had to wait now leaves the reserve too.
+
+Giving each turn to the caller that had gone longest without was unfair once there were bursts: one that missed a burst never made it up, and six
+callers got 65 to 110 commands each. The turn now goes to the one that has had fewest, and they get 66 to 82. Gateways don't divide the balance
+between them, so across three the spread is 58 to 142.

@@ -145,7 +145,8 @@ def test_a_handlers_mistake_is_named_and_the_run_goes_on(caplog, work, cause):
     steering = livesteer.Steering(Alone(), Opening(script), Source(None, None), "node")
     steering.mesh("grid", **MESH).command(lambda target: work(steering), name="work")
     steering.apply(0)
-    assert cause in caplog.text and codec.decode(steering.checkpoint())["failed"] == [1]
+    (outcome,) = codec.decode(steering.checkpoint())["outcomes"]
+    assert cause in caplog.text and (outcome["index"], outcome["status"]) == (1, "failed")
 
 
 @pytest.fixture

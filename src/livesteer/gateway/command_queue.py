@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _FEW_OPEN = 4  # of one caller
+_OWED_MAX = 64  # turns that a caller can make up, as after it has missed a burst
 _OPEN_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
 _OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
@@ -48,7 +49,7 @@ class _Share:
     def __init__(self) -> None:
         self.waiting: deque[tuple[float, Request]] = deque()  # with when each is refused
         self.open = 0
-        self.turn = 0  # its last, counted among all callers'
+        self.turns = 0  # that it has had, or has let pass
         self.pressing_until = self.refused_until = -math.inf
 
 
@@ -58,9 +59,9 @@ class CommandQueue:
         self._loop = asyncio.get_running_loop()
         self._shares: WeakKeyDictionary[Caller, _Share] = WeakKeyDictionary()
         self._queued: dict[Caller, _Share] = {}
-        self._user_turns: dict[str, int] = {}  # since the queue was last empty
+        self._user_turns: dict[str, int] = {}  # the last of each, since the queue was empty
         self._unsaved: deque[tuple[int, _Share]] = deque()  # by index
-        self._committing = self._turns = self._waiting = self._waiting_bytes = 0
+        self._committing = self._turns = self._turns_most = self._waiting = self._waiting_bytes = 0
         self._burst_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 
@@ -68,6 +69,7 @@ class CommandQueue:
         share, now = self._shares.get(caller) or self._shares.setdefault(caller, _Share()), self._loop.time()
         if now < share.refused_until:  # it was on its way, and the log would find that its predecessor is missing
             return request.refuse(Overloaded(_TOO_FAST, _RETRY_AFTER_S))
+        share.turns = max(share.turns, self._turns_most - _OWED_MAX)
         share.waiting.append((now + WAIT_FOR_TURN_S, request))
         self._queued[caller] = share
         self._waiting += 1
@@ -98,10 +100,10 @@ class CommandQueue:
         return count < _OPEN_MAX and count * funds.command_s + reserve_s < min(balance_s, funds.full_s)
 
     def _serve(self) -> None:
-        """One command at a time, from the user and then the caller that has gone longest without."""
+        """One command at a time, from the user who has gone longest without, and their caller that has had fewest."""
         callers, turns = list(self._queued), self._user_turns
         while callers := [it for it in callers if it in self._queued and self._has_room(self._queued[it])]:
-            caller = min(callers, key=lambda it: (turns.get(it.user, 0), self._queued[it].turn))
+            caller = min(callers, key=lambda it: (turns.get(it.user, 0), self._queued[it].turns))
             if caller.gone:
                 self._turn_away(caller)
             else:
@@ -117,7 +119,9 @@ class CommandQueue:
         if (now := self._loop.time()) < share.pressing_until and now - self._burst_at >= _BURST_GAP_S:
             self._burst_at = now
         share.open += 1
-        share.turn = self._user_turns[caller.user] = self._turns = self._turns + 1
+        share.turns += 1
+        self._turns_most = max(self._turns_most, share.turns)
+        self._user_turns[caller.user] = self._turns = self._turns + 1
         self._committing += 1
         logged.add_done_callback(partial(self._answered, share))
 
