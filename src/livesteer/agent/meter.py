@@ -48,7 +48,8 @@ class Meter:
 
     def charge_bulk(self, least_s: float = 0.0) -> None:
         """From any thread: charge its CPU time since its last charge, or `least_s` if that is more."""
-        cost_s, funds = max(self._spent_s(), least_s) * self.price, self._ranks.state().funds
+        price = self.price if self.shared else constants.SPARE_BULK_PRICE
+        cost_s, funds = max(self._spent_s(), least_s) * price, self._ranks.state().funds
         self._add(board.AGENT_S, cost_s)
         if funds.ballot and not self.free:
             with self._lock:

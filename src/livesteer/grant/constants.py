@@ -1,9 +1,9 @@
 """The budget's shares and prices. Shares are of the budget, which is itself a share of step time."""
 
 # What the ranks earn.
-PERIOD_S = 0.1
+PERIOD_S = 0.2
 EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
-UPKEEP_SHARE = 1 / 3  # of the income, at most: calls that can't be made cheaper must not shut everybody out
+UPKEEP_SHARE = 0.6  # of the income, at most, with fresh frames: they must never shut everybody out
 COMMANDS_SHARE = 1 / 3  # of what is left after upkeep and the loan; queries get the remainder
 LOAN_SHARE = 1 / 4  # of what is left after upkeep, while there is a loan to repay
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of whichever is longer
@@ -16,7 +16,8 @@ SPARE_FRAMES_SHARE = 0.04  # for a frame now and then, so that a hung or dead ru
 FRESH_S = 0.05  # frames this far apart are fresh, however short the steps
 
 # What a second of an agent's CPU time costs the step.
-SPARE_PRICE = 0.1  # on a core of its own, it still shares caches and memory with the ranks
+SPARE_PRICE = 0.05  # on a core of its own, it still shares caches and memory with the ranks
+SPARE_BULK_PRICE = 0.1  # and a gather uses more of both
 SHARED_PRICE = 0.5  # spread over several of the ranks' cores; on a single core it costs the whole second
 
 # How an agent spends. With long steps, savings would pay for most of a gather at once, so bulk data can't use them.

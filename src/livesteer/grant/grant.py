@@ -3,9 +3,10 @@
 Every rank holds a copy, and all copies are equal: they count in whole microseconds, and learn only from votes. So the
 ranks take the same decisions about commands and frames with no further collective.
 
-Income is a fixed share of the time that passes. Upkeep is paid first. The rest fills two balances, one for commands
-and one for queries with their frames, and what one can't hold goes to the other. A single charge that is more than a
-balance can ever hold becomes a loan, repaid from part of the income, so that it doesn't stop everybody's work.
+Income is a fixed share of the time that passes. Upkeep and fresh frames are paid first. The rest fills two balances,
+one for commands and one for queries, and what one can't hold goes to the other. A copy of the whole state, or any
+charge that is more than a balance can ever hold, becomes a loan. That is repaid from part of the income, so that it
+doesn't stop everybody's work.
 """
 
 from __future__ import annotations
@@ -35,8 +36,8 @@ class Usage(NamedTuple):
     frames_us: int = 0
     answers_us: int = 0
     agents_us: int = 0
-    frame_us: int = 0  # what one frame takes, if one was kept
-    lasting_us: int = 0  # and one that outlasts the solver's next writes, which differs for arrays read in place
+    frame_us: int = 0  # what one fresh frame takes
+    lasting_us: int = 0  # spent on a frame that isn't one of the fresh ones
     watched: int = 0  # somebody has used the run lately
     wanted: int = 0  # a request is waiting for a frame
     cramped: int = 0  # some rank can't keep frames
@@ -111,14 +112,14 @@ class Grant:
             self.step_us = _follow(self.step_us, elapsed_us // steps + 1, 3)
         if commands:
             self.command_us = _follow(self.command_us, usage.commands_us // commands + 1, 4)
-        self._earn(elapsed_us, usage.upkeep_us)
-        self._charge(usage.commands_us, usage.frames_us + usage.answers_us + usage.agents_us)
+        self._earn(elapsed_us, usage.upkeep_us + usage.frames_us)
+        self._charge(usage.commands_us, usage.answers_us + usage.agents_us, usage.lasting_us)
         step_us = max(usage.elapsed_us // (steps or 1) + 1, self.step_us)  # as soon as steps lengthen, none is left out
         self._plan_ballots(usage.upkeep_us // (ballots or 1), step_us)
         self._choose_lane(usage)
         self._plan_frames(usage, step_us)
         kept = max(1 - elapsed_us / (constants.RECENT_S * 1e6), 0.5)
-        spent_us = (elapsed_us, *usage[1 : 1 + len(KINDS)])
+        spent_us = (elapsed_us, *usage._replace(frames_us=usage.frames_us + usage.lasting_us)[1 : 1 + len(KINDS)])
         self._recent_us = [int(old * kept) + new for old, new in zip(self._recent_us, spent_us, strict=True)]
 
     def note_commands(self, count: int) -> None:
@@ -140,12 +141,16 @@ class Grant:
         self.queries_us, self.commands_us = min(queries_us, full_us), min(commands_us, full_us)
         self.loan_us = max(self.loan_us - repaid_us - max(commands_us - full_us, 0), 0)
 
-    def _charge(self, commands_us: int, queries_us: int) -> None:
+    def _charge(self, commands_us: int, queries_us: int, lasting_us: int) -> None:
         """Gateways send no costly query during a loan. They can't tell a costly command, so it gets no second one."""
         if commands_us > self.full_us and not self.loan_us:
             self.loan_us = commands_us
         else:
             self.commands_us -= commands_us
+        if 8 * lasting_us > self.full_us:
+            self.loan_us += lasting_us
+        else:
+            self.queries_us -= lasting_us
         if queries_us > self.full_us:
             self.loan_us += queries_us
         else:
@@ -157,11 +162,7 @@ class Grant:
         self.skipped_steps = min(max(int(gap_us / step_us) - 1, 0), _SKIPPED_MAX) if self.period_s else 0
 
     def _choose_lane(self, usage: Usage) -> None:
-        if usage.frame_us:
-            often = self.regular and self.frame_us
-            self.frame_us = (
-                _follow(self.frame_us, min(usage.frame_us, 4 * self.frame_us), 8) if often else usage.frame_us
-            )
+        self.frame_us = usage.frame_us
         share = constants.FRAMES_SHARE if usage.watched else constants.SPARE_FRAMES_SHARE
         over_us = max(self.step_us, constants.FRESH_S * 1e6) if usage.watched else self.step_us
         affordable_us = self.budget * share * over_us * (_HYSTERESIS if self.regular else 1)

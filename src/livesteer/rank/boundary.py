@@ -267,13 +267,16 @@ class Boundary:
         costs.cramped = not kept
         own_s = thread_time() - started
         spent_s = own_s + publisher.take_editing_s()
-        frame_s, lasting_s = spent_s - (pool.allocating_s - allocating_s if pool else 0.0), 0.0
-        if lasting or voter.published <= _FIRST_FRAMES:
-            fresh_s, copied_s = publisher.estimate_s(objects), publisher.estimate_s(objects, lasting=True)
-            early = voter.published <= _FIRST_FRAMES
-            frame_s, lasting_s = (fresh_s, copied_s) if early else (frame_s * fresh_s / (copied_s or 1.0), spent_s)
-        costs.note_frame(frame_s, lasting_s * lasting)
-        costs.frames_s += spent_s * (voter.published > 1)  # the first is part of starting up
+        early = voter.published <= _FIRST_FRAMES
+        if early or (lasting and not self._grant.regular):  # a rare frame finds everything changed, and cold
+            costs.note_frame(publisher.estimate_s(objects), early)
+        elif not lasting or publisher.estimate_s(objects) == publisher.estimate_s(objects, lasting=True):
+            costs.note_frame(spent_s - (pool.allocating_s - allocating_s if pool else 0.0), first=False)
+            costs.frames_s, spent_s = costs.frames_s + spent_s, 0.0
+        if lasting:  # the first is part of starting up
+            costs.add_lasting_frame(spent_s if voter.published > 1 else publisher.estimate_s(objects, lasting=True))
+        else:
+            costs.frames_s += spent_s
         return own_s
 
     def _join_node(self) -> None:

@@ -3,6 +3,9 @@
 Costs are CPU time of the calling thread, outside collectives. Ranks that share cores pay in turn, so they add theirs
 up on the board. The ranks then take the greatest of each kind, which is the busiest core's. For queries they do that at
 every step, since the step waits for whichever node was busiest in it.
+
+Upkeep and fresh frames cost all ranks alike, and their greatest reading among thousands would mostly be some hiccup.
+So each rank pays those off over a few seconds, in full.
 """
 
 from __future__ import annotations
@@ -17,11 +20,11 @@ from livesteer.grant.grant import Grant, Usage
 from livesteer.rank.node import Node
 
 _COMMANDS, _ANSWERS = range(board.COSTS)
-_LANE_TURN_S = 3.0
+_SPREAD_S, _LANE_TURN_S = 2.0, 3.0
 
 
 class Costs:
-    """The costs are seconds since the accounts were last settled. `queries_s` is the ranks' common figure."""
+    """The costs are seconds that have yet to be charged. `queries_s` is the ranks' common figure."""
 
     WIDTH = 12
 
@@ -37,16 +40,16 @@ class Costs:
         self._group = self._served = 0
         self._agent_s: float | None = None
         self._agent_commands_s: float | None = None
-        self._frames: list[float] = []
-        self._lasting_s = self._aftermath_s = self._plain_s = 0.0
+        self._frame_s = self._lasting_s = self._aftermath_s = self._plain_s = 0.0
         self._counts = (0, 0, 0)
         self._lane = os.environ.get("LIVESTEER_LANE", "")
 
-    def note_frame(self, frame_s: float, lasting_s: float) -> None:
-        """What a fresh frame takes this rank, and what a lasting one does, if that is what it has kept."""
-        self._frames.append(frame_s)
-        if lasting_s:
-            self._lasting_s, self._served = lasting_s, self.wanted
+    def note_frame(self, frame_s: float, first: bool) -> None:
+        """What a fresh frame takes this rank. It only chooses the lane."""
+        self._frame_s = frame_s if first else self._frame_s + (min(frame_s, 3 * self._frame_s) - self._frame_s) / 6
+
+    def add_lasting_frame(self, seconds: float) -> None:
+        self._lasting_s, self._served = self._lasting_s + seconds, self.wanted
 
     def note_aftermath(self, seconds: float, effects: bool) -> None:
         """Time from `apply` to `publish`. What commands' effects add to it, such as a new dt, is charged."""
@@ -88,23 +91,26 @@ class Costs:
             commands_s += 0.0 if before is None else self._agent_commands_s - before
             budget, watched = floats[board.BUDGET] or math.inf, floats[board.WATCHED_UNTIL] > now
             self.wanted = node.board.ints[board.WANTED]
+        due = min((now - self._cast_at) / _SPREAD_S, 0.25)
+        upkeep_s, frames_s = due * self.upkeep_s, due * self.frames_s
         votes = (
             budget,
             self._aftermath_s + self.collectives * wait_s,
             (self._cast_at - now) * self._first,  # one rank's times add up to the clock; the longest would not
-            -self.upkeep_s * crowding,
+            -upkeep_s * crowding,
             -commands_s,
-            -self.frames_s * crowding,
+            -frames_s * crowding,
             -self._answers_s,
-            -sum(self._frames) / (len(self._frames) or 1) * crowding,
+            -self._frame_s * crowding,
             -self._lasting_s * crowding,
             -watched,
             -(self.wanted != self._served),
             -(self.cramped or (self._lane != "" and self._keeps_no_frames(now))),
         )
-        self._counts, self._cast_at, self._frames = (self.steps, self.ballots, self.commands), now, []
+        self._counts, self._cast_at = (self.steps, self.ballots, self.commands), now
         self.steps = self.ballots = self.commands = self.collectives = 0
-        self.upkeep_s = self.commands_s = self.frames_s = self._answers_s = self._lasting_s = self._aftermath_s = 0.0
+        self.upkeep_s, self.frames_s = self.upkeep_s - upkeep_s, self.frames_s - frames_s
+        self.commands_s = self._answers_s = self._lasting_s = self._aftermath_s = 0.0
         return votes
 
     def count(self, votes: Sequence[float]) -> None:
