@@ -19,7 +19,7 @@ from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
 from livesteer.rank.comm import Alone
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 
 SIDE, CELLS, STEP_S = 8, 32, 0.0101
 MOVING, STATIC = ("level", "u", "v"), ("bed", "inflow")
@@ -27,7 +27,7 @@ MOVING, STATIC = ("level", "u", "v"), ("bed", "inflow")
 
 def measure(folder: str, other: np.ndarray) -> dict[str, list[float]]:
     cluster = Cluster("run", "", [], [], [], shm_dir=folder)
-    steering = livesteer.Steering(Alone(), Opening(Script("run"), None, 1, cluster), Source(None, None), "n")
+    steering = livesteer.Steering(Alone(), AttemptStart(Script("run"), None, 1, cluster), LogSource(None, None), "n")
     Mailbox(cluster.node_dir("n")).floats[mailbox.WATCHED_UNTIL] = float("inf")
     fields = dict.fromkeys(MOVING, "m") | dict.fromkeys(STATIC, livesteer.Field("m", static=True))
     water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(SIDE * CELLS, SIDE * CELLS), fields=fields)

@@ -14,7 +14,7 @@ import numpy as np
 import livesteer
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.comm import Alone
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 SIDE, CELLS, ROUNDS = 22, 32, 41
@@ -27,7 +27,7 @@ def cost_us(command: Command, count: int) -> float:
     """Steps with and without commands alternate."""
     digest, body = genesis("run"), codec.encode(command)
     entries = [Entry(index + 1, body, digest := chain(digest, body)) for index in range(ROUNDS * count)]
-    steering = livesteer.Steering(Alone(), Opening(Script("run")), Source(None, None), "n")
+    steering = livesteer.Steering(Alone(), AttemptStart(Script("run")), LogSource(None, None), "n")
     owner = getattr(steering, "_commands", None) or steering._applier
     due = owner.due if hasattr(owner, "due") else owner._saved_steps
     fields = {"level": livesteer.Field("m", low=-1e6, high=1e6)}

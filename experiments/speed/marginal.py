@@ -21,7 +21,7 @@ from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
 from livesteer.rank.comm import Alone
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from saltmarsh import regrid, steered, stencil
 from saltmarsh.options import Options
 
@@ -30,7 +30,7 @@ TURN_STEPS, TURNS, DROPPED_STEPS = 100, 13, 32
 
 def measure(folder: str, work: float) -> str:
     cluster = Cluster("run", "", [], [], [], shm_dir=folder)
-    steering = livesteer.Steering(Alone(), Opening(Script("run"), None, 1, cluster), Source(None, None), "n")
+    steering = livesteer.Steering(Alone(), AttemptStart(Script("run"), None, 1, cluster), LogSource(None, None), "n")
     Mailbox(cluster.node_dir("n")).floats[mailbox.WATCHED_UNTIL] = float("inf")
     livesteer.attach, steering.close = lambda *_, **__: steering, lambda: None  # there is no log to seal
     spent_s, rows = [0.0, 0.0], []  # left out, and copying on write

@@ -2,17 +2,17 @@
 
 import numpy as np
 import pytest
+from livesteer.model.budget import Budget
 
 import livesteer
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control, mailbox
 from livesteer.frames.mailbox import Mailbox
-from livesteer.model.budget import Budget
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank import costs, voter
 from livesteer.rank.comm import Alone
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 SHAPE = (1, 4, 4)
@@ -26,7 +26,9 @@ class Run(Alone):
         self.cluster = Cluster("run", "", [], [], [], shm_dir=str(folder))
 
     def start(self):
-        self.steering = livesteer.Steering(self, Opening(Script("run"), None, 1, self.cluster), Source(None, None), "n")
+        self.steering = livesteer.Steering(
+            self, AttemptStart(Script("run"), None, 1, self.cluster), LogSource(None, None), "n"
+        )
         self.water = self.steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": "m"})
         self.water.set_layout(0, (0, 0), (4, 4))
         self.knobs = self.steering.parameters("knobs", gain=livesteer.Param(0.0))

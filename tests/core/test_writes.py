@@ -12,7 +12,7 @@ import livesteer
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Script
 from livesteer.rank.comm import Alone
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from tests.core.test_ledger import chained
 
 
@@ -24,8 +24,8 @@ def scene(folder, *writes, elsewhere=()):
         for (name, how, field, value), box in zip(writes, boxes, strict=True)
     ]
     script = Script("run", chained(commands), [1] * len(commands))
-    opening = Opening(script, None, 1, Cluster("run", "", [], [], [], shm_dir=str(folder)))
-    steering = livesteer.Steering(Alone(), opening, Source(None, None), "n")
+    opening = AttemptStart(script, None, 1, Cluster("run", "", [], [], [], shm_dir=str(folder)))
+    steering = livesteer.Steering(Alone(), opening, LogSource(None, None), "n")
     shape = {"domain": (0, 0, 1, 1), "cells": (4, 4), "fields": {"a": "m", "b": "m"}}
     meshes = {name: steering.mesh(name, **shape) for name in ("water", "mud")}
     for mesh in meshes.values():

@@ -7,7 +7,7 @@ import livesteer
 from livesteer import BadRequest, Param
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.comm import Alone
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 from tests.examples.test_values import steered  # noqa: F401
 
@@ -22,7 +22,7 @@ def test_steps_may_be_numpy_integers(step):
 def test_a_handler_may_add_a_reaction_to_its_own_effect():
     body = codec.encode(Command("knobs#0", "watch", {}, effects=("watched",)))
     script = Script("run", [Entry(1, body, chain(genesis("run"), body))], [0])
-    steering, steps = livesteer.Steering(Alone(), Opening(script), Source(None, None), "node"), []
+    steering, steps = livesteer.Steering(Alone(), AttemptStart(script), LogSource(None, None), "node"), []
 
     @steering.parameters("knobs").command(effects=("watched",))
     def watch(target):

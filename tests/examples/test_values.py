@@ -16,7 +16,7 @@ from livesteer import BadRequest, Param, UsageError
 from livesteer.launch import LocalCluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.comm import Alone
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 from tests.examples.support import ROOT, finish, simulation
 from tests.examples.test_misuse import MESH, keep_stepping, on_three_ranks
@@ -142,7 +142,7 @@ def test_a_checkpoint_may_come_back_as_an_array_of_bytes():
 def test_a_handlers_mistake_is_named_and_the_run_goes_on(caplog, work, cause):
     body = codec.encode(Command("grid#0", "work", {}))
     script = Script("run", [Entry(1, body, chain(genesis("run"), body))], [0])
-    steering = livesteer.Steering(Alone(), Opening(script), Source(None, None), "node")
+    steering = livesteer.Steering(Alone(), AttemptStart(script), LogSource(None, None), "node")
     steering.mesh("grid", **MESH).command(lambda target: work(steering), name="work")
     steering.apply(0)
     (outcome,) = codec.decode(steering.checkpoint())["outcomes"]

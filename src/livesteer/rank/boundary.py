@@ -23,7 +23,7 @@ from livesteer.rank.commands import NOTHING, Commands
 from livesteer.rank.costs import Costs
 from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
-from livesteer.rank.opening import Opening
+from livesteer.rank.opening import AttemptStart
 from livesteer.rank.publisher import Publisher
 from livesteer.rank.voter import Voter
 
@@ -47,7 +47,7 @@ class Boundary:
     def __init__(
         self,
         comm: Communicator,
-        opening: Opening,
+        opening: AttemptStart,
         writer: FrameWriter | None,
         publisher: Publisher,
         commands: Commands,

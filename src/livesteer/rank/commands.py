@@ -25,7 +25,7 @@ from livesteer.rank.applier import Applier, Result
 from livesteer.rank.comm import Communicator, Counting
 from livesteer.rank.fates import Fates
 from livesteer.rank.ledger import Ledger, decode_command
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.rank.payloads import Payloads
 from livesteer.rank.schedules import Moment, Schedules
 from livesteer.wire import codec
@@ -45,7 +45,9 @@ class Spent(NamedTuple):
 
 
 class Commands:
-    def __init__(self, comm: Communicator, opening: Opening, source: Source, writer: FrameWriter | None) -> None:
+    def __init__(
+        self, comm: Communicator, opening: AttemptStart, source: LogSource, writer: FrameWriter | None
+    ) -> None:
         run_id = opening.script.run_id
         self.resumed = resumed = opening.progress or Progress(run_id, -1, 0, genesis(run_id))
         self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches

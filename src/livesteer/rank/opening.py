@@ -27,7 +27,7 @@ from livesteer.wire.blobs import download_blob, read_blob_beside
 logger = logging.getLogger(__name__)
 
 
-class Opening(Struct, frozen=True):
+class AttemptStart(Struct, frozen=True):
     script: Script
     progress: Progress | None = None
     attempt: int = 0  # 0 when there is no steering network
@@ -39,7 +39,7 @@ class Opening(Struct, frozen=True):
         return self.cluster.budget if self.cluster else 0.05
 
 
-class Source:
+class LogSource:
     """Where rank 0 gets the log from: the run's gateways, a file to replay, or nowhere."""
 
     def __init__(self, folder: str | Path | None, replay: str | Path | None) -> None:
@@ -49,12 +49,12 @@ class Source:
         self._spooled: dict[str, tuple[int, int]] = {}  # by digest: where, and how long
         self.abandoned = False  # the simulation has left its `with` block by an exception
 
-    def describe(self) -> Opening:
+    def describe(self) -> AttemptStart:
         """Only the cluster, if there is one. No attempt is begun."""
         steered = self._folder and not self._replay
-        return Opening(Script(""), cluster=_for_ranks(load_cluster(self._folder or "")) if steered else None)
+        return AttemptStart(Script(""), cluster=_for_ranks(load_cluster(self._folder or "")) if steered else None)
 
-    def open(self, progress: Progress | None, skip: list[int]) -> Opening:
+    def open(self, progress: Progress | None, skip: list[int]) -> AttemptStart:
         if self._replay:
             from livesteer.log import read_script
 
@@ -62,15 +62,15 @@ class Source:
             progress = _adopt(progress, whole.run_id)
             start, end = progress.index if progress else 0, len(whole.steps)
             script = Script(whole.run_id, whole.entries[start:end], whole.steps[start:], [*whole.skipped, *skip])
-            return Opening(self._with_blobs(script), progress)
+            return AttemptStart(self._with_blobs(script), progress)
         if not self._folder:
-            return Opening(Script(progress.run_id if progress else ""), progress)
+            return AttemptStart(Script(progress.run_id if progress else ""), progress)
         cluster = load_cluster(self._folder)
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.run_id)
         attempt, script = self._client.begin(progress, skip, _abandoned_attempt(cluster.run_id, progress))
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
-        return Opening(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
+        return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
 
     def seal(self, attempt: int, applied: int) -> Script:
         assert self._client
@@ -112,7 +112,7 @@ class Source:
 
 
 # By run: this process's last attempt, and the step that it began from.
-_attached: dict[str, tuple[weakref.ref[Source], int, int]] = {}
+_attached: dict[str, tuple[weakref.ref[LogSource], int, int]] = {}
 
 
 def open_run(
@@ -122,16 +122,16 @@ def open_run(
     skip: Iterable[int],
     folder: str | Path | None,
     node: str | None,
-) -> tuple[Opening, Source, str]:
+) -> tuple[AttemptStart, LogSource, str]:
     """Collective. Also gives this rank's node. Raises UsageError on all ranks if the attempt can't start."""
     # Open MPI passes the environment only to ranks on its own machine, and rank 0 need not be one of those.
     folder = (folder if comm.rank == 0 else None) or os.environ.get("LIVESTEER_DIR")
     named = from_first(comm, os.fsencode(os.path.abspath(folder)) if folder else None)
-    source = Source(named and os.fsdecode(named[1]), replay) if comm.rank == 0 else Source(None, None)
+    source = LogSource(named and os.fsdecode(named[1]), replay) if comm.rank == 0 else LogSource(None, None)
     if not (named or replay) and comm.rank == 0 and "OMPI_COMM_WORLD_SIZE" in os.environ:
         logger.warning("no rank has LIVESTEER_DIR, so the run is not steered; Open MPI needs `-x LIVESTEER_DIR`")
 
-    def begin() -> Opening:
+    def begin() -> AttemptStart:
         return source.open(None if resume is None else _read_progress(resume), _indices(skip))
 
     node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
@@ -140,14 +140,14 @@ def open_run(
     return _on_first_rank(comm, begin), source, node
 
 
-def _on_first_rank(comm: Communicator, work: Callable[[], Opening]) -> Opening:
+def _on_first_rank(comm: Communicator, work: Callable[[], AttemptStart]) -> AttemptStart:
     data = None
     if comm.rank == 0:
         try:
             data = codec.encode(work())
         except (SteeringError, OSError) as error:
-            data = codec.encode(Opening(Script(""), error=str(error)))
-    opening: Opening = codec.decoder(Opening).decode(comm.broadcast(data, 0))
+            data = codec.encode(AttemptStart(Script(""), error=str(error)))
+    opening: AttemptStart = codec.decoder(AttemptStart).decode(comm.broadcast(data, 0))
     if opening.error:
         raise UsageError(opening.error)
     return opening

@@ -21,7 +21,7 @@ from livesteer.rank.comm import Communicator, adapt
 from livesteer.rank.commands import Commands
 from livesteer.rank.declare import declaring, model_time, spatial_spec
 from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
-from livesteer.rank.opening import Opening, Source, open_run
+from livesteer.rank.opening import AttemptStart, LogSource, open_run
 from livesteer.rank.publisher import Publisher
 
 logger = logging.getLogger(__name__)
@@ -53,7 +53,7 @@ def attach(
 class Steering:
     """`step` is the last boundary, and `index` the last command applied, or the one being applied."""
 
-    def __init__(self, comm: Communicator, opening: Opening, source: Source, node: str) -> None:
+    def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
         self._comm, self._source, self._run_id = comm, source, opening.script.run_id
         self._writer = self._open_writer(opening, node)
         self._publisher, self._objects = Publisher(self._writer), Objects()
@@ -239,7 +239,7 @@ class Steering:
         self._publisher.redeclare()
         return made
 
-    def _open_writer(self, opening: Opening, node: str) -> FrameWriter | None:
+    def _open_writer(self, opening: AttemptStart, node: str) -> FrameWriter | None:
         if not opening.cluster:
             return None
         if self._comm.rank == 0:

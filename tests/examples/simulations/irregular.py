@@ -12,7 +12,7 @@ from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.comm import Mpi
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 COMMANDS, STEPS_MAX = 60, 20_000
@@ -44,7 +44,9 @@ def agree(times):
 
 
 cluster, node = Cluster("run", "", [], [], [], shm_dir=sys.argv[1]), f"node{world.rank}"
-steering = livesteer.Steering(Recorded(world), Opening(Script("run"), None, 1, cluster), Source(None, None), node)
+steering = livesteer.Steering(
+    Recorded(world), AttemptStart(Script("run"), None, 1, cluster), LogSource(None, None), node
+)
 box, waiting, logged = Mailbox(cluster.node_dir(node)), list(entries()), 0
 
 

@@ -9,14 +9,14 @@ from mpi4py import MPI
 import livesteer
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.comm import adapt
-from livesteer.rank.opening import Opening, Source
+from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 world, path, waiting = MPI.COMM_WORLD, Path(sys.argv[1]), sys.argv[2]
 first, second = (codec.encode(Command("knobs#0", "poke", {"fails_on": rank})) for rank in (0, world.size - 1))
 digest = chain(genesis("run"), first)
 script = Script("run", [Entry(1, first, digest), Entry(2, second, chain(digest, second))], [0, 0])
-steering = livesteer.Steering(adapt(world), Opening(script, None, 0, None), Source(None, None), "node")
+steering = livesteer.Steering(adapt(world), AttemptStart(script, None, 0, None), LogSource(None, None), "node")
 
 
 @steering.parameters("knobs").command
