@@ -43,3 +43,7 @@ Under overload, rank 0 once got no answer to its seal in 4 s. Reading the code, 
 again, and a request takes about ten turns of the gateway's loop. A longer timeout alone would make every close beside a frozen gateway as long.
 Now the gateway beats while it works, and only silence counts, for 8 s in all. The run's own requests also have room in the log's queue that
 clients can't fill.
+
+To try it, I let a gateway run for 10 ms in every 310 while 60 clients each kept 20 windows in flight, and ended the run. It closed whole three
+times of three, in 7.9, 10.3 and 8.4 s. That is no comparison with 61162b4, which closed in about a second under the same treatment, probably because
+it served so few of the queries that its loop stayed short. So I never reproduced the old miss on real processes; a slow seal is tested in the simulator.
