@@ -99,6 +99,19 @@ def test_overlapping_gathers_share_steps_and_those_that_are_left_leak_nothing(st
         wait_until(lambda: not pinned(cluster) and all(n <= before[it] for it, n in descriptors(cluster).items()))
 
 
+@pytest.mark.parametrize("memory", [["copied"], ["shared", "--in-place"]])
+def test_a_solvers_own_arrays_are_copied_for_each_gather(start_cluster, monkeypatch, memory):
+    monkeypatch.setenv("LIVESTEER_LANE", "boundary" if "copied" in memory else "")
+    options = ["--patches", "300", "--patch-size", "32", "--frames", *memory, *CHURN]
+    with connect(start_cluster(nodes=2, ranks=2, saltmarsh=options, settings={"shared_cores": False})) as run:
+        water = run["water"]
+        for _ in range(3):
+            seen, stream = water.max("age").step, water.stream("age", **SLOWLY)
+            first = next(stream)
+            let_steps_pass(water, 4)
+            assert assert_whole(water.spec, [first, *stream]) >= seen
+
+
 def test_a_reader_that_stalls_loses_its_step_and_is_told(start, monkeypatch):
     monkeypatch.setattr("livesteer.client.bulk.transfer.STALL_S", 0.1)
     cluster = start()

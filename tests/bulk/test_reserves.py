@@ -19,7 +19,7 @@ from livesteer.agent.bulk.reserves import Reserves
 from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames import arena, pool
-from livesteer.frames.control import LEAN_UNTIL, NEWEST, PROVED, RESERVED_SPANS, STEP_S
+from livesteer.frames.control import NEWEST, PROVED, RESERVED_SPANS, SINGLE_FRAME_UNTIL, STEP_S
 from livesteer.frames.reader import FrameLost, RankReader
 from livesteer.frames.writer import FrameWriter
 from livesteer.gateway.gathers import Gathers
@@ -141,7 +141,7 @@ def pin_for(node, seconds):
 
 def test_with_a_single_frame_a_pin_costs_no_memory_and_the_newest_frame_is_kept(tmp_path):
     node = Node(tmp_path)
-    pin, node.reader.floats[LEAN_UNTIL] = pin_for(node, 1000), time.monotonic() + 1000
+    pin, node.reader.floats[SINGLE_FRAME_UNTIL] = pin_for(node, 1000), time.monotonic() + 1000
     for _ in range(6):
         node.advance(1)
         newest = pin_for(node, 0.9)  # as a quick query does
@@ -149,7 +149,7 @@ def test_with_a_single_frame_a_pin_costs_no_memory_and_the_newest_frame_is_kept(
         assert node.holds(*pin) and node.holds(*newest) and node.buffers == 3
     node.advance(1)
     assert not node.reader.intact([newest[0]])
-    node.reader.control.pins[pin[0].slot] = node.reader.floats[LEAN_UNTIL] = 0.0
+    node.reader.control.pins[pin[0].slot] = node.reader.floats[SINGLE_FRAME_UNTIL] = 0.0
     node.advance(2)
     older = node.newest, node.step
     node.advance(2)
@@ -158,7 +158,7 @@ def test_with_a_single_frame_a_pin_costs_no_memory_and_the_newest_frame_is_kept(
 
 def test_a_single_frame_never_takes_another_gathers_step(tmp_path):
     node = Node(tmp_path)
-    pins, node.reader.floats[LEAN_UNTIL] = [pin_for(node, 1000)], time.monotonic() + 1000
+    pins, node.reader.floats[SINGLE_FRAME_UNTIL] = [pin_for(node, 1000)], time.monotonic() + 1000
     node.advance(3)
     pins.append(pin_for(node, 1000))
     node.advance(6)
@@ -293,11 +293,11 @@ def test_a_large_gather_with_long_steps_allocates_only_once_queries_miss_the_old
                 look(new_frames, lost)
             assert not node.reserves.filling and not node.reserved_bytes
             look(0, 1)
-            assert node.reserves.filling and node.control.floats[LEAN_UNTIL] > time.monotonic()
+            assert node.reserves.filling and node.control.floats[SINGLE_FRAME_UNTIL] > time.monotonic()
             node.go.set()
             node.reserves._thread.join()
             look(0, 0)
-            assert node.reserved_bytes >= 8 << 20 and not node.control.floats[LEAN_UNTIL]
+            assert node.reserved_bytes >= 8 << 20 and not node.control.floats[SINGLE_FRAME_UNTIL]
         finally:
             node.go.set()
             node.holds.close()

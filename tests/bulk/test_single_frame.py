@@ -7,7 +7,7 @@ from itertools import islice
 import pytest
 
 import livesteer
-from livesteer.frames.control import LEAN_UNTIL, NEWEST, RESERVED_SPANS
+from livesteer.frames.control import NEWEST, RESERVED_SPANS, SINGLE_FRAME_UNTIL
 from tests.bulk.helpers import TIMEOUT_S, assert_whole, pinned, readers
 from tests.support import wait_until
 
@@ -26,7 +26,7 @@ def test_a_large_gather_keeps_its_step_with_no_more_memory(cluster):
     ranks = readers(cluster)
 
     def single():
-        return [rank.floats[LEAN_UNTIL] > time.monotonic() for rank in ranks]
+        return [rank.floats[SINGLE_FRAME_UNTIL] > time.monotonic() for rank in ranks]
 
     def buffers():
         return [sum(size >= RESERVED_SPANS[0] for size in rank.control.pages) for rank in ranks]

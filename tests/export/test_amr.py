@@ -101,3 +101,16 @@ def test_a_field_may_have_any_name(name, tmp_path):
     got.save(tmp_path / "m.vtkhdf")
     label = {"dT/dt": "dT_dt", "vtkGhostType": "vtkGhostType_value"}.get(name, name)
     assert [it.GetCellData().GetArray(label).GetRange()[0] for it in vtk_images(tmp_path / "m.vtkhdf")] == [1, 2]
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("ratios", [[4, 2], [2, 3]])
+def test_ratios_may_differ_by_level(seed, ratios, tmp_path):
+    got, dense = random_mesh(seed, ratios=ratios)
+    assert_vtk_shows(got, dense, tmp_path / "m.vtkhdf")
+    assert got.to_xarray()["a"].mean() == pytest.approx(dense.mean())
+    if ratios == [2, 3] and got.patches.level.max() == 2:
+        with pytest.raises(livesteer.BadRequest, match="powers of one number"):
+            got.to_yt()
+    else:
+        assert_yt_shows(got, dense)

@@ -45,7 +45,7 @@ def test_a_query_that_needs_a_pin_gets_one_though_others_keep_asking_the_same(bo
 
 @pytest.mark.parametrize("view", ["census", "sum"])  # one that has been timed, and one that has not
 def test_a_query_waits_for_a_slow_rank_when_a_quick_one_has_written_over_the_last_step(boot, view):
-    """As in a lean spell, if ranks end a long step at different times."""
+    """As when ranks keep a single frame, if they end a long step at different times."""
     world = boot(step_s=1.0, unevenness=0.0)
     user, picture = timed(world), world.roles["gateway0"].picture
     world.run(2)

@@ -85,11 +85,11 @@ class Object(Declared):
 
     async def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
-        return await _bulk().gather(_bulk().Target(self.session, self.spec, self.run.timeout), field, **options)
+        return await _bulk().gather(_bulk().GatherTarget(self.session, self.spec, self.run.timeout), field, **options)
 
     def stream(self, field: str | list[str], **options: Any) -> AsyncIterator[Any]:
         """A whole field, or a list of them, from one step, in chunks of whole patches."""
-        return _bulk().stream(_bulk().Target(self.session, self.spec, self.run.timeout), field, **options)
+        return _bulk().stream(_bulk().GatherTarget(self.session, self.spec, self.run.timeout), field, **options)
 
 
 class Subscription:

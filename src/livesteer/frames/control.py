@@ -1,7 +1,7 @@
 """The layout of a rank's file: a control block, then a sparse arena of buffers.
 
-The rank writes everything except the pins, RESERVED_UNTIL, LEAN_UNTIL and the pages of reserves. Each word is eight
-aligned bytes, so it is never seen half written.
+The rank writes everything except the pins, RESERVED_UNTIL, SINGLE_FRAME_UNTIL and the pages of reserves. Each word
+is eight aligned bytes, so it is never seen half written.
 """
 
 from __future__ import annotations
@@ -28,7 +28,7 @@ PROBLEM_BYTES = 1024
 SIZE, PID, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, BALLOTS, VOTING, ENDED, FORKED = range(11)
 STEADY = 11  # the rank has kept every frame from this serial to NEWEST, with the same contents, all fleeting or none
 # Float words.
-LEAN_UNTIL = 14
+SINGLE_FRAME_UNTIL = 14
 STEP_S, RESERVED_UNTIL = 15, 16
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum

@@ -29,11 +29,11 @@ from livesteer.frames.arena import HUGE_BYTES, Arena, detach_file
 from livesteer.frames.control import (
     CONTROL_BYTES,
     LASTING_PIN_S,
-    LEAN_UNTIL,
     PROVED,
     RESERVED_SPANS,
     RESERVED_UNTIL,
     RESERVES,
+    SINGLE_FRAME_UNTIL,
     SLOTS,
     Control,
     span_of,
@@ -232,7 +232,7 @@ class Pool:
     def _reclaim(self, buffer: Buffer, needed: tuple[int, ...]) -> Buffer | None:
         """While a single frame is asked for, one that only the older frame needs, if it has more pages than this."""
         now = monotonic()
-        if now < self._control.floats[LEAN_UNTIL]:
+        if now < self._control.floats[SINGLE_FRAME_UNTIL]:
             needed = (*self.kept.least, max(needed, default=0))  # the last is any that is being written
             for it in buffer.free:
                 spare = not _is_named(it, needed) and self._pins[it.slot] < now + LASTING_PIN_S

@@ -44,7 +44,7 @@ _PAGE_MAX, _PAGE_BYTES = 2048, 1 << 20
 logger = logging.getLogger(__name__)
 
 
-class Contents(NamedTuple):
+class BlobSummary(NamedTuple):
     """What a command's checks need to know of an array."""
 
     extremes: np.ndarray  # values that pass only if all do: the least, the greatest, and one that isn't whole
@@ -62,7 +62,7 @@ class BlobStore:
         self._lock, self._reserved = threading.Lock(), 0
         self._logged: dict[str, Blob] = {}
         self._pulls: dict[str, asyncio.Task[None]] = {}
-        self._verdicts: dict[tuple[str, str], asyncio.Task[Contents]] = {}
+        self._verdicts: dict[tuple[str, str], asyncio.Task[BlobSummary]] = {}
         for draft in self._folder.glob("draft-*"):
             draft.unlink()
         self._following = self._loop.create_task(self._follow())
@@ -81,7 +81,7 @@ class BlobStore:
             verdict = self.verdict(blob)
         if not verdict.done():
             raise Unavailable(f"{blob.param} is still being stored on the gateways")
-        contents = verdict.result()
+        summary = verdict.result()
         try:
             stored = (self._folder / blob.digest).stat().st_size
         except OSError as error:
@@ -89,9 +89,9 @@ class BlobStore:
             raise Unavailable(f"this gateway has lost its copy of {blob.param}") from error
         if stored != size:
             raise BadRequest(f"the upload has {stored} bytes, which don't make {blob.dtype} of shape {blob.shape}")
-        commands.check_blob(spec, name, args, blob.param, contents.extremes, contents.rising)
+        commands.check_blob(spec, name, args, blob.param, summary.extremes, summary.rising)
 
-    def verdict(self, blob: Blob) -> asyncio.Task[Contents]:
+    def verdict(self, blob: Blob) -> asyncio.Task[BlobSummary]:
         """Ends when the array is on a majority of gateways and has been read through."""
         key = (blob.digest, blob.dtype)
         if key not in self._verdicts:
@@ -198,10 +198,10 @@ class BlobStore:
         for folder in (self._folder, self._folder.parent):
             sync_folder(folder)
 
-    async def _secure(self, blob: Blob) -> Contents:
+    async def _secure(self, blob: Blob) -> BlobSummary:
         await self.hold(blob)
         copies = [asyncio.ensure_future(self._in_thread(self._replicate, peer, blob)) for peer in self._peers]
-        contents = await self._in_thread(self._read_through, blob)
+        summary = await self._in_thread(self._read_through, blob)
         needed, troubles = (len(self._peers) + 1) // 2, []
         for copy in asyncio.as_completed(copies) if needed else ():
             if trouble := await copy:
@@ -210,9 +210,9 @@ class BlobStore:
                 break
         if needed:
             raise Unavailable(f"{blob.param} could not be stored on a majority of gateways: {'; '.join(troubles)}")
-        return contents
+        return summary
 
-    def _expire(self, key: tuple[str, str], verdict: asyncio.Task[Contents]) -> None:
+    def _expire(self, key: tuple[str, str], verdict: asyncio.Task[BlobSummary]) -> None:
         error = None if verdict.cancelled() else verdict.exception()
         after_s = VERDICT_S if error is None else 0.5 if isinstance(error, Unavailable) else REFUSAL_S
         self._loop.call_later(after_s, lambda: self._verdicts.get(key) is verdict and self._verdicts.pop(key))
@@ -250,7 +250,7 @@ class BlobStore:
             f"no gateway has the upload of {blob.param}, perhaps after a lost disk; send the command again"
         )
 
-    def _read_through(self, blob: Blob) -> Contents:
+    def _read_through(self, blob: Blob) -> BlobSummary:
         found: list[Any] = []
         dtype, done, rising = np.dtype(blob.dtype), 0, True
         with (self._folder / blob.digest).open("rb") as file:
@@ -264,7 +264,7 @@ class BlobStore:
                 if dtype.kind == "f":
                     found.append(values[np.argmax(values != np.floor(values))])
                 done += len(values)
-        return Contents(np.array(found, dtype), rising)
+        return BlobSummary(np.array(found, dtype), rising)
 
     async def _in_thread(self, function: Any, *args: Any) -> Any:
         try:

@@ -55,7 +55,7 @@ class SingleFrame:
 
     def _tell_ranks(self, until: float) -> None:
         for reader in self._frames.readers:
-            reader.floats[control.LEAN_UNTIL] = until
+            reader.floats[control.SINGLE_FRAME_UNTIL] = until
 
     def _look(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(_LOOK_S, self._look)

@@ -34,7 +34,7 @@ Names = str | Sequence[str]
 _STORE_SUFFIXES = (".zarr", "")
 
 
-class Target(NamedTuple):
+class GatherTarget(NamedTuple):
     """The object to gather from, and its client's default timeout."""
 
     session: Session
@@ -43,7 +43,12 @@ class Target(NamedTuple):
 
 
 async def gather(
-    target: Target, field: Names, *, out: str | os.PathLike[str] | None = None, overwrite: bool = False, **options: Any
+    target: GatherTarget,
+    field: Names,
+    *,
+    out: str | os.PathLike[str] | None = None,
+    overwrite: bool = False,
+    **options: Any,
 ) -> Gathered:
     """Into memory, or as the suffix of `out` says. The other options are those of `stream`."""
     order = _Gather(target, field, **options)
@@ -60,7 +65,7 @@ async def gather(
     return gathered
 
 
-def stream(target: Target, field: Names, **options: Any) -> Stream:
+def stream(target: GatherTarget, field: Names, **options: Any) -> Stream:
     return Stream(_Gather(target, field, **options))
 
 
@@ -80,7 +85,7 @@ class _Gather:
 
     def __init__(
         self,
-        target: Target,
+        target: GatherTarget,
         field: Names,
         *,
         region: Any = None,

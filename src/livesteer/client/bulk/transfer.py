@@ -47,7 +47,7 @@ class Chunk:
 
 
 # Where to receive each field's values, given their first cell and their shape.
-Place = Callable[[int, tuple[int, ...]], dict[str, np.ndarray]]
+Allocator = Callable[[int, tuple[int, ...]], dict[str, np.ndarray]]
 
 
 class Source(Protocol):
@@ -138,7 +138,7 @@ class Transfer:
         self._working = self._delivering = 0
         self._room = (0, 0.0)  # for how many streams a full gateway or agent had room, and until when that holds
         self._moved_at, self._round_trip_s = monotonic(), 0.0
-        self.place: Place = lambda start_cell, shape: {name: np.empty(shape, it) for name, it in dtypes.items()}
+        self.place: Allocator = lambda start_cell, shape: {name: np.empty(shape, it) for name, it in dtypes.items()}
         self._pings, self._ways = count(), _Ways(source.ways)
         self._gaps: dict[str, api.Gap] = {}
         self._error: BaseException | None = None
