@@ -79,10 +79,15 @@ def applied_once(trial: Trial) -> Iterator[str]:
                 yield f"{_name(sent)} was to be skipped, and the log says {entry.status}"
         elif sent.status == "not_applied":
             ends = [it for it in trial.attempts if it.left and it.left <= sent.index]
-            if not ends or (entry.status == "applied") == (ends[-1] is trial.attempts[-1]):
+            if not ends or _ran(sent, entry.status) == (ends[-1] is trial.attempts[-1]):
                 yield f"{_name(sent)} was reported as not applied; the log says {entry.status} at {entry.step}"
-        elif (sent.status, sent.step) != (entry.status, entry.step) or entry.status != "applied":
+        elif (sent.status, sent.step) != (entry.status, entry.step) or not _ran(sent, entry.status):
             yield f"{_name(sent)} was {sent.status} at {sent.step}; the log says {entry.status} at {entry.step}"
+
+
+def _ran(sent: Sent, status: str) -> bool:
+    """Only the regions of these two are small enough to hold no cell's centre."""
+    return status == "applied" or (status == "missed" and sent.order.kind in ("refine", "reset"))
 
 
 def in_order(trial: Trial) -> Iterator[str]:
@@ -91,7 +96,7 @@ def in_order(trial: Trial) -> Iterator[str]:
     for first, second in pairwise(acked):
         if first.client == second.client and first.index >= second.index:
             yield f"{_name(second)} has index {second.index}, and the one before it {first.index}"
-    for first, second in pairwise(trial.history):
+    for first, second in pairwise(it for it in trial.history if it.status != "skipped"):
         if second.step is not None and (first.step is None or first.step > second.step):
             yield f"entry {second.index} applied at step {second.step}, and the one before it at {first.step}"
 
@@ -103,7 +108,7 @@ def never_backwards(trial: Trial) -> Iterator[str]:
         if read.step >= 0:
             events[read.client] += [(read.sent, True, read), (read.done, False, read)]
     for sent in trial.sent:
-        if sent.status == "applied":
+        if sent.status in ("applied", "missed"):
             events[sent.client].append((sent.confirmed, False, sent))
     for timeline in events.values():
         seen, confirmed = (0, -1), 0

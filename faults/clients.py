@@ -132,7 +132,7 @@ class Client:
                 sent.status = "refused"
                 return
             sent.acked, sent.status, sent.index = time.time(), "acked", ticket.index
-            outcome = await ticket.wait(timeout=PATIENT_S)
+            outcome = await _outcome_of(ticket)
         except livesteer.SteeringError as error:
             sent.code, sent.error, sent.flaw = error.code, str(error)[:300], flaw_in_refusal(error)
             if sent.acked is None and error.ticket is None:
@@ -245,6 +245,18 @@ class BulkClient(Client):
         question = Question("window", field, self._grid.box(ALMOST_ALL), GATHERED_SAMPLES)
         sampled = {"question": question, "status": "ok", "answer": gathers.window_of(got, question), "gathered": True}
         self.reads.append(msgspec.structs.replace(read, **sampled))
+
+
+async def _outcome_of(ticket: Any) -> Any:
+    """A rank's death ends a wait early, and the run will be resumed."""
+    deadline = time.monotonic() + PATIENT_S
+    while True:
+        try:
+            return await ticket.wait(timeout=max(deadline - time.monotonic(), 0.1))
+        except livesteer.Unavailable as error:
+            if error.code != "rank_died" or time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(0.1)
 
 
 def flaw_in_refusal(error: livesteer.SteeringError) -> str:

@@ -69,7 +69,8 @@ class Ticket(Receipt):
             request = api.Await(0, index, client=self.client, seq=self.seq, proof=self._order.proof)
             done = await self._session.request(request, max(deadline - clock(), 1e-3))
         except Unavailable as error:
-            raise self._unknown(f"it is logged as {index}, but is not known to be applied yet: {error}") from None
+            reason = f"it is logged as {index}, but is not known to be applied yet: {error}"
+            raise self._unknown(reason, type(error)) from None
         return done.outcome
 
     async def withdraw(self, timeout: float | None = None) -> bool:
@@ -83,7 +84,7 @@ class Ticket(Receipt):
                 raise
         return self.index is None
 
-    def _unknown(self, reason: str) -> Unavailable:
-        error = Unavailable(f"{self._name}: {reason}")
+    def _unknown(self, reason: str, kind: type[Unavailable] = Unavailable) -> Unavailable:
+        error = kind(f"{self._name}: {reason}")
         error.ticket = self
         return error
