@@ -12,6 +12,8 @@ typedef struct {
     Form form;
     Array array; /* if they are listed, that of the patch last opened */
     Array starts, bounds[2];
+    PyObject *given;
+    bool unbounded[2];
 } Storage;
 
 struct Field {
@@ -58,6 +60,7 @@ bool field_is_derived(const Field *field) { return field->derive; }
 void mesh_close(Mesh *mesh) {
     for (Field *field = mesh->fields; field; field = field->next) {
         for (Storage *part = field->parts; part < field->parts + mesh->table->parts; part++) {
+            Py_XDECREF(part->given);
             PyBuffer_Release(&part->array.view), PyBuffer_Release(&part->starts.view);
             PyBuffer_Release(&part->bounds[0].view), PyBuffer_Release(&part->bounds[1].view);
         }
@@ -70,15 +73,11 @@ void mesh_close(Mesh *mesh) {
     Py_XDECREF(mesh->pieces);
 }
 
-/* Takes over `list`, and returns a tuple with an item for each part. */
-static PyObject *by_part(const Field *field, PyObject *list) {
-    PyObject *items = list ? PySequence_Tuple(list) : NULL;
-    Py_XDECREF(list);
-    if (items && PyTuple_GET_SIZE(items) != field->mesh->table->parts) {
-        Py_CLEAR(items);
-        malformed();
-    }
-    return items;
+/* An agent finds a part's arrays only when they are looked up. */
+static PyObject *of_part(PyObject *by_part, int part) {
+    PyObject *number = PyLong_FromLong(part), *item = number ? PyObject_GetItem(by_part, number) : NULL;
+    Py_XDECREF(number);
+    return item;
 }
 
 #define MISFIT(field, format, ...)                                                                                     \
@@ -104,12 +103,11 @@ static int open_flat(const Field *field, Storage *storage, PyObject *packed) {
 }
 
 static int open_storage(Field *field, int part) {
-    if (!field->storages) {
-        field->storages = by_part(field, PyObject_CallMethod(field->mesh->pieces, "storages", "O", field->name));
-        if (!field->storages) return -1;
-    }
+    if (!field->storages) field->storages = PyObject_CallMethod(field->mesh->pieces, "storages", "O", field->name);
     Storage *storage = &field->parts[part];
-    PyObject *given = PyTuple_GET_ITEM(field->storages, part);
+    PyObject *given = field->storages ? of_part(field->storages, part) : NULL;
+    if (!given) return -1;
+    Py_XSETREF(storage->given, given);
     Form form = PyObject_CheckBuffer(given) ? STACKED : PySequence_Check(given) ? LISTED : FLAT;
     if (form == STACKED && open_values(field, &storage->array, given)) return -1;
     if (form == FLAT && open_flat(field, storage, given)) return -1;
@@ -132,7 +130,7 @@ static int flat_cells(const Field *field, const Storage *storage, const Patch *p
 }
 
 static int open_listed(Field *field, Storage *storage, const Patch *patch) {
-    PyObject *list = PyTuple_GET_ITEM(field->storages, patch->part);
+    PyObject *list = storage->given;
     Py_ssize_t length = PySequence_Size(list);
     if (length < 0) return -1;
     if (patch->row >= length) return MISFIT(field, "it lists %zd arrays, and a patch is in row %d", length, patch->row);
@@ -191,8 +189,15 @@ int field_derive(Field *field, Gather *gather, void *task, size_t count, Py_buff
 
 static int open_bounds(Field *field, int part, int side) {
     Array *array = &field->parts[part].bounds[side];
-    PyObject *given = PyTuple_GET_ITEM(field->bounds[side], part);
-    if (!array_open(array, given) && array->kind != KINDS &&
+    if (!field->bounds[side])
+        field->bounds[side] = PyObject_CallMethod(field->mesh->pieces, "bounds", "Oi", field->name, side);
+    PyObject *given = field->bounds[side] ? of_part(field->bounds[side], part) : NULL;
+    if (!given) return -1;
+    bool unbounded = field->parts[part].unbounded[side] = given == Py_None;
+    bool opened = !unbounded && !array_open(array, given);
+    Py_DECREF(given);
+    if (unbounded) return 0;
+    if (opened && array->kind != KINDS &&
         (!array->view.ndim || array->view.len == array->view.shape[0] * array->view.itemsize))
         return 0;
     PyBuffer_Release(&array->view);
@@ -203,16 +208,12 @@ static int open_bounds(Field *field, int part, int side) {
 /* What the solver says that no sign * value of the patch exceeds. It is infinite if the patch must be read. */
 int field_bound(Field *field, const Patch *patch, int sign, double *bound) {
     int side = sign > 0;
-    if (!field->bounds[side]) {
-        field->bounds[side] =
-            by_part(field, PyObject_CallMethod(field->mesh->pieces, "bounds", "Oi", field->name, side));
-        if (!field->bounds[side]) return -1;
-    }
-    *bound = INFINITY;
-    if (PyTuple_GET_ITEM(field->bounds[side], patch->part) == Py_None) return 0;
-    const Array *array = &field->parts[patch->part].bounds[side];
+    const Storage *storage = &field->parts[patch->part];
+    const Array *array = &storage->bounds[side];
     const Py_buffer *view = &array->view;
-    if (!view->obj && open_bounds(field, patch->part, side)) return -1;
+    *bound = INFINITY;
+    if (!view->obj && !storage->unbounded[side] && open_bounds(field, patch->part, side)) return -1;
+    if (storage->unbounded[side]) return 0;
     if (patch->row >= (view->ndim ? view->shape[0] : 1)) return 0;
     double given = load(array->kind, (char *)view->buf + (view->ndim ? patch->row * view->strides[0] : 0));
     if (isfinite(given)) *bound = sign * given;

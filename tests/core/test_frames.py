@@ -261,7 +261,7 @@ def test_a_quiet_frame_is_read_from_one_rank_and_the_others_only_when_a_query_ne
         return [scene.advance() for scene in scenes][-1]
 
     first, quiet = advance(), advance()
-    assert len(quiet.unread) == 1 and quiet.inventory is first.inventory
+    assert list(quiet.by_rank) == [0] and quiet.inventory is first.inventory
     assert [part.fields["level"].max() for part in quiet.pieces(KEY).parts] == [2, 2]
     scenes[1].water.set_layout([0], scenes[1].lo[:1], scenes[1].lo[:1] + 32)
     assert advance().pieces(KEY).count == 7
@@ -269,7 +269,7 @@ def test_a_quiet_frame_is_read_from_one_rank_and_the_others_only_when_a_query_ne
     for _ in range(5):
         scenes[1].advance()
     with pytest.raises(FrameLost):
-        unread.pieces(KEY)
+        unread.pieces(KEY).storages("level")[1]
     assert scenes[1].frames.frame(1, 4).pieces(KEY).owners == [0]
 
 

@@ -87,7 +87,8 @@ def test_published_frames_give_the_same_answers(start, shape, seed, lent):
     for field in FIELDS:
         for view, args in questions(mesh, field):
             np.testing.assert_equal(ask([published], view, **args), ask([plain], view, **args))
-        np.testing.assert_equal(published.bounds(field, 1), plain.bounds(field, 1))
+        for part, bounds in enumerate(plain.bounds(field, 1)):
+            np.testing.assert_equal(np.array(published.bounds(field, 1)[part]), bounds)
 
 
 def stacked_parts(mesh, ranks):

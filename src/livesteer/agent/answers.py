@@ -64,11 +64,12 @@ class Answerer:
             return self._serve(service, ask, frame)
         if not frame:
             raise Abort
-        records = batches.answer(batch.questions, frame.pieces_for)
-        if not frame.intact():
-            frames.discard(frame)
-            raise Abort
-        return records, frame.ranks
+        if not frame.reads.reused():  # a rank may have given those pages back, and reading would take them again
+            records = batches.answer(batch.questions, frame.pieces_for)
+            if frame.intact():
+                return records, frame.ranks
+        frames.discard(frame)
+        raise Abort
 
     def _serve(self, service: Service, ask: tree.Ask, frame: NodeFrame | None) -> tuple[bytes, bytes]:
         """A service checks the frames that it reads, since it may choose an older one."""

@@ -10,11 +10,11 @@ from pathlib import Path
 from time import monotonic
 from typing import Any
 
-from livesteer.agent.pieces import read_pieces
+from livesteer.agent.pieces import Holders, RankFrames, read_pieces
 from livesteer.frames import control
 from livesteer.frames.fence import fence
 from livesteer.frames.head import Ref
-from livesteer.frames.reader import Contents, FrameLost, RankFrame, RankReader, Reads
+from livesteer.frames.reader import FrameLost, RankFrame, RankReader, Reads, words_of
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import query_key
 from livesteer.model.spec import ObjectSpec
@@ -37,15 +37,17 @@ def _decode_spec(data: bytes) -> tuple[ObjectSpec, str]:
 class Inventory:
     """What the frames of a node share, until some rank's declarations or tables change."""
 
-    __slots__ = ("contents", "counts", "covers", "keys", "ranks", "specs")
+    __slots__ = ("contents", "counts", "covers", "holders", "keys", "ranks", "readers", "specs")
 
-    def __init__(self, contents: list[Contents]) -> None:
-        self.contents = contents
+    def __init__(self, frames: list[RankFrame]) -> None:
+        self.contents = contents = [frame.contents for frame in frames]
+        self.readers = {frame.reader.rank: frame.reader for frame in frames}
         self.ranks = bits.pack(bits.of([it.rank for it in contents]))
         catalogues = dict.fromkeys([it.catalogue for it in contents])
         declared = [_decode_spec(data) for data in dict.fromkeys([it for catalogue in catalogues for it in catalogue])]
         self.specs: dict[str, ObjectSpec] = {spec.key: spec for spec, _ in declared}
         self.keys = {asked_as: spec.key for spec, asked_as in declared}  # by query key
+        self.holders = {key: Holders.of(spec, contents) for key, spec in self.specs.items()}
         self.covers: dict[str, bytes] | None = None
         self.counts: dict[str, int] = {}
 
@@ -54,39 +56,34 @@ class NodeFrame:
     """It covers the ranks whose frames could be read, which need not be all of the node's.
 
     `fleeting` is whether some of it is read in place, and will be lost when the solver next writes. If the ranks'
-    words show that nothing but values has changed, only the first rank's frame is read until a query needs `frames`.
+    words show that nothing but values has changed, only the first rank's frame is read until a query needs another.
     """
 
     __slots__ = (
-        *("_frames", "_latest", "_pieces", "fleeting", "inventory", "keys"),
-        *("mark", "ranks", "reads", "specs", "unread"),
+        *("_latest", "_pieces", "by_rank", "fleeting", "inventory", "keys"),
+        *("mark", "ranks", "reads", "specs"),
     )
 
     def __init__(self, frames: list[RankFrame], fleeting: bool, inventory: Inventory, latest: dict[str, Any]) -> None:
         first = frames[0]
         self.mark = tree.Mark(first.serial, first.step, first.time, first.index)
-        self._frames, self.fleeting, self.inventory, self.reads = frames, fleeting, inventory, Reads()
+        self.by_rank = RankFrames(frames, inventory.readers)
+        self.fleeting, self.inventory, self.reads = fleeting, inventory, Reads()
         self.ranks, self.keys, self.specs = inventory.ranks, inventory.keys, inventory.specs
-        self.unread: list[RankReader] | None = []  # None once the frame of one of them has proved to be gone
         self._pieces: dict[str, Any] = {}
         self._latest = latest
 
     @property
     def frames(self) -> list[RankFrame]:
         """Raises FrameLost."""
-        if self.unread:
-            found = [frame for reader in self.unread if (frame := reader.frame(self.mark.serial))]
-            self.unread = [] if len(found) == len(self.unread) else None
-            self._frames += found
-        if self.unread is None:
-            raise FrameLost
-        return self._frames
+        return [self.by_rank[rank] for rank in self.inventory.readers]
 
     def pieces(self, key: str) -> Any:
         """The object's pieces on this node, or None if no rank here has the object."""
         pieces = self._pieces.get(key)
         if pieces is None and key in self.specs:
-            pieces = read_pieces(self.specs[key], self.frames, self.reads, self.mark, self._latest.get(key))
+            holders, previous = self.inventory.holders[key], self._latest.get(key)
+            pieces = read_pieces(self.specs[key], holders, self.by_rank, self.reads, self.mark, previous)
             self._pieces[key] = self._latest[key] = pieces
         return pieces
 
@@ -124,7 +121,7 @@ class NodeFrames:
         self.readers: list[RankReader] = []
         self.ranks = b""
         self._folder, self._removed, self._absence = folder, False, ""
-        self._words: list[Any] = []  # each reader's `ints`
+        self._words = words_of([])
         self._frames: dict[int, NodeFrame] = {}
         self._last: NodeFrame | None = None  # the last that was made, if it has every rank
         self._latest: dict[str, Any] = {}
@@ -155,14 +152,14 @@ class NodeFrames:
     def outlive(self, attempt: int) -> None:
         """Let go of attempts before this one, even if it has no rank here. The next scan removes their files."""
         if attempt > self.attempt:
-            self.attempt, self.readers, self.ranks, self._words, self._last = attempt, [], b"", [], None
+            self.attempt, self.readers, self.ranks, self._words, self._last = attempt, [], b"", words_of([]), None
             self._frames, self._latest, self._routing, self._inventory = {}, {}, {}, Inventory([])
 
     def least(self, word: int) -> int:
-        return min([ints[word] for ints in self._words], default=0)
+        return min(self._words[word].tolist() or (0,))
 
     def most(self, word: int) -> int:
-        return max([ints[word] for ints in self._words], default=0)
+        return max(self._words[word].tolist() or (0,))
 
     def problem(self) -> str:
         """What the first rank here with something to tell clients says, or nothing."""
@@ -172,14 +169,14 @@ class NodeFrames:
         if attempt != self.attempt:
             return None
         if known := self._frames.get(serial):
-            if known.unread is not None:
+            if not known.by_rank.lost:
                 return known
             self._last = None
         if not self._frames:
             self.scan()
         if attempt != self.attempt:
             return None
-        whole = all([ints[control.NEWEST] >= serial for ints in self._words])
+        whole = self.least(control.NEWEST) >= serial
         made = (whole and self._like_last(serial)) or self._read(serial)
         if made and whole:
             self._frames[serial] = made
@@ -191,20 +188,18 @@ class NodeFrames:
     def _like_last(self, serial: int) -> NodeFrame | None:
         last = self._last
         fence()
-        if not last or not max([ints[control.STEADY] for ints in self._words]) <= last.mark.serial < serial:
+        if not last or not self.most(control.STEADY) <= last.mark.serial < serial:
             return None
         if not (first := self.readers[0].frame(serial)):
             return None
-        made = NodeFrame([first], last.fleeting, last.inventory, self._latest)
-        made.unread = self.readers[1:]
-        return made
+        return NodeFrame([first], last.fleeting, last.inventory, self._latest)
 
     def _read(self, serial: int) -> NodeFrame | None:
         frames = [frame for reader in self.readers if (frame := reader.frame(serial))]
         if not frames:
             return None
-        if (contents := [frame.contents for frame in frames]) != self._inventory.contents:
-            self._inventory = Inventory(contents)
+        if [frame.contents for frame in frames] != self._inventory.contents:
+            self._inventory = Inventory(frames)
         return NodeFrame(frames, any([frame.fleeting for frame in frames]), self._inventory, self._latest)
 
     def discard(self, frame: NodeFrame) -> None:
@@ -223,7 +218,7 @@ class NodeFrames:
     def _route(self, frame: NodeFrame) -> None:
         routing = {}
         for key in frame.specs:
-            tables = [it.tables.get(key) for it in frame.inventory.contents]
+            tables = frame.inventory.holders[key].tables
             if key not in self._routing or self._routing[key][0] != tables:
                 try:
                     pieces = frame.pieces(key)
@@ -241,5 +236,5 @@ class NodeFrames:
             return path.unlink()
         self.readers = sorted([*self.readers, RankReader(path, rank)], key=lambda reader: reader.rank)
         self.ranks = bits.pack(bits.of(reader.rank for reader in self.readers))
-        self._words, self._last = [reader.ints for reader in self.readers], None
+        self._words, self._last = words_of(self.readers), None
         self._frames.clear()

@@ -25,6 +25,8 @@ class ReceiptReader:
         frames = self._frames
         if frames.attempt != self._attempt:
             self._attempt, self._sent = frames.attempt, [0, 0]
+        if not frames.readers or frames.readers[0].control.receipts.newest.tolist() == self._sent:
+            return None
         rings = [reader.control.receipts for reader in frames.readers]
         newest = [min([ring.newest[series] for ring in rings], default=0) for series in SERIES]
         if newest == self._sent:

@@ -1,55 +1,105 @@
-"""An object's pieces, read from the frames of a node's ranks."""
+"""An object's pieces, read from the frames of a node's ranks.
+
+A node may have dozens of ranks, and most questions touch a few. So the tables alone say which ranks matter, and a
+rank's frame, its header and each of its arrays are found when a question first needs them.
+"""
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from functools import cached_property
-from typing import Any
-
-import numpy as np
+from typing import Any, NamedTuple
 
 from livesteer.frames import reader
-from livesteer.frames.reader import LazyFields, RankFrame, Reads
-from livesteer.model.parts import MeshPart, ParametersPart, PointsPart, Storage
+from livesteer.frames.reader import Contents, FrameLost, LazyFields, RankFrame, RankReader, Reads
+from livesteer.model.parts import MeshPart, ParametersPart, PointsPart
 from livesteer.model.pieces import MeshPieces, Pieces, make_pieces
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import tree
 
 
+class RankFrames(dict[int, RankFrame]):
+    """The ranks' frames with one serial, by rank. Looking one up raises FrameLost if it has gone before it was read."""
+
+    __slots__ = ("_readers", "_serial", "lost")
+
+    def __init__(self, known: list[RankFrame], readers: dict[int, RankReader]) -> None:
+        self._serial, self._readers, self.lost = known[0].serial, readers, False
+        for frame in known:
+            self[frame.reader.rank] = frame
+
+    def __missing__(self, rank: int) -> RankFrame:
+        if not (frame := self._readers[rank].frame(self._serial)):
+            self.lost = True
+            raise FrameLost
+        self[rank] = frame
+        return frame
+
+
+class Holders(NamedTuple):
+    """The ranks that have an object, and their tables. Those with no patch of a mesh are left out."""
+
+    ranks: list[int]
+    tables: list[Any]
+
+    @classmethod
+    def of(cls, spec: ObjectSpec, contents: list[Contents]) -> Holders:
+        key = spec.key
+        having = [it for it in contents if key in it.tables]
+        if spec.kind == "mesh":
+            having = [it for it in having if it.tables[key] and len(it.tables[key].level)]
+        return cls([it.rank for it in having], [it.tables[key] for it in having])
+
+
+class _ByPart(dict[int, Any]):
+    """What `find(frame, *args)` gives for each part's frame, when it is first looked up."""
+
+    __slots__ = ("_args", "_find", "_frames", "_ranks")
+
+    def __init__(self, frames: RankFrames, ranks: list[int], find: Callable[..., Any], *args: Any) -> None:
+        self._frames, self._ranks, self._find, self._args = frames, ranks, find, args
+
+    def __missing__(self, part: int) -> Any:
+        found = self[part] = self._find(self._frames[self._ranks[part]], *self._args)
+        return found
+
+
 class PublishedMesh(MeshPieces):
     """The stock views need only each field's arrays. Parts are made on demand."""
 
-    def __init__(self, spec: ObjectSpec, frames: list[RankFrame], reads: Reads, mark: tree.Mark, previous: Any) -> None:
-        key = self._key = spec.key
-        self._frames, self._reads, layouts, ranks = [], reads, [], []
-        for frame in frames:
-            layout = frame.contents.tables.get(key)
-            if layout and len(layout.level):
-                self._frames.append(frame)
-                layouts.append(layout)
-                ranks.append(frame.contents.rank)
-        self._lay_out(spec, layouts, ranks, mark.step, mark.time, previous)
+    def __init__(
+        self, spec: ObjectSpec, holders: Holders, frames: RankFrames, reads: Reads, mark: tree.Mark, previous: Any
+    ) -> None:
+        self._key, self._frames, self._reads = spec.key, frames, reads
+        self._found: dict[Any, _ByPart] = {}
+        self._lay_out(spec, holders.tables, holders.ranks, mark.step, mark.time, previous)
 
     @cached_property
     def parts(self) -> list[MeshPart]:  # type: ignore[override]
-        fields: list[Any] = [LazyFields(frame, self._key, self._reads) for frame in self._frames]
+        fields: list[Any] = [LazyFields(self._frames[rank], self._key, self._reads) for rank in self.owners]
         return list(map(MeshPart, self.owners, self.layouts, fields))
 
-    def storages(self, field: str) -> list[Storage]:
-        return reader.storages(self._frames, self._key, field, self._reads)
+    def storages(self, field: str) -> _ByPart:
+        if field not in self._found:
+            self._found[field] = _ByPart(self._frames, self.owners, reader.storage, self._key, field, self._reads)
+        return self._found[field]
 
-    def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
-        return reader.bounds(self._frames, self._key, field, side)
+    def bounds(self, field: str, side: int) -> _ByPart:
+        if (field, side) not in self._found:
+            self._found[field, side] = _ByPart(self._frames, self.owners, reader.bounds, self._key, field, side)
+        return self._found[field, side]
 
 
-def read_pieces(spec: ObjectSpec, frames: list[RankFrame], reads: Reads, mark: tree.Mark, previous: Any) -> Pieces:
+def read_pieces(
+    spec: ObjectSpec, holders: Holders, frames: RankFrames, reads: Reads, mark: tree.Mark, previous: Any
+) -> Pieces:
     if spec.kind == "mesh":
-        return PublishedMesh(spec, frames, reads, mark, previous)
-    key = spec.key
+        return PublishedMesh(spec, holders, frames, reads, mark, previous)
     parts: list[Any] = []
-    for frame in frames:
-        if key in frame.contents.tables and spec.kind == "points":
-            fields: Any = LazyFields(frame, key, reads)
-            parts.append(PointsPart(frame.contents.rank, frame.contents.tables[key], fields))
-        elif key in frame.contents.tables:
-            parts.append(ParametersPart(frame.contents.rank, frame.values(key)))
+    for rank, table in zip(*holders, strict=True):
+        if spec.kind == "points":
+            fields: Any = LazyFields(frames[rank], spec.key, reads)
+            parts.append(PointsPart(rank, table, fields))
+        else:
+            parts.append(ParametersPart(rank, frames[rank].values(spec.key)))
     return make_pieces(spec, parts, mark.step, mark.time, previous)

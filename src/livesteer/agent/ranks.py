@@ -95,7 +95,7 @@ class NodeRanks:
         groups: dict[tuple[int, ...], tuple[float, list[int], list[memoryview]]] = {}
         taken = []
         for rank, box in self.outboxes.items():
-            if left := box.read():
+            if box.ints[outbox.TAKEN] != box.ints[outbox.WRITTEN] and (left := box.read()):
                 taken.append((box, len(left)))
                 for label, data in left:
                     _, ranks, buffers = groups.setdefault((*label[:6], label[7]), (label[6], [], []))

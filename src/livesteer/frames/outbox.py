@@ -18,7 +18,7 @@ _LABELS, _FIRST_BYTES = 64, 64 << 10
 
 # Integer words. The agent writes all but the last: how many labels it has taken, and the rank's place on the board
 # plus 1. If ranks outnumber their cores, it adds its group's place plus 1, and the group's cores and ranks.
-TAKEN, PLACE, GROUP, CORES, SHARERS, _WRITTEN = range(6)
+TAKEN, PLACE, GROUP, CORES, SHARERS, WRITTEN = range(6)
 # The gateway; the batches that the boundary was to answer; those that this rank did; the step, time and index.
 Label = tuple[int, int, int, int, int, int, float, int]
 _LABEL = struct.Struct("6qdq2q")  # and then where the answers are
@@ -42,11 +42,11 @@ class Outbox:
     @property
     def has_room(self) -> bool:
         """False if the agent has stopped taking answers."""
-        return self.ints[_WRITTEN] - self.ints[TAKEN] < _LABELS
+        return self.ints[WRITTEN] - self.ints[TAKEN] < _LABELS
 
     def space(self) -> memoryview:
         """For the rank: where the next answers go. It may write them there itself, and give `put` their size."""
-        if self.ints[TAKEN] == self.ints[_WRITTEN]:
+        if self.ints[TAKEN] == self.ints[WRITTEN]:
             self._end = _HEAD_BYTES
         fence()
         return self._memory[self._end :]
@@ -67,15 +67,15 @@ class Outbox:
         if isinstance(answers, bytes):
             self._memory[start:end] = answers
         self._end = end
-        _LABEL.pack_into(self._memory, 64 + ints[_WRITTEN] % _LABELS * _LABEL.size, *label, start, end)
+        _LABEL.pack_into(self._memory, 64 + ints[WRITTEN] % _LABELS * _LABEL.size, *label, start, end)
         fence()
-        ints[_WRITTEN] += 1
+        ints[WRITTEN] += 1
         return True
 
     def read(self) -> list[tuple[Label, memoryview]]:
         """For the agent: what it has not taken yet. That stays as it is until `take` is given its length."""
         found = []
-        numbers = range(self.ints[TAKEN], self.ints[_WRITTEN])
+        numbers = range(self.ints[TAKEN], self.ints[WRITTEN])
         fence()
         for number in numbers:
             words = _LABEL.unpack_from(self._memory, 64 + number % _LABELS * _LABEL.size)

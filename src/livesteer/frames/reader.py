@@ -8,11 +8,12 @@ place in a buffer.
 from __future__ import annotations
 
 import math
+import mmap
 import os
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
-from operator import call
+from itertools import starmap
 from pathlib import Path
 from typing import Any
 
@@ -21,8 +22,8 @@ from msgspec import Struct
 
 from livesteer._native import checksum
 from livesteer.frames import head
-from livesteer.frames.arena import Arena
-from livesteer.frames.control import FRAME_RING, FRAME_ROW, Control
+from livesteer.frames.arena import Arena, attach_file, private_memory
+from livesteer.frames.control import FRAME_RING, FRAME_ROW, STEADY, Control, span_of
 from livesteer.frames.fence import fence
 from livesteer.frames.head import INLINE, Block, Form, Head, Ref
 from livesteer.model.errors import UsageError
@@ -86,7 +87,7 @@ class RankFrame(Struct, eq=False, gc=False):
 class RankReader:
     def __init__(self, path: Path, rank: int) -> None:
         self.rank = rank
-        fd = os.open(path, os.O_RDWR)
+        fd = self.fd = os.open(path, os.O_RDWR)
         weakref.finalize(self, os.close, fd)
         self.control, self._arena = Control(fd), Arena(fd, writable=False)
         self.ints, self.floats = self.control.ints, self.control.floats
@@ -158,7 +159,9 @@ class RankReader:
     def _memory(self, slot: int, size: int) -> memoryview:
         memory = self._memories.get(slot)
         if memory is None or len(memory) < size:
-            memory = self._memories[slot] = self._arena.map(self.control.offsets[slot], size + size // 2 + 1)
+            memory = self._memories[slot] = self._arena.map(
+                self.control.offsets[slot], max(size + size // 2, span_of(0))
+            )
         return memory
 
     def _copy_contents(self, given: head.Contents) -> Contents:
@@ -178,6 +181,14 @@ class RankReader:
         return Contents(self.rank, catalogue, tables)
 
 
+def words_of(readers: list[RankReader]) -> list[memoryview]:
+    """Each integer word of these ranks as one live column, since a pass through dozens of cold objects is slow."""
+    memory = private_memory(mmap.PAGESIZE * (len(readers) or 1), writable=False)[: mmap.PAGESIZE * len(readers)]
+    for at, reader in enumerate(readers):
+        attach_file(memory[at * mmap.PAGESIZE :][: mmap.PAGESIZE], reader.fd, 0)
+    return [memory.cast("q")[word :: mmap.PAGESIZE // 8] if readers else memory for word in range(STEADY + 1)]
+
+
 def _table(block: Block, data: bytes) -> Any:
     columns, offset = [], 0
     for dtype, shape in block.columns:
@@ -189,48 +200,49 @@ def _table(block: Block, data: bytes) -> Any:
 class Reads:
     """The buffers of one frame that have been handed out. Only these have to be intact for an answer to stand."""
 
-    __slots__ = ("_buffers", "_checks")
+    __slots__ = ("_generations", "_samples")
 
     def __init__(self) -> None:
-        self._checks: list[Callable[[Any], bool]] = []
-        self._buffers: list[Any] = []
+        self._generations: list[tuple[memoryview, int, int]] = []
+        self._samples: list[tuple[RankReader, Ref]] = []
 
-    def __len__(self) -> int:
-        return len(self._checks)
+    def add(self, reader: RankReader, ref: Ref) -> None:
+        self._generations.append((reader.generations, ref.slot, ref.generation))
+        if ref.sample:
+            self._samples.append((reader, ref))
 
-    def add(self, check: Callable[[Any], bool], buffers: Any) -> None:
-        """`check(buffers)` must say whether they are still as the frame names them."""
-        self._checks.append(check)
-        self._buffers.append(buffers)
+    def reused(self) -> bool:
+        """Whether a rank has said that one of them is gone."""
+        for generations, slot, generation in self._generations:  # noqa: SIM110
+            if generations[slot] != generation:
+                return True
+        return False
 
     def intact(self) -> bool:
         """Whether all that has been read from them so far was unchanged when it was read."""
         fence()
-        return all(map(call, self._checks, self._buffers))
+        return not self.reused() and all(starmap(RankReader.holds, self._samples))
 
 
-def storages(frames: Iterable[RankFrame], key: str, field: str, reads: Reads) -> list[Storage]:
-    """A field in each of these frames. Raises FrameLost, or UsageError if a rank could not publish it."""
-    found: list[Storage] = []
-    for frame in frames:
-        ref, reader = (frame.head or frame.read_head()).shares[key].fields[field], frame.reader
-        if isinstance(ref, str):
-            raise UsageError(ref)
-        if ref.slot != INLINE:
-            if reader.generations[ref.slot] != ref.generation:
-                raise FrameLost
-            reads.add(reader.holds, ref)
-        array = reader.array(ref)
-        found.append(array if ref.starts is None else Packed(array, np.frombuffer(ref.starts, np.int64)))
-    return found
+def storage(frame: RankFrame, key: str, field: str, reads: Reads) -> Storage:
+    """Raises FrameLost, or UsageError if the rank could not publish the field."""
+    ref, reader = (frame.head or frame.read_head()).shares[key].fields[field], frame.reader
+    if isinstance(ref, str):
+        raise UsageError(ref)
+    if ref.slot != INLINE:
+        if reader.generations[ref.slot] != ref.generation:
+            raise FrameLost
+        reads.add(reader, ref)
+    array = reader.array(ref)
+    return array if ref.starts is None else Packed(array, np.frombuffer(ref.starts, np.int64))
 
 
-def bounds(frames: Iterable[RankFrame], key: str, field: str, side: int) -> list[np.ndarray | None]:
-    """The solver's low (0) or high (1) bounds of a field in each of these frames, by row."""
-    given = [(it.head or it.read_head()).shares[key].bounds.get(field, _NO_BOUNDS)[side] for it in frames]
-    if reason := next((it for it in given if type(it) is str), None):
-        raise UsageError(reason)
-    return [None if data is None else np.frombuffer(data) for data in given]
+def bounds(frame: RankFrame, key: str, field: str, side: int) -> Any:
+    """The solver's low (0) or high (1) bounds of a field, as doubles by row, or None."""
+    given = (frame.head or frame.read_head()).shares[key].bounds.get(field, _NO_BOUNDS)[side]
+    if type(given) is str:
+        raise UsageError(given)
+    return memoryview(given).cast("d") if given else None
 
 
 class LazyFields(Mapping[str, Storage]):
@@ -242,7 +254,7 @@ class LazyFields(Mapping[str, Storage]):
 
     def __getitem__(self, name: str) -> Storage:
         if name not in self._found:
-            [self._found[name]] = storages([self._frame], self._key, name, self._reads)
+            self._found[name] = storage(self._frame, self._key, name, self._reads)
         return self._found[name]
 
     def __contains__(self, name: object) -> bool:

@@ -7,7 +7,7 @@ layouts stay the same.
 from __future__ import annotations
 
 import operator
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from copy import copy
 from functools import cached_property, partial, reduce
 from typing import Any
@@ -89,11 +89,11 @@ class MeshPieces:
         """Raises UsageError unless a stored field's arrays fit the layouts."""
         _native.check(self, field)
 
-    def storages(self, field: str) -> list[Storage]:
+    def storages(self, field: str) -> list[Storage] | Mapping[int, Storage]:
         """Each part's arrays of a stored field."""
         return [_stored(self.spec, part, field) for part in self.parts]
 
-    def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
+    def bounds(self, field: str, side: int) -> list[np.ndarray | None] | Mapping[int, memoryview | None]:
         """Each part's low (0) or high (1) bounds, by row, if the solver gave any."""
         return [part.bounds.get(field, (None, None))[side] for part in self.parts]
 

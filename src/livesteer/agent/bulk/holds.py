@@ -44,7 +44,7 @@ class Hold:
         self.refs = frame.refs(key, fields)
         self._reads = Reads()  # apart from the frame's, since its other fields will be overwritten meanwhile
         for reader, ref in self.refs:
-            self._reads.add(reader.holds, ref)
+            self._reads.add(reader, ref)
         self._lease_s = lease_s + LATE_STEPS * frame.frames[0].reader.floats[control.STEP_S]
         self._last_until = monotonic() + AGE_S_MAX
         self.until = 0.0
