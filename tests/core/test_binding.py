@@ -9,6 +9,10 @@ from livesteer import Region, UsageError
 from tests.core.scene import DOMAIN, Scene, field
 
 
+def live(scene):
+    return scene.water.live_part().fields["level"]
+
+
 def add_one(mesh):
     mesh.handlers["add"].apply(mesh, field="level", value=1.0, region=Region.parse(DOMAIN))
 
@@ -41,7 +45,7 @@ def test_a_function_that_fails_in_mid_run_fails_queries_and_commands_but_not_the
     scene.water["level"] = lambda: state["q"]
     scene.publish()
     old = state.pop("q")
-    for use in (lambda: field(scene.publish(), "level"), scene.water.live_part, lambda: add_one(scene.water)):
+    for use in (lambda: field(scene.publish(), "level"), lambda: live(scene), lambda: add_one(scene.water)):
         with pytest.raises(UsageError, match="function that failed: KeyError"):
             use()
     state["q"] = old
@@ -57,7 +61,7 @@ def test_an_array_that_the_solver_has_dropped_is_neither_read_nor_written(tmp_pa
     for _ in range(quiet_steps):
         scene.publish()
     u = u + 1
-    for use in (lambda: field(scene.publish(), "level"), scene.water.live_part, lambda: add_one(scene.water)):
+    for use in (lambda: field(scene.publish(), "level"), lambda: live(scene), lambda: add_one(scene.water)):
         with pytest.raises(UsageError, match="let go of"):
             use()
     assert "let go of" in scene.frames.problem()

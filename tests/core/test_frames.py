@@ -246,7 +246,7 @@ def test_a_binding_that_goes_wrong_in_mid_run_is_the_clients_error_until_it_is_m
     scene.advance()
     scene.water["level"] = np.zeros((6, 5, 5))
     frame = scene.publish()
-    for look in (lambda: field(frame, "level"), scene.water.live_part):
+    for look in (lambda: field(frame, "level"), lambda: scene.water.live_part().fields["level"]):
         with pytest.raises(livesteer.UsageError, match=r"has patches of shape \(5, 5\)"):
             look()
     assert (field(frame, "bed") == -1).all() and "has patches of shape" in scene.frames.problem()

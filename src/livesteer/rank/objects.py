@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import inspect
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
 from sys import getrefcount
 from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple
@@ -66,6 +66,22 @@ def _is_same(array: Any, other: Any) -> bool:
     return array is other or (arrays and array.__array_interface__ == other.__array_interface__)
 
 
+class _Checked(Mapping[str, Any]):
+    """Checks each item as it is asked for, so that a bad one fails only the queries that need it."""
+
+    def __init__(self, items: dict[str, Any], checked: Callable[[str], Any]) -> None:
+        self._items, self._checked = items, checked
+
+    def __getitem__(self, field: str) -> Any:
+        return self._checked(field)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._items)
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+
 class Handler(NamedTuple):
     apply: Callable[..., int | None]
     check: Callable[..., Any] | None = None
@@ -123,7 +139,7 @@ class Steerable:
         raise NotImplementedError
 
     def live_part(self) -> Part:
-        """This rank's share as it is now, by reference. Raises UsageError if what is bound can't be read."""
+        """This rank's share as it is now, by reference. A field that can't be read raises UsageError when it is."""
         return self.part()
 
     def touched(self) -> None:
@@ -228,21 +244,20 @@ class Fielded(Steerable):
     def part(self) -> Part:
         self.follow()
         self._commanded = True
-        return self._part(self.bounds)
+        return self._part(self.arrays, self.bounds)
 
     def live_part(self) -> Part:
         if self.functions or self.watches:
             self.follow()
-        arrays, fitting = self.arrays, self.fitting
+        arrays, bounds, fitting = self.arrays, self.bounds, self.fitting
         for field in self.stored if len(self.columns()[0]) else ():
-            array: Any = arrays.get(field, ())
+            array: Any = self.arrays.get(field, ())
             if (array.shape if isinstance(array, np.ndarray) else len(array)) != fitting.get(field):
-                self.check(field)
-        bounds = {
-            field: tuple([None if it is None else self.checked_bounds(field, it) for it in sides])
-            for field, sides in self.bounds.items()
-        }
-        return self._part(bounds)
+                try:
+                    self.check(field)
+                except UsageError:
+                    arrays = _Checked(self.arrays, self._checked_array)
+        return self._part(arrays, _Checked(bounds, self._checked_sides) if bounds else bounds)
 
     def follow(self) -> None:
         """Catch up with a solver that has moved to other arrays, or notice that it has."""
@@ -300,8 +315,15 @@ class Fielded(Steerable):
     def misfit(self, field: str, problem: str) -> UsageError:
         return UsageError(f"{self.spec.name}[{field!r}] on rank {self._rank} {problem}")
 
-    def _part(self, bounds: dict[str, Any]) -> Part:
+    def _part(self, arrays: Any, bounds: Any) -> Part:
         raise NotImplementedError
+
+    def _checked_array(self, field: str) -> Any:
+        self.check(field)
+        return self.arrays[field]
+
+    def _checked_sides(self, field: str) -> tuple[np.ndarray | None, ...]:
+        return tuple([None if it is None else self.checked_bounds(field, it) for it in self.bounds[field]])
 
     def _check_fit(self, field: str, array: Any) -> None:
         raise NotImplementedError
@@ -397,8 +419,8 @@ class Mesh(Fielded):
     def rows_to_sample(self) -> bytes:
         return _some(self.layout.row)
 
-    def _part(self, bounds: dict[str, Any]) -> MeshPart:
-        return MeshPart(self._rank, self.layout, self.arrays, bounds)
+    def _part(self, arrays: Any, bounds: Any) -> MeshPart:
+        return MeshPart(self._rank, self.layout, arrays, bounds)
 
     def _check_fit(self, field: str, array: Any) -> None:
         layout, ghosts = self.layout, 2 * self.spec.ghosts
@@ -462,8 +484,8 @@ class Points(Fielded):
     def rows_to_sample(self) -> bytes:
         return _some((~self.rows.ghost).nonzero()[0])
 
-    def _part(self, bounds: dict[str, Any]) -> PointsPart:
-        return PointsPart(self._rank, self.rows, self.arrays)
+    def _part(self, arrays: Any, bounds: Any) -> PointsPart:
+        return PointsPart(self._rank, self.rows, arrays)
 
     def _check_fit(self, field: str, array: Any) -> None:
         if not isinstance(array, np.ndarray) or array.shape[:1] != self.rows.ids.shape:
