@@ -108,6 +108,21 @@ def test_a_shared_array_is_like_the_original_whether_or_not_there_is_room(tmp_pa
         assert np.array_equal(it, array) and (it.dtype, it.strides) == (array.dtype, array.strides)
 
 
+@pytest.mark.parametrize("kind", ["shared", "listed", "lent", "no room"])
+def test_a_static_field_is_shown_afresh_after_a_call_of_writing(tmp_path, monkeypatch, kind):
+    scene = Scene(tmp_path, cells=4)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "posix_fallocate", full if kind == "no room" else os.posix_fallocate)
+        bed = scene.filled(0.0, in_place=kind != "lent")
+    scene.water["bed"] = list(bed) if kind == "listed" else bed
+    for value in range(1, 5):
+        scene.publisher.writing((bed,))
+        bed[0, 0, 0] = value
+        shown = field(scene.advance(), "bed")
+        assert (shown.flat if kind == "listed" else shown.ravel())[0] == value
+    assert not scene.frames.problem()
+
+
 def _solve(folder, stop):
     """Each patch holds 1000 times the step, plus its place along x. Writes touch few cells, to get past the samples."""
     scene, level = shared_scene(folder)

@@ -21,7 +21,7 @@ from contextlib import suppress
 from functools import partial
 from time import monotonic, thread_time
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
 
 import numpy as np
 
@@ -77,6 +77,7 @@ class Pool:
     def __init__(self, fd: int, control: Control) -> None:
         self.kept = Kept()
         self.lent: dict[int, Buffer] = {}  # by the identity of the array
+        self.stand_ins: WeakValueDictionary[int, np.ndarray] = WeakValueDictionary()  # for in-place ones, with no room
         self.allocating_s = 0.0  # CPU time so far
         self._control, self._ints = control, control.ints
         self._pins, self._generations = control.pins, control.generations
@@ -151,6 +152,13 @@ class Pool:
     def find(self, array: np.ndarray) -> Buffer | None:
         """The buffer behind a lent array, or behind a view of one."""
         return self.lent.get(id(array)) or self.lent.get(id(array.base))
+
+    def is_in_place(self, array: Any) -> bool:
+        """Whether the solver has asked for this array, or a listed one, as one that it may write to at any step."""
+        if not isinstance(array, np.ndarray):
+            return self.kept.in_place and any(map(self.is_in_place, array))
+        buffer = self.find(array)
+        return buffer.in_place if buffer else id(array) in self.stand_ins or id(array.base) in self.stand_ins
 
     def give_back(self, array: np.ndarray) -> None:
         if buffer := self.lent.pop(id(array), None) or self.lent.pop(id(array.base), None):

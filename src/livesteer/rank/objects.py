@@ -227,10 +227,10 @@ class Fielded(Steerable):
 
         `rows` promises that only those rows will be written, which can spare copying the others.
         """
-        if not self._commanded:
-            self[field]
-        elif field in self.dropped or field in self._failures:
+        if self._commanded and (field in self.dropped or field in self._failures):
             self.check(field)
+        if field in self.functions or not self._commanded:
+            self[field]  # this asks the function, or shows that the solver has not dropped the array
         if self.on_edit:
             self.on_edit(field, rows)
         self._publisher.withdraw(self, field, rows)

@@ -45,7 +45,10 @@ class Publisher:
                 return self._pool.lend(shape, dtype, in_place)
             except OSError as error:
                 self._lack_room(error)
-        return np.empty(shape, dtype)
+        array = np.empty(shape, dtype)
+        if in_place and self._pool:
+            self._pool.stand_ins[id(array)] = array
+        return array
 
     def release(self, array: np.ndarray) -> None:
         if self._pool:
@@ -93,6 +96,7 @@ class Publisher:
         self._declared = True
         self.owners.pop(key, None)
         self.report(key, "")
+        self._logged = {subject for subject in self._logged if not subject.startswith(key)}
         if self._editor and (showing := self._showings.pop(key, None)):
             self._editor.forget(key)
             showing.close()

@@ -101,6 +101,7 @@ class Showing:
                 continue
             if buffer.generation != it.generation if buffer else field not in self._owner.unchanged:
                 del self._samples[field]
+                self._owner.unchanged.discard(field)
             elif thorough or not buffer or buffer.last != UNTIL_DROPPED:
                 if checksum(it.array, it.rows, self._ghosts, it.generation) != it.checksum:
                     self._distrust(field, buffer)
@@ -161,14 +162,11 @@ class Showing:
             ref = Ref(buffer.slot, buffer.generation, form, b"", starts)
         else:
             ref = Ref(INLINE, 0, encode_form(INLINE, 0, 0, array.dtype, array.shape, None), _to_bytes(array))
-        if field in owner.static and field not in self.distrusted and not self._is_in_place(array):
+        if field in owner.static and field not in self.distrusted and not self._pool.is_in_place(array):
             self._settle(field, array, None, buffer)
         elif buffer:
             self._pool.drop(buffer)
         return ref
-
-    def _is_in_place(self, array: Any) -> bool:
-        return isinstance(array, np.ndarray) and bool((buffer := self._pool.find(array)) and buffer.in_place)
 
     def _take(
         self, shape: tuple[int, ...], dtype: np.dtype, strides: tuple[int, ...] | None, serial: int
