@@ -4,6 +4,9 @@
 
 One rank shares a core with its agent; the other processes have a second core. Bare, idle and watched runs take turns.
 A watched run gets 20 windows, 20 maxima and 2 commands a second.
+
+A machine's speed drifts between runs, so each run's step time is divided by the CPU time of the solver's own code in
+that run. That counts the library's calls and the time lost to the agent, but not their harm to the solver's cache.
 """
 
 import json
@@ -43,6 +46,10 @@ def steered(folder, program, cores, mesh, field, watched):
         return json.loads(cluster.output("simulation").splitlines()[-1])
 
 
+def stretch(result):
+    return result["step_ms"] / result["solver_ms"]
+
+
 def main(rounds="5", work="0"):
     cores = tuple(sorted(os.sched_getaffinity(0))[:2])
     os.sched_setaffinity(0, cores[1:])
@@ -53,10 +60,10 @@ def main(rounds="5", work="0"):
             subprocess.run([*build, "-O2", *rest, "-o", "program"], cwd=folder, check=True)
             program, results = ["taskset", "-c", str(cores[0]), f"{folder}/program"], {"idle": [], "watched": []}
             for _ in range(int(rounds)):
-                bare = json.loads(subprocess.check_output(program, env=os.environ | {"BARE": "1"}))["step_ms"]
+                bare = json.loads(subprocess.check_output(program, env=os.environ | {"BARE": "1"}))
                 for load, found in results.items():
                     it = steered(f"{folder}/run", program, cores, mesh, field, load == "watched")
-                    found.append((bare, 100 * (it["step_ms"] / bare - 1), it["inside_us"]))
+                    found.append((bare["step_ms"], 100 * (stretch(it) / stretch(bare) - 1), 1e3 * it["inside_ms"]))
             for load, found in results.items():
                 spans = [
                     f"{statistics.median(it):.1f} ({min(it):.1f} to {max(it):.1f})" for it in zip(*found, strict=True)

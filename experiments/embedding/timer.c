@@ -10,20 +10,23 @@
 #include <time.h>
 
 static int bare, work, steps;
-static double inside_s, started_s, seconds;
+static double inside_s, started_s, started_cpu_s;
 
-static double clock_s(void) {
+static double read_s(clockid_t clock) {
     struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
+    clock_gettime(clock, &now);
     return now.tv_sec + 1e-9 * now.tv_nsec;
 }
+
+static double clock_s(void) { return read_s(CLOCK_MONOTONIC); }
+static double cpu_s(void) { return read_s(CLOCK_THREAD_CPUTIME_ID); }
 
 #define TIMED(name, parameters, ...)                         \
     int __real_livesteer_##name parameters;                  \
     static int timed_##name parameters {                     \
-        double before_s = clock_s();                         \
+        double before_s = cpu_s();                           \
         int result = __real_livesteer_##name(__VA_ARGS__);   \
-        inside_s += clock_s() - before_s;                    \
+        inside_s += cpu_s() - before_s;                      \
         return result;                                       \
     }
 #define SKIPPED(name, parameters, ...)    \
@@ -51,10 +54,11 @@ int __wrap_livesteer_publish(int64_t step, double time) {
     volatile double sum = 0;
     for (int i = 0; i < 1000 * work; i++) sum += sin(i);
     if (!steps && clock_s() < started_s) return result;
-    if (!steps++) started_s = clock_s(), inside_s = 0;
-    if (!seconds && clock_s() > started_s + 4) {
-        seconds = clock_s() - started_s;
-        printf("{\"step_ms\": %f, \"inside_us\": %f}\n", 1e3 * seconds / (steps - 1), 1e6 * inside_s / (steps - 1));
+    if (!steps++) started_s = clock_s(), started_cpu_s = cpu_s(), inside_s = 0;
+    if (clock_s() > started_s + 4) {
+        double each_ms = 1e3 / (steps - 1), solver_s = cpu_s() - started_cpu_s - inside_s;
+        printf("{\"step_ms\": %f, \"solver_ms\": %f, \"inside_ms\": %f}\n", each_ms * (clock_s() - started_s),
+               each_ms * solver_s, each_ms * inside_s);
         fflush(stdout);
         _Exit(0);
     }

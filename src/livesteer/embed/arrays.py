@@ -32,18 +32,21 @@ class Arrays:
         return len(self._owner.layout.level if isinstance(self._owner, Mesh) else self._owner.rows.ids)
 
     def bind(self, field: str, kind: int, data: int, count: int) -> None:
-        self._bind(field, (kind, data, count), lambda: self._split(field, self._at(field, kind, data, (count,))))
+        def views() -> Any:
+            return self._split(field, self._allocations.view(data, dtype_of(kind), (count,), None, self._name(field)))
+
+        self._bind(field, (kind, data, count), views)
 
     def bind_patches(self, field: str, kind: int, patches: int) -> None:
         starts = array_at(patches, np.uintp, (self.count,), "patches")
 
         def views() -> list[np.ndarray]:
-            return [self._at(field, kind, *it) for it in zip(starts.tolist(), self._shapes, strict=True)]
+            return self._allocations.views(starts.tolist(), dtype_of(kind), self._shapes, self._name(field))
 
         self._bind(field, (kind, starts.tobytes()), views)
 
     def bind_strided(self, field: str, patch: int, kind: int, data: int, shape: list[int], strides: list[int]) -> None:
-        name = f"{self._owner.spec.name}[{field!r}]"
+        name = self._name(field)
         array = self._allocations.view(data, dtype_of(kind), shape, strides, name)
         if patch == -1:
             self._patches.pop(field, None)
@@ -77,8 +80,8 @@ class Arrays:
         self._patches.pop(field, None)
         self._owner[field] = view
 
-    def _at(self, field: str, kind: int, data: int, shape: tuple[int, ...]) -> np.ndarray:
-        return self._allocations.view(data, dtype_of(kind), shape, None, f"{self._owner.spec.name}[{field!r}]")
+    def _name(self, field: str) -> str:
+        return f"{self._owner.spec.name}[{field!r}]"
 
     @cached_property
     def _sizes(self) -> np.ndarray:
@@ -91,7 +94,7 @@ class Arrays:
         return list(map(tuple, self._sizes.tolist()))
 
     def _split(self, field: str, block: np.ndarray) -> Any:
-        name = f"{self._owner.spec.name}[{field!r}]"
+        name = self._name(field)
         if isinstance(self._owner, Points):
             if len(block) == self.count:
                 return block

@@ -66,6 +66,16 @@ class Allocations:
                 return self._arrays[start], address - start
         return None
 
+    def views(
+        self, starts: list[int], dtype: np.dtype, shapes: Sequence[tuple[int, ...]], what: str
+    ) -> list[np.ndarray]:
+        """Many arrays in C order. A regrid may make thousands, so all share one buffer that spans them."""
+        if self._starts or not starts:
+            return [self.view(start, dtype, shape, None, what) for start, shape in zip(starts, shapes, strict=True)]
+        first = present(min(starts), f"a patch of {what}")
+        span = _view(first, max(starts) - first + max(map(math.prod, set(shapes))) * dtype.itemsize, _WRITABLE)
+        return [np.ndarray(shape, dtype, span, start - first) for start, shape in zip(starts, shapes, strict=True)]
+
     def view(
         self, address: int, dtype: np.dtype, shape: Sequence[int], strides: Sequence[int] | None, what: str
     ) -> np.ndarray:
