@@ -38,14 +38,14 @@ On a shared AMD EPYC virtual machine, unsteered, with warm caches:
 
 The first measure of overhead alternated whole runs, bare and steered. On a busy machine it was useless: five rounds of one case
 ranged from -25 to +30%. `experiments/embedding/overhead.py` now divides each run's step time by the CPU time of the solver's own
-code in that run. Its rounds agree within about a point, but it misses harm to the solver's cache. Its clock reads are counted
+code in that run. Its rounds agree within two points, but it misses harm to the solver's cache. Its clock reads are counted
 against the library, which matters at the shortest steps. docs/performance.md has the results.
 
 Watched runs come out above 5%. The grant does not see the shim, the reading of parameters, or binding after a regrid.
 
 ## What the tests found
 
-- With steps of 1 to 2 ms, one run in three of the C example refused a lone query for a whole minute: frames and ballots had taken
+- With steps of 1 to 2 ms, two of seven runs of the C example refused a lone query for a whole minute: frames and ballots had taken
   the entire grant. The budget was changed to thin out frames first, and the test was not.
 - With ratios that differ by level, the Python client could not unpack a window.
 - A mismatch of layouts looked like a stale answer, and was the example's fault. It measured a tile's distance from its middle cell,
