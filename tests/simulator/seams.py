@@ -116,6 +116,7 @@ def installed(world: World) -> Iterator[None]:
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
         patch("os.sched_setaffinity", lambda pid, cores: None),
+        patch("os.sched_setscheduler", lambda pid, policy, parameters: None),
         patch.object(Cores, "_busy_threads", lambda _, pids: len(pids)),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),

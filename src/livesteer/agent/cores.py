@@ -5,7 +5,8 @@ fewer than their cores; and no CPU quota makes the two compete anyway. In doubt,
 
 A step waits for the rank that lost the most time. So an agent with no core of its own takes a little from each rank in
 turn, where the kernel would leave it on one. It only rules out the cores that it has just used, and among the rest the
-kernel still prefers one that is idle.
+kernel still prefers one that is idle. Nor does it take a core the moment that it wakes. The ranks ring just before they
+exchange halos, when holding one of them up holds up all; a little later, one may well have time to spare.
 """
 
 from __future__ import annotations
@@ -54,6 +55,8 @@ class Cores:
             spare = min(busy, len(theirs)) + 1 <= quota and (bool(own - theirs) or busy < len(theirs))
         if self.count > 1 and spare:
             self._move(self._own)
+        with contextlib.suppress(OSError):  # a user has chosen a policy that can't be left
+            os.sched_setscheduler(0, os.SCHED_OTHER if spare else os.SCHED_BATCH, os.sched_param(0))
         self.spare, self.count = spare, 1 if spare else len(self._own)
         return affinities
 
