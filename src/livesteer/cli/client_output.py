@@ -77,7 +77,7 @@ def show_status(status: api.Status, nodes: bool) -> None:
         ("ranks", f"{status.ranks_reachable} of {status.ranks} reachable"),
         ("nodes", _tally({node.name: node.state for node in status.nodes})),
         ("stations", _tally(status.stations)),
-        ("pieces", ", ".join(f"{name} {count:,}" for name, count in status.pieces.items())),
+        ("pieces", _pieces(status)),
         ("commands", f"{status.logged} logged, {status.applied} applied"),
         *(("problem", problem) for problem in status.problems),
         ("advice", status.advice),
@@ -188,3 +188,8 @@ def _tally(states: dict[str, str]) -> str:
         f"{count} {state}" + ("" if state == "ok" else f" ({_some([n for n in states if states[n] == state])})")
         for state, count in Counter(states.values()).most_common()
     )
+
+
+def _pieces(status: api.Status) -> str:
+    counts = ", ".join(f"{name} {count:,}" for name, count in status.pieces.items())
+    return f"{counts}, at step {status.pieces_step}" if status.pieces_step not in (None, status.step) else counts

@@ -60,6 +60,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self.conversation: Any = None  # for HTTP, which would otherwise have nowhere to keep one between requests
         self.on_revoked: Callable[[], None] = self.drop
         self.memory = memory.Allowance(connections.memory)
+        self.command_memory = memory.Allowance(connections.command_memory)
         self.opened_at = self.moved_at = connections.clock()
         self.prepaid = 0  # bytes still to come that have been reserved, or will be thrown away
         self.drained = asyncio.Event()
@@ -132,6 +133,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self.all.leave(self)
         self._queue.clear()
         self.release(self._held)
+        self.command_memory.release(self.command_memory.held)
         self._lost = True
         if self._inner:
             self._inner.connection_lost(exc)
@@ -144,6 +146,14 @@ class Connection(asyncio.Protocol, asyncio.Transport):
             return False
         self._held += size
         return True
+
+    def reserve_for_command(self, size: int) -> bool:
+        """From memory that queries can't take."""
+        return not self._lost and self.command_memory.reserve(size)
+
+    def release_for_command(self, size: int) -> None:
+        if not self._lost:
+            self.command_memory.release(size)
 
     def hold(self, size: int) -> None:
         if not self._lost:
@@ -240,6 +250,7 @@ class Connections:
     ) -> None:
         self.gateway, self.keyring, self.limits, self.choose = gateway, Keyring(folder), limits, choose
         self.memory = memory.Memory(limits.memory_bytes_max)
+        self.command_memory = memory.Memory(memory.COMMAND_BYTES)
         self.loop = asyncio.get_running_loop()
         self.clock = self.loop.time
         self.open: dict[Connection, None] = {}

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from livesteer.front.connections import NO_ROOM, Connection
@@ -11,6 +12,7 @@ from livesteer.wire import api, codec, link
 
 _DECODER = codec.decoder(api.Request)
 _READS = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
+_OF_COMMANDS = frozenset((api.Submit, api.Await))
 _ASKED_AGAIN_FREELY = frozenset((api.Reply, api.Replies, api.Records, api.Status, api.Catalogue))
 _REQUEST_BYTES = 2048  # what the gateway keeps for any request
 _QUERY_BYTES_MAX = 12 << 20  # so that the largest query leaves room for its own reply
@@ -42,6 +44,8 @@ class Conversation:
             return connections.revoke(connection)
         else:
             held = _REQUEST_BYTES + 2 * size
+        if type(request) in _OF_COMMANDS and size <= _REQUEST_BYTES and connection.reserve_for_command(held):
+            return connections.gateway.handle(connection.caller, request, partial(self._settled, held, respond))
         if self._unanswered >= connections.limits.unanswered_max:
             connections.counters["refused_unanswered"] += 1
             error = Overloaded(f"this connection already has {self._unanswered} requests unanswered; wait for some")
@@ -56,6 +60,10 @@ class Conversation:
 
         self._unanswered += 1
         connections.gateway.handle(connection.caller, request, answered)
+
+    def _settled(self, held: int, respond: Callable[[Any], None], response: Any) -> None:
+        self.connection.release_for_command(held)
+        respond(response)
 
     async def request(self, request: Any, size: int) -> Any:
         """The same, for a task. A reply stays counted until the task has it, so that no other takes its room."""

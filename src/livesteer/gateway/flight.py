@@ -40,7 +40,6 @@ class Flight(Struct, eq=False):
     needs_frame: bool = False
     followers: list[Flight] = []  # equal queries that will get the same answer
     tally: Tally | None = None
-    queued_at: float = 0.0
     tries: int = 0
     rounds: int = 0
     losses: int = 0  # of frames
@@ -50,6 +49,7 @@ class Flight(Struct, eq=False):
     reserved_bytes: int = 0
     share: float = 0.0
     cost_s: float = 0.0
+    sent: bool = False  # so that credit has been spent
     part: int = 0  # of the window
     work_s: float = 0.0  # as estimated then
 

@@ -30,6 +30,7 @@ _TRIES_MAX, _SEARCHES_MAX, _ROUNDS_MAX, _BOUNDARY_ROUNDS_MAX = 4, 3, 4, 2
 _QUIET_S = 0.05
 _STALE_S = 0.1  # an answer from a frame that took longer, and longer than a step, is asked for again, once
 _UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is taken to have been dropped on its way
+_UNANSWERED_STEPS = 4
 _PIN_S = 0.02  # a query that takes longer keeps its frame from the start
 _QUESTIONS_BYTES_MAX = 64 << 10  # of one query for the ranks
 
@@ -81,8 +82,8 @@ class Flights:
         questions, numbers, sent, leaders = [], [], [], self._leaders
         covers: dict[str, int] = {}
         for flight in flights:
-            leader = leaders.get(flight.name)
-            if leader and leader in sent and len(leader.followers) < FOLLOWERS_MAX:
+            leader = None if flight.rounds else leaders.get(flight.name)
+            if leader and not leader.tally and len(leader.followers) < FOLLOWERS_MAX:  # it is in this batch
                 self.follow(flight, leader)
                 continue
             packed = []
@@ -149,7 +150,7 @@ class Flights:
         tally = self._tallies.ask(batch, mark if mark.serial > 0 else None, numbers, self._news)
         tally.flights = flights
         for flight in flights:
-            flight.tally, self.open[flight] = tally, None
+            flight.tally, flight.sent, self.open[flight] = tally, True, None
         self._counters["batches_for_agents" if mark.serial > 0 else "batches_for_ranks"] += 1
         if tally.skipped == self._picture.everyone:
             self._news(tally)
@@ -171,12 +172,20 @@ class Flights:
         if lacking & picture.heard & ~tally.missed:
             if tally.lost and not flight.cost_s:  # it is stranded, and lacks another node's part already
                 return Fate.AGAIN if flight.tries < _TRIES_MAX else Fate.WAIT
-            dropped = flight.stock and tally.mark and now > max(tally.sent_at, tally.heard_at) + _UNANSWERED_S
-            return Fate.AGAIN if dropped and self._finished_sent_at > tally.sent_at else Fate.WAIT
+            return Fate.AGAIN if self._is_dropped(flight, tally, now) else Fate.WAIT
         if lacking & picture.heard:
             hopeful = 2 * now < flight.arrived_at + flight.deadline and not (picture.vitals.ended or picture.stuck)
             return Fate.AGAIN if hopeful or flight.tries < _TRIES_MAX else Fate.PART
         return Fate.PART if picture.given_up(now) and (tally.mark or not picture.heard) else Fate.WAIT
+
+    def _is_dropped(self, flight: Flight, tally: Tally, now: float) -> bool:
+        """Whether later batches have been answered, or many boundaries have passed, with no word of this one."""
+        picture, late_at = self._picture, max(tally.sent_at, tally.heard_at) + _UNANSWERED_S
+        if not flight.stock or now < late_at:
+            return False
+        if tally.serial < 0 and picture.stepped_at > late_at + _UNANSWERED_STEPS * picture.vitals.step_s:
+            return True
+        return tally.mark is not None and self._finished_sent_at > tally.sent_at
 
     def _is_stale(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether something has held it up until its step is old, and there is time and room for another trip."""

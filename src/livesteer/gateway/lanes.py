@@ -32,6 +32,8 @@ class Lanes:
         """A frame, NEXT_BOUNDARY, or None if the query has to wait."""
         picture = self._picture
         mark = picture.mark
+        if flight.losses and flight.needs_frame:
+            self._want(now)
         if picture.vitals.ended or picture.stuck:
             if flight.path or (mark and mark.serial in (flight.lost_serial, self.gone_serial)):
                 mark = picture.lasting
@@ -61,8 +63,13 @@ class Lanes:
             newest = picture.regular and mark is picture.mark
             if newest or picture.lasting_at > flight.arrived_at - max(_RECENT_S, picture.vitals.step_s / 2):
                 return mark
-        serial, (before, wanted_at) = mark.serial if mark else 0, self._wanted
-        if self._is_near(flight, now) and (serial != before or now > wanted_at + _WANT_AGAIN_S):
+        if self._is_near(flight, now):
+            self._want(now)
+        return None
+
+    def _want(self, now: float) -> None:
+        picture, (before, wanted_at) = self._picture, self._wanted
+        serial = picture.lasting.serial if picture.lasting else 0
+        if serial != before or now > wanted_at + _WANT_AGAIN_S:
             self._wanted = (serial, now)
             picture.want_frame()
-        return None

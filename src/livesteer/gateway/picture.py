@@ -28,6 +28,7 @@ class Picture:
         self.attempt = 0
         self.everyone = self.heard = 0  # sets of ranks
         self.vitals = tree.Vitals()
+        self.price = 1.0  # of an agent's CPU time, as last heard
         self.specs: dict[str, ObjectSpec] = {}  # by name
         self.keys: dict[str, str] = {}  # their query keys
         self.disputed: set[str] = set()
@@ -85,14 +86,19 @@ class Picture:
             raise BadRequest(f"there is no object {name[:100]!r}; the run has {', '.join(self.specs) or 'none'}")
         return self.specs[name]
 
-    def counts(self) -> dict[str, int]:
-        """As of the newest frame."""
-        serial = self.mark.serial if self.mark else 0
-        holdings = [child.holdings[serial] for child in self._children.current if serial in child.holdings]
-        return {
-            name: sum(it.counts.get(self.keys[name], 0) for it in holdings) if spec.domain else 1
-            for name, spec in self.specs.items()
-        }
+    def counts(self) -> tuple[dict[str, int], int | None]:
+        """The pieces of each object in the newest frame that all ranks have reported, and its step."""
+        children = self._children.current
+        for serial in sorted({serial for child in children for serial in child.holdings}, reverse=True):
+            holdings = [child.holdings[serial] for child in children if serial in child.holdings]
+            if sum([it.ranks for it in holdings]) == self.everyone:  # each once
+                counts = {
+                    name: sum([it.counts.get(key, 0) for it in holdings]) if self.specs[name].domain else 1
+                    for name, key in self.keys.items()
+                    if any([key in it.counts for it in holdings])
+                }
+                return counts, holdings[0].mark.step
+        return {}, None
 
     def want_frame(self) -> None:
         for child in self._children.current:
@@ -148,6 +154,7 @@ class Picture:
                     now if self.lasting or lasting.step >= vitals.step else -math.inf,
                 )
         if self.heard:
+            self.price = vitals.price if vitals.funds.ballot else self.price
             self.regular = mark is not None and 0 < vitals.regular_from <= mark.serial
         self.applied = max(self.applied, vitals.applied, mark.index if mark else 0)
         self.published = bool(self.published or mark or (vitals.funds.ballot > 1 and self._children.catalogue.revision))

@@ -20,10 +20,10 @@ from livesteer.gateway.lanes import NEXT_BOUNDARY, Lanes
 from livesteer.gateway.picture import Picture
 from livesteer.gateway.status import explain_budget
 from livesteer.gateway.tallies import Tallies
-from livesteer.grant import constants, pacing, window
-from livesteer.grant.queue import Account, FairQueue
+from livesteer.grant import pacing, window
+from livesteer.grant.queue import Account, FairQueue, Turn
 from livesteer.model.cluster import Cluster
-from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
 from livesteer.model.view import VIEW_ERRORS, blame
 from livesteer.views.batch import Answer
 from livesteer.wire import api, tree
@@ -49,10 +49,12 @@ class Queries:
         self._untried: dict[object, Flight] = {}  # kinds whose cost isn't known yet go one at a time
         self._window = window.Window()
         # Old queries that start again queue as one heavy caller, so that a node's return holds up no new query.
-        self._second_tries: Account[Flight] = Account(None)
+        self._second_tries: Account[Flight] = Account(None, patient=True)
+        self._gathers: Account[Flight] = Account(None, patient=True)  # few, and their transfers are paced
         self._state: tuple[object, ...] = ()
         self._attempt = 0
         self._blocked_at = -math.inf
+        self._stopped = False  # the first in the queue lacks something that all need
 
     @property
     def any_waiting(self) -> bool:
@@ -118,9 +120,9 @@ class Queries:
             flight.caller.release(flight.reserved_bytes - held_bytes)
             flight.reserved_bytes = held_bytes
         if flight.cost_s:
-            spending = self._spending
             self._window.free(flight.share, flight.part)
-            spending.in_flight_s = left_s if (left_s := spending.in_flight_s - flight.cost_s) > 1e-12 else 0.0
+            self._spending.land(flight.cost_s, flight.sent)
+            flight.sent = False
             flight.share = flight.cost_s = 0.0
             if self._untried:
                 self._untried = {kind: it for kind, it in self._untried.items() if it is not flight}
@@ -140,18 +142,16 @@ class Queries:
     def pump(self) -> None:
         if self._queue.size:
             now = self._loop.time()
-            self._queue.advance(now)
             taken: list[tuple[Flight, tree.Mark | None]] = []
 
-            def may_go(account: Account[Flight], flight: Flight) -> bool:
+            def offer(account: Account[Flight], flight: Flight) -> Turn:
                 mark = None if flight.caller.gone else self._lanes.choose(flight, now)
-                if mark and not self._take_room(flight, account, mark, now):
-                    return False
-                taken.append((flight, mark))
-                return True
+                turn = self._take_room(flight, account, mark, now) if mark else Turn.GO
+                if turn is Turn.GO:
+                    taken.append((flight, mark))
+                return turn
 
-            for _ in self._queue.take(may_go):
-                pass
+            self._stopped = not self._queue.serve(offer, now)
             for flight, mark in taken:
                 self._board(flight, mark) if mark else self._park(flight)
 
@@ -168,21 +168,26 @@ class Queries:
             return self.fail(flight, error)
         if not (mark := lanes.choose(flight, now)) or (again and now > flight.deadline):
             self._park(flight)
-        elif not self._queue.size and self._take_room(flight, self._account(flight), mark, now):
+        elif not self._queue.size and self._take_room(flight, self._account(flight), mark, now) is Turn.GO:
             self._board(flight, mark)
         else:
-            account, flight.queued_at = self._account(flight), now
-            if displaced := self._queue.put(account, flight):
+            account, cpu_s = (
+                self._account(flight),
+                [self._spending.estimate(it.kind, it.plan)[0] for it in flight.items],
+            )
+            if displaced := self._queue.put(account, flight, sum(cpu_s), now):
                 self.fail(displaced, self._refusal())
-            if len(account.items) == 1:
+            if len(account.items) == 1 and not self._stopped:
                 self.pump()
             self._keep_sweeping()
 
     def _account(self, flight: Flight) -> Account[Flight]:
+        if flight.path:
+            return self._gathers
         old = flight.tries and self._loop.time() > flight.arrived_at + _OLD_S
         return self._second_tries if old and flight.caller.has_room() else flight.caller.account
 
-    def _take_room(self, flight: Flight, account: Account[Flight], mark: tree.Mark, now: float) -> bool:
+    def _take_room(self, flight: Flight, account: Account[Flight], mark: tree.Mark, now: float) -> Turn:
         """Take what it needs of the credit, the window and the memory, or else nothing."""
         spending, picture, from_frame = self._spending, self._picture, mark.serial > 0
         cpu_s, size, reply_bytes = 0.0, 0.0, 0
@@ -190,32 +195,35 @@ class Queries:
             item_s, item_size = spending.estimate(item.kind, item.plan)
             cpu_s, size, reply_bytes = cpu_s + item_s, size + item_size, reply_bytes + item.plan.reply_bytes
         work_s = window.work_s(cpu_s, size)
-        cost_s = work_s * picture.vitals.price if from_frame else cpu_s + _LEAST_S
+        cost_s = work_s * picture.price if from_frame else cpu_s + _LEAST_S
         untried = [] if flight.stock else [it.kind for it in flight.items if not spending.knows(it.kind)]
         part = window.OLD if account is self._second_tries else int(self._queue.is_heavy(account))
         if not self._flights.leader(flight, mark):
-            if len(self._flights.open) >= FLIGHTS_MAX or (untried and not self._untried.keys().isdisjoint(untried)):
-                return False
-            if from_frame and not self._window.has_room(part):
-                return False
+            lacking = Turn.STOP if part == window.MODEST and not spending.is_costly(cost_s) else Turn.SKIP
+            if untried and not self._untried.keys().isdisjoint(untried):
+                return Turn.SKIP
+            if len(self._flights.open) >= FLIGHTS_MAX or (from_frame and not self._window.has_room(part)):
+                return lacking
             free = picture.vitals.ended or (from_frame and picture.stuck)  # there is no step to slow down
             if not free and not spending.affords(
                 cost_s, spending.saved_s(now, picture.vitals.step_s), part != window.MODEST
             ):
-                return False
+                return lacking
         if not flight.caller.reserve(reply_bytes):
-            return False
+            return Turn.SKIP
         self._queue.charge(flight.caller.account, work_s)
         flight.reserved_bytes, flight.work_s, flight.cost_s, flight.part = reply_bytes, work_s, cost_s, part
         flight.share = self._window.take(work_s, size, part, now) if from_frame else 0.0
         spending.in_flight_s += cost_s
         for kind in untried:
             self._untried[kind] = flight
-        return True
+        return Turn.GO
 
     def _park(self, flight: Flight) -> None:
-        picture = self._picture
-        if flight.caller.gone or picture.dead or self._loop.time() > flight.deadline:
+        picture, request = self._picture, flight.request
+        if picture.dead and request.step_min < 0 and request.seen.attempt <= picture.attempt:
+            self.fail(flight, RankDied(picture.why_no_step()))
+        elif flight.caller.gone or picture.dead or self._loop.time() > flight.deadline:
             self.fail(flight, Unavailable(picture.why_no_step()))
         elif len(self._parked) >= PARKED_MAX:
             self.fail(flight, Overloaded("too many queries are waiting for a later step", 1.0))
@@ -286,18 +294,10 @@ class Queries:
     def _sweep(self) -> None:
         self._timers[2], now, picture = None, self._loop.time(), self._picture
         self._queue.advance(now)
-        steps_s = 0.0 if picture.regular else 2 * picture.vitals.step_s  # room comes only with a boundary
-
+        steps_s = 0.0 if picture.regular else picture.vitals.step_s  # room comes only with a boundary
         if self._window.is_blocked(now):
             self._blocked_at = now
-
-        def is_late(account: Account[Flight], flight: Flight) -> bool:
-            if account is self._second_tries or len(account.items) == 1:
-                return flight.deadline < now
-            limit_s = constants.BACKLOG_S if len(account.items) > constants.BACKLOG else constants.QUEUED_S
-            return flight.deadline < now or max(flight.queued_at, self._blocked_at) < now - limit_s - steps_s
-
-        if late := self._queue.remove(is_late):
+        if late := self._queue.shed(now, self._blocked_at, steps_s, lambda flight: flight.deadline < now):
             refusal = self._refusal()
             for flight in late:
                 self.fail(flight, refusal)

@@ -45,7 +45,7 @@ def describe(gateway: Gateway, id: int, details: dict[str, Any]) -> api.Status:
     ]
     stations = {f"station{number}": "lost" for number in range(len(cluster.stations))}
     stations.update({name: "silent" if child.silent else "ok" for name, child in children.items()})
-    state = _state(picture)
+    state, (pieces, pieces_step) = _state(picture), picture.counts()
     problems = [gateway.recorder.broken, log.problem, *(f"ranks declare {it!r} differently" for it in picture.disputed)]
     applied = min(log.saved, picture.applied) if picture.published else log.saved
     if picture.attempt > 1 and applied < log.saved and not vitals.ended:
@@ -68,7 +68,7 @@ def describe(gateway: Gateway, id: int, details: dict[str, Any]) -> api.Status:
         picture.holding_up() if picture.stuck else [],
         stations,
         nodes,
-        picture.counts(),
+        pieces,
         log.head,
         applied,
         [*filter(None, problems), *picture.problems()],
@@ -76,6 +76,7 @@ def describe(gateway: Gateway, id: int, details: dict[str, Any]) -> api.Status:
         "frames" if picture.regular or vitals.ended else "boundary",
         dict(zip(KINDS, vitals.shares, strict=False)),
         explain_budget(vitals) if 2 * picture.funds.queries_s < picture.funds.full_s and not vitals.ended else "",
+        pieces_step,
     )
 
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import itertools
+import secrets
 import time
 from collections.abc import Callable
 from typing import Any
@@ -43,10 +44,13 @@ class Tally(Struct, eq=False):
 
 
 class Tallies:
-    """Batch numbers grow across a gateway's restarts, so that answers to an earlier life's are never taken."""
+    """Batch numbers grow across a gateway's restarts, so that answers to an earlier life's are never taken.
+
+    They begin at the time of day, which may have been put back. So questions' numbers begin at random.
+    """
 
     def __init__(self, children: Children, gateway: int) -> None:
-        self.question_numbers = itertools.count(1)
+        self.question_numbers = itertools.count(int(secrets.token_hex(7), 16))
         self._children, self._gateway = children, gateway
         self._clock = asyncio.get_running_loop().time
         self._open: dict[int, Tally] = {}
@@ -71,6 +75,8 @@ class Tallies:
         """Go on from the newest of this gateway's batches that the ranks know, in case its clock has been put back."""
         if staged > self._boundary_number:
             self._boundary_number = staged + 1
+            for tally in self._at_boundary.values():
+                tally.missed = -1
 
     def close(self, tally: Tally) -> None:
         (self._at_boundary if tally.serial == tree.BOUNDARY else self._open).pop(tally.number, None)

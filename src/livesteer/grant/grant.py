@@ -22,7 +22,7 @@ KINDS = ("upkeep", "commands", "frames", "answers", "agents")
 _PAUSE_STEPS, _PAUSE_US_MIN = 3, 200_000  # a period that is longer than usual by more had a pause, which earns nothing
 _BALLOT_GAP_US_MAX, _SKIPPED_MAX = 20_000, 200
 _FRAME_GAP_US = 15_000  # frames that came faster would be gone before a query reached them
-_SPARE_FRAME_GAP_US = 500_000
+_SPARE_FRAME_GAP_US, _WANTED_US = 500_000, 1_000_000
 _HYSTERESIS = 1.25
 _FIRST_COMMAND_US, _FIRST_PERIODS = 200, 4
 
@@ -65,7 +65,8 @@ class Grant:
         self.frame_steps = 1  # how many steps apart they are
         self.lasting_due = True
         self.skipped_steps = 0  # after each that has a ballot
-        self._ballot_us = 0
+        self._ballot_us, self._unwanted_us = 0, _WANTED_US
+        self._stepless_us = 0  # periods in which the solver only tried steps belong to the next that it accepts
         self._promised_us = 0  # to commands, in this period
         self._unlasting_us = 0  # since the last lasting frame
         self._recent_us = [0] * (1 + len(KINDS))  # time passed and time spent, both fading
@@ -108,8 +109,9 @@ class Grant:
         elapsed_us = usage.elapsed_us
         if self.step_us:
             elapsed_us = min(elapsed_us, max((steps + _PAUSE_STEPS) * self.step_us * 5 // 4, _PAUSE_US_MIN))
+        self._stepless_us += elapsed_us
         if steps:
-            self.step_us = _follow(self.step_us, elapsed_us // steps + 1, 3)
+            self.step_us, self._stepless_us = _follow(self.step_us, self._stepless_us // steps + 1, 3), 0
         if commands:
             self.command_us = _follow(self.command_us, usage.commands_us // commands + 1, 4)
         self._earn(elapsed_us, usage.upkeep_us + usage.frames_us)
@@ -169,9 +171,13 @@ class Grant:
         self.regular = self.frame_us <= affordable_us and not usage.cramped
 
     def _plan_frames(self, usage: Usage, step_us: int) -> None:
-        """Every step is kept while there is plenty to pay with. Otherwise frames are only just fresh."""
+        """Every step is kept while there is plenty to pay with. Otherwise frames are only just fresh.
+
+        So they are after a request has had to ask for one, since each then lasts long enough for a slow network.
+        """
+        self._unwanted_us = 0 if usage.wanted else self._unwanted_us + usage.elapsed_us
         affordable = self.frame_us <= step_us * self.budget * constants.FRAMES_SHARE * _HYSTERESIS
-        every = affordable and self.rich and step_us >= _FRAME_GAP_US
+        every = affordable and self.rich and step_us >= _FRAME_GAP_US and self._unwanted_us >= _WANTED_US
         self.frame_steps = 1 if every else math.ceil(constants.FRESH_S * 1e6 / step_us)
         self.lasting_us = usage.lasting_us or self.lasting_us
         self._unlasting_us += usage.elapsed_us

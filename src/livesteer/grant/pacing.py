@@ -22,13 +22,14 @@ class Spending:
 
     def __init__(self, gateways: int) -> None:
         self.in_flight_s = 0.0
+        self._landed_s = 0.0  # since the last report, which can't have counted it
         self._gateways = gateways
         self._funds, self._heard_at = Funds(), 0.0
         self._ratios: dict[object, tuple[float, float]] = {}  # of measured times and sizes to their plans' guesses
 
     def hear(self, funds: Funds, now: float) -> None:
         if funds.ballot != self._funds.ballot:
-            self._funds, self._heard_at = funds, now
+            self._funds, self._heard_at, self._landed_s = funds, now, 0.0
 
     def saved_s(self, now: float, step_s: float) -> float:
         funds = self._funds
@@ -41,15 +42,22 @@ class Spending:
         """From 0, while over half of the savings are left, to 1 when none are."""
         return 0.0 if saved_s == math.inf else min(max(1 - 2 * saved_s / self._funds.full_s, 0.0), 1.0)
 
+    def land(self, cost_s: float, spent: bool) -> None:
+        """A query is no longer in flight. One that has shared another's answer has spent nothing."""
+        self.in_flight_s = left_s if (left_s := self.in_flight_s - cost_s) > 1e-12 else 0.0
+        self._landed_s += cost_s * spent
+
+    def is_costly(self, cost_s: float) -> bool:
+        return self._funds.ballot > 0 and cost_s > self._funds.full_s / 4
+
     def affords(self, cost_s: float, saved_s: float, heavy: bool) -> bool:
         """A query that costs more than can ever be saved goes alone, when the savings are high."""
         if saved_s == math.inf:
             return True
-        funds = self._funds
-        costly = cost_s > funds.full_s / 4
+        funds, costly = self._funds, self.is_costly(cost_s)
         if costly and funds.loan_s:
             return False
-        left_s = saved_s - (funds.full_s / 2 if heavy or costly else 0.0)
+        left_s = saved_s - self._landed_s - (funds.full_s / 2 if heavy or costly else 0.0)
         return left_s > 0 and (not self.in_flight_s or self.in_flight_s + cost_s <= left_s / self._gateways)
 
     def retry_s(self, saved_s: float) -> float:

@@ -2,30 +2,48 @@
 
 Whoever has had the least work done lately goes next. So a modest client never waits behind a runaway's backlog, and
 when the queue is full it is the longest backlog that loses a place.
+
+A burst is only delayed. Waiting would not help a backlog that goes on growing, so that loses its oldest queries. It may
+be one caller's, or that of a crowd in which nobody has many.
 """
 
 from __future__ import annotations
 
+import heapq
 import math
 from collections import deque
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable
+from enum import Enum, auto
 from typing import Generic, TypeVar
 
 from livesteer.grant import constants
 
 QUEUED_MAX, CALLER_QUEUED_MAX = 8192, 1024
+_CROWD = 64  # callers; fewer, with one query each, wait for as long as they have said that they would
+_GROWTH_MIN = 3  # queries
+_TREND_S = constants.BACKLOG_S / 2  # growth is judged over this long, and it is the wait in an overload that lasts
 _Item = TypeVar("_Item")
+
+
+class Turn(Enum):
+    GO = auto()
+    SKIP = auto()  # this caller has to wait
+    STOP = auto()  # and so do all who come after it
 
 
 class Account(Generic[_Item]):
     """One connection's place in the queue. `used` is in the queue's own units, which shrink as time passes."""
 
-    __slots__ = ("epoch", "items", "used", "user")
+    __slots__ = ("cut_at", "epoch", "items", "patient", "used", "user")
 
-    def __init__(self, user: Hashable) -> None:
-        self.user = user
-        self.items: deque[_Item] = deque()
-        self.used, self.epoch = 0.0, 0
+    def __init__(self, user: Hashable, patient: bool = False) -> None:
+        self.user, self.patient = user, patient
+        self.items: deque[tuple[float, _Item, float]] = deque()  # with when each was queued, and its likely cost
+        self.used, self.epoch, self.cut_at = 0.0, 0, -math.inf
+
+    def is_of_crowd(self, now: float) -> bool:
+        """Whether it has no backlog of its own."""
+        return len(self.items) <= constants.BACKLOG and now > self.cut_at + constants.BACKLOG_S and not self.patient
 
 
 class FairQueue(Generic[_Item]):
@@ -36,6 +54,9 @@ class FairQueue(Generic[_Item]):
         self._waiting: dict[Account[_Item], None] = {}
         self._users: dict[Hashable, float] = {}
         self._total, self._epoch = 0.0, 0
+        self._served_at = self._held_at = self._crowd_cut_at = -math.inf
+        self._excess = 0  # of the crowd's queries that have come, over those that have been served
+        self._excesses: deque[tuple[float, int]] = deque()  # lately
 
     def advance(self, now: float) -> None:
         epoch = int(2 * now / constants.RECENT_S)
@@ -49,11 +70,12 @@ class FairQueue(Generic[_Item]):
         count = len(account.items)
         return count >= CALLER_QUEUED_MAX or (self.size >= QUEUED_MAX and count >= len(self._longest().items) - 1)
 
-    def put(self, account: Account[_Item], item: _Item) -> _Item | None:
+    def put(self, account: Account[_Item], item: _Item, cost_s: float, now: float) -> _Item | None:
         """Returns the item that lost its place to this one, if any."""
-        account.items.append(item)
+        account.items.append((now, item, cost_s))
         self._waiting[account] = None
         self.size += 1
+        self._excess += account.is_of_crowd(now)
         return self._take(self._longest(), last=True) if self.size > QUEUED_MAX else None
 
     def is_heavy(self, account: Account[_Item]) -> bool:
@@ -64,27 +86,73 @@ class FairQueue(Generic[_Item]):
         self._users[account.user] = self._users.get(account.user, 0.0) + cost_s
         self._total += cost_s
 
-    def take(self, may_go: Callable[[Account[_Item], _Item], bool]) -> Iterator[_Item]:
-        """Items in fair order, for the caller to `charge` as it gets them. One that may not go holds only its own."""
-        candidates = list(self._waiting)
-        while candidates:
-            account = candidates[0] if len(candidates) == 1 else min(candidates, key=self._turn)
-            if account.items and may_go(account, account.items[0]):
-                yield self._take(account)
+    def serve(self, offer: Callable[[Account[_Item], _Item], Turn], now: float) -> bool:
+        """Offer items in fair order. `offer` is to `charge` for those that go. False if it has said STOP."""
+        self.advance(now)
+        heaps: dict[Hashable, list[tuple[float, int, Account[_Item]]]] = {}
+        for place, account in enumerate(self._waiting):
+            heaps.setdefault(account.user, []).append((self._turn(account), place, account))
+        for heap in heaps.values():
+            heapq.heapify(heap)
+        while heaps:
+            heap = heaps[min(heaps, key=lambda user: self._users.get(user, 0.0))]
+            _, place, account = heapq.heappop(heap)
+            turn = offer(account, account.items[0][1])
+            if turn is Turn.STOP:
+                return False
+            if turn is Turn.GO:
+                self._served_at, self._excess = now, self._excess - account.is_of_crowd(now)
+                self._take(account)
                 if account.items:
-                    continue
-            candidates.remove(account)
+                    heapq.heappush(heap, (self._turn(account), place, account))
+            if not heap:
+                del heaps[account.user]
+        return True
 
-    def remove(self, unwanted: Callable[[Account[_Item], _Item], bool]) -> list[_Item]:
-        """Take out each caller's oldest items, for as long as they are unwanted."""
-        removed = []
+    def shed(self, now: float, since: float, slack_s: float, expired: Callable[[_Item], bool]) -> list[_Item]:
+        """Take out the items that are to be refused. Call it several times in BACKLOG_S.
+
+        Waits count from `since` at the earliest, and may be `slack_s` longer, if room comes only that often.
+        """
+        crowd_before, long_ago = self._watch_crowd(now, since, slack_s), now - constants.QUEUED_S - slack_s
+        kept = int(len(self._waiting) <= _CROWD)
+        shed: list[_Item] = []
         for account in list(self._waiting):
-            while account.items and unwanted(account, account.items[0]):
-                removed.append(self._take(account))
-        return removed
+            items = account.items
+            if account.is_of_crowd(now):
+                if self._cut(account, crowd_before, 0, shed):
+                    self._crowd_cut_at = now
+            elif not account.patient and items[-1][0] > now - _TREND_S - slack_s:
+                before = _cut_before(now, account.cut_at, since, slack_s)
+                if self._cut(account, before, 0, shed):
+                    account.cut_at = now
+            if not account.patient and since < long_ago:
+                self._cut(account, long_ago, kept, shed)
+            while items and expired(items[0][1]):
+                shed.append(self._take(account))
+        return shed
+
+    def _cut(self, account: Account[_Item], before: float, kept: int, shed: list[_Item]) -> bool:
+        count = len(shed)
+        while len(account.items) > kept and account.items[0][0] < before:
+            shed.append(self._take(account))
+        return len(shed) > count
+
+    def _watch_crowd(self, now: float, since: float, slack_s: float) -> float:
+        """The time before which the crowd's queries are too old. While nobody is served, growth says nothing."""
+        excesses = self._excesses
+        excesses.append((now, self._excess))
+        while len(excesses) > 1 and excesses[1][0] <= now - _TREND_S - slack_s:
+            excesses.popleft()
+        if now > self._served_at + _TREND_S + slack_s:
+            self._held_at = now
+        count = sum([len(it.items) for it in self._waiting if it.is_of_crowd(now)])
+        if count <= constants.BACKLOG or self._excess < excesses[0][1] + _GROWTH_MIN:
+            return -math.inf
+        return _cut_before(now, self._crowd_cut_at, max(since, self._held_at), slack_s)
 
     def _take(self, account: Account[_Item], last: bool = False) -> _Item:
-        item = account.items.pop() if last else account.items.popleft()
+        _, item, _ = account.items.pop() if last else account.items.popleft()
         self.size -= 1
         if not account.items:
             del self._waiting[account]
@@ -93,10 +161,16 @@ class FairQueue(Generic[_Item]):
     def _longest(self) -> Account[_Item]:
         return max(self._waiting, key=lambda account: len(account.items))
 
-    def _turn(self, account: Account[_Item]) -> tuple[float, float]:
-        return self._users.get(account.user, 0.0), self._used(account)
+    def _turn(self, account: Account[_Item]) -> float:
+        """With half of the next cost, since dear queries would otherwise gain by the time that passes between turns."""
+        return self._used(account) + account.items[0][2] / 2
 
     def _used(self, account: Account[_Item]) -> float:
         if account.epoch != self._epoch:
             account.used, account.epoch = math.ldexp(account.used, min(account.epoch - self._epoch, 0)), self._epoch
         return account.used
+
+
+def _cut_before(now: float, cut_at: float, since: float, slack_s: float) -> float:
+    before = now - slack_s - (_TREND_S if now < cut_at + constants.BACKLOG_S + slack_s else constants.BACKLOG_S)
+    return before if before > since else -math.inf

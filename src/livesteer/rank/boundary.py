@@ -81,7 +81,9 @@ class Boundary:
         voter, costs, self._agreed = self._voter, self._costs, True
         if self._skips and not voter.under_way:
             value, overdue = voter.skip(value)
-            self._skips *= not overdue
+            if overdue:  # steps have grown longer, so the last frame is no longer fresh
+                self._skips, self._idle = 0, False
+                self._frame = self._frame or (_FRESH if self._grant.regular else _NONE)
             return value
         if voter.under_way:
             voter.finish()
@@ -130,8 +132,7 @@ class Boundary:
         if commands.changes != changes:
             self._publisher.take_editing_s()  # what commands copied is in their own time
             self._charge_commands()
-        if self._settled or effects:
-            self._applied_at = monotonic(), len(effects) > 1
+        self._applied_at = (monotonic(), len(effects) > 1) if self._settled or effects else None
         return effects
 
     def publish(self, step: int, time: float) -> None:

@@ -129,6 +129,7 @@ class Children:
             shared=any([it.shared for it in heard]),
             price=max([it.price for it in heard]),
             lasting=min(lastings, key=lambda it: it.serial, default=None),
+            staged=list(map(max, zip(*[it.staged for it in all_ if it.staged], strict=True))),
         )
 
     def _accept(self) -> Link:

@@ -247,6 +247,7 @@ class Status(Message):
     lane: str = ""  # frames, if agents answer from kept frames; boundary, if the ranks answer between steps
     shares: dict[str, float] = {}  # what `overhead` is made of
     advice: str = ""  # while the budget is short
+    pieces_step: int | None = None  # at which `pieces` were counted: the newest that is kept and known whole
 
 
 class SetBudget(Message):
