@@ -1,55 +1,107 @@
-"""Where an agent runs, on a made-up machine."""
+"""Where an agent runs and whether a core is spare, on a made-up machine."""
 
 from __future__ import annotations
 
+import math
 import os
-from collections import Counter
 from itertools import count
 from types import SimpleNamespace
 
 import pytest
 
-from livesteer.agent import cores, meter
-from livesteer.frames import control, mailbox
+from livesteer.agent import cores
+from livesteer.agent.cores import Cores, cpu_quota
 
 
 @pytest.fixture
-def visits(monkeypatch):
-    """Gives the cores that an agent is on for twelve spells of work, beside four ranks on cores 0 to 3."""
+def machine(monkeypatch):
+    """Gives an agent that has surveyed ranks on these cores, and the cores that it may use now."""
 
-    def run(own, busy=(True,) * 12):
-        allowed = {0: set(own)} | {pid: {pid - 1} for pid in range(1, 5)}
+    def make(own, ranks, threads=(1.0,), smt=1, quota=math.inf):
+        allowed = {0: set(own)} | {pid: set(it) for pid, it in enumerate(ranks, 1)}
+        surveys = count(len(ranks))
+
+        def process(pid):
+            turn = next(surveys) // len(ranks)
+            used = [SimpleNamespace(id=(pid, at), user_time=turn * it, system_time=0) for at, it in enumerate(threads)]
+            return SimpleNamespace(threads=lambda: used)
+
         monkeypatch.setattr(os, "sched_getaffinity", allowed.__getitem__)
         monkeypatch.setattr(os, "sched_setaffinity", allowed.__setitem__)
+        monkeypatch.setattr(cores, "os", SimpleNamespace(**vars(os) | {"listdir": lambda path: [path.split("/")[2]]}))
+        monkeypatch.setattr(cores.psutil, "Process", process)
         monkeypatch.setattr(cores, "_current_core", lambda: min(allowed[0]))
-        agent, visited = cores.Cores(), []
-        agent.survey([SimpleNamespace(ints={control.PID: pid}) for pid in range(1, 5)])
-        for spell in busy:
-            visited.append(min(allowed[0]))
-            agent.used(0.002, spell)
-        return agent.spare, visited
+        monkeypatch.setattr(cores, "_siblings", lambda core: str(core // smt))
+        monkeypatch.setattr(cores, "cpu_quota", lambda: quota)
+        agent = Cores()
+        agent.survey(range(1, len(ranks) + 1))
+        return agent, lambda: allowed[0]
 
-    return run
-
-
-def test_with_no_core_of_its_own_it_takes_turns_on_the_ranks(visits):
-    assert visits(range(4)) == (False, [0, 1, 2, 3] * 3)
+    return make
 
 
-def test_upkeep_alone_never_moves_it(visits):
-    assert visits(range(4), [False, False, True, False, False]) == (False, [0, 0, 0, 1, 1])
+FOUR = [[0], [1], [2], [3]]
 
 
-def test_a_move_that_takes_as_long_as_a_visit_brings_no_further_move(monkeypatch):
-    moves, totals = [], Counter()
-    monkeypatch.setattr(meter, "thread_time", count(0.002, 0.002).__next__)
-    monkeypatch.setattr(cores.Cores, "_move", staticmethod(moves.append))
-    charged = meter.Meter(SimpleNamespace(floats=totals), shared=True)
-    charged.shared, charged._cores.roved = True, 4
-    assert charged.charge(mailbox.QUERIES_S) == 0.002
-    assert len(moves) == 1 and totals[mailbox.QUERIES_S] == 0.004
+def visits(agent, allowed, spell_s=0.002):
+    visited = []
+    for _ in range(12):
+        visited.append(min(allowed()))
+        agent.used(spell_s)
+    return visited
 
 
-def test_it_stays_put_with_a_spare_core_or_only_one(visits):
-    assert visits(range(5)) == (True, [0] * 12)
-    assert visits([2]) == (False, [2] * 12)
+def test_with_no_core_of_its_own_it_takes_turns_on_the_ranks(machine):
+    assert visits(*machine(range(4), FOUR)) == [0, 1, 2, 3] * 3
+
+
+def test_it_moves_only_once_it_has_taken_enough_to_be_worth_a_move(machine):
+    assert visits(*machine(range(4), FOUR), spell_s=2.6e-4) == [0] * 4 + [1] * 4 + [2] * 4
+
+
+def test_it_stays_put_with_a_spare_core_or_only_one(machine):
+    assert visits(*machine(range(5), FOUR)) == [0] * 12
+    assert visits(*machine([2], FOUR)) == [2] * 12
+
+
+CASES = {
+    "a core that no rank may use": (True, range(5), FOUR, {}),
+    "every core in use": (False, range(4), FOUR, {}),
+    "unpinned ranks, fewer than the cores": (True, range(4), [range(4)] * 3, {}),
+    "unpinned ranks, as many as the cores": (False, range(4), [range(4)] * 4, {}),
+    "only the ranks' SMT siblings are idle": (False, range(8), [[0], [2], [4], [6]], {"smt": 2}),
+    "unpinned ranks on all physical cores": (False, range(8), [range(8)] * 4, {"smt": 2}),
+    "a whole core of two threads is idle": (True, range(8), [[0], [2], [4]], {"smt": 2}),
+    "two busy threads on two cores": (False, range(2), [range(2)], {"threads": (1.0, 0.9)}),
+    "one busy thread and one that sleeps": (True, range(2), [range(2)], {"threads": (1.0, 0.01)}),
+    "a quota that the ranks use up": (False, range(64), FOUR, {"quota": 4.0}),
+    "a quota with half a core over": (False, range(64), FOUR, {"quota": 4.5}),
+    "a quota with a core over": (True, range(64), FOUR, {"quota": 5.0}),
+    "a quota that the ranks' threads use up": (False, range(64), [range(64)] * 2, {"threads": (1, 1), "quota": 4.0}),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_core_is_spare_only_on_evidence(machine, case):
+    spare, own, ranks, options = CASES[case]
+    assert machine(own, ranks, **options)[0].spare == spare
+
+
+@pytest.mark.parametrize(
+    ("group", "files", "quota"),
+    [
+        ("0::/job/step", {"job/cpu.max": "250000 100000", "job/step/cpu.max": "max 100000"}, 2.5),
+        ("0::/job", {"cpu.max": "100000 100000", "job/cpu.max": "400000 100000"}, 1.0),
+        ("0::/job", {"job/cpu.max": "max 100000"}, math.inf),
+        ("3:cpu,cpuacct:/a", {"cpu,cpuacct/a/cpu.cfs_quota_us": "300", "cpu,cpuacct/a/cpu.cfs_period_us": "100"}, 3.0),
+        ("3:cpu:/a", {"cpu/a/cpu.cfs_quota_us": "-1", "cpu/a/cpu.cfs_period_us": "100000"}, math.inf),
+    ],
+)
+def test_the_quota_is_the_tightest_of_any_group_above(tmp_path, monkeypatch, group, files, quota):
+    for name, text in {"self": group, **files}.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(f"{text}\n")
+    path = cores.Path
+    monkeypatch.setattr(cores, "_CGROUPS", tmp_path)
+    monkeypatch.setattr(cores, "Path", lambda it: tmp_path / "self" if it == "/proc/self/cgroup" else path(it))
+    assert cpu_quota() == quota

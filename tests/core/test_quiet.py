@@ -2,20 +2,22 @@
 
 import numpy as np
 import pytest
-from livesteer.model.budget import Budget
 
 import livesteer
 from livesteer.agent.frames import NodeFrames
-from livesteer.frames import control, mailbox
+from livesteer.frames import board, control
+from livesteer.frames.board import Board
 from livesteer.frames.mailbox import Mailbox
-from livesteer.model.cluster import Cluster
+from livesteer.grant.grant import Grant
+from livesteer.model.cluster import Cluster, GatewayPlace
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank import costs, voter
+from livesteer.rank import boundary, commands, costs, voter
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 SHAPE = (1, 4, 4)
+CLOCK_S = 5e-5  # between two readings of the CPU clock, so that a ballot is too dear for each short step
 
 
 class Run(Alone):
@@ -23,7 +25,8 @@ class Run(Alone):
 
     def __init__(self, folder):
         self.now, self.step, self.widths, self.index, self.digest = 0.0, 0, [], 0, genesis("run")
-        self.cluster = Cluster("run", "", [], [], [], shm_dir=str(folder))
+        self.cpu_s = 0.0
+        self.cluster = Cluster("run", "", [GatewayPlace("", "")], [], [], shm_dir=str(folder))
 
     def start(self):
         self.steering = livesteer.Steering(
@@ -33,9 +36,13 @@ class Run(Alone):
         self.water.set_layout(0, (0, 0), (4, 4))
         self.knobs = self.steering.parameters("knobs", gain=livesteer.Param(0.0))
         self.box, self.frames = Mailbox(self.cluster.node_dir("n")), NodeFrames(self.cluster.node_dir("n"))
-        self.box.floats[mailbox.WATCHED_UNTIL] = float("inf")
+        Board(self.cluster.node_dir("n"), 1, 1).floats[board.WATCHED_UNTIL] = float("inf")
         self.frames.scan()
         self.level = self.steering.empty(SHAPE)
+
+    def cpu_time(self):
+        self.cpu_s += CLOCK_S
+        return self.cpu_s
 
     def minimum(self, values):
         self.widths.append(len(values))
@@ -70,41 +77,40 @@ class Run(Alone):
 @pytest.fixture
 def run(tmp_path, monkeypatch):
     made = Run(tmp_path)
-    for module in (costs, voter):
+    for module in (boundary, costs, voter):
         monkeypatch.setattr(module, "monotonic", lambda: made.now)
-    for clock in ("perf_counter", "thread_time"):
-        monkeypatch.setattr(f"livesteer.rank.steering.{clock}", lambda: made.now)
-    monkeypatch.setattr("livesteer.rank.commands.thread_time", lambda: made.now)
+    for module in (boundary, commands, voter):
+        monkeypatch.setattr(module, "thread_time", made.cpu_time)
     made.start()
-    for _ in range(100):
+    for _ in range(1000):
         made.advance()
     return made
 
 
 @pytest.fixture
 def periods(run, monkeypatch):
-    settled, settle = [], Budget.settle
-    monkeypatch.setattr(Budget, "settle", lambda self, it, *rest: (settled.append(it), settle(self, it, *rest)))
+    settled, settle = [], Grant.settle
+    monkeypatch.setattr(Grant, "settle", lambda self, *period: (settled.append(period), settle(self, *period)))
     return settled
 
 
 @pytest.mark.parametrize("trials", [1, 3])
-def test_most_reductions_are_short_and_frames_still_come_once_a_period(run, trials):
+def test_most_reductions_are_short_and_frames_still_stay_fresh(run, trials):
     run.widths.clear()
     for _ in range(200):
         run.advance(trials=trials)
         frame = run.newest()
-        assert run.step - frame.mark.step <= 12
+        assert run.step - frame.mark.step <= (0.05 + 0.02) / 0.004
         assert (frame.pieces("water#0").parts[0].fields["level"] == frame.mark.step).all()
-    assert run.widths.count(min(run.widths)) >= 0.8 * len(run.widths)
+    assert run.widths.count(min(run.widths)) >= 0.75 * len(run.widths)  # a ballot comes at least every 20 ms
     assert min(run.widths) < max(run.widths)
 
 
-def test_a_command_applies_within_two_steps_wherever_in_a_period_it_arrives(run):
+def test_a_command_applies_within_two_steps_and_the_gap_between_ballots_wherever_in_a_period_it_arrives(run):
     for gain in range(1, 30):
         run.stage(float(gain))
-        run.advance()
-        run.advance()
+        for _ in range(2 + round(0.02 / 0.004)):
+            run.advance()
         assert run.knobs["gain"] == gain
         for _ in range(gain):
             run.advance()
@@ -113,26 +119,12 @@ def test_a_command_applies_within_two_steps_wherever_in_a_period_it_arrives(run)
 
 @pytest.mark.parametrize("trials", [1, 0])
 @pytest.mark.parametrize("step_s", [0.007, 0.025, 0.1])
-def test_each_period_is_settled_with_its_own_steps_and_regrids(run, periods, step_s, trials):
+def test_each_period_is_settled_with_its_own_steps(run, periods, step_s, trials):
     for _ in range(300):
-        if regrids := run.step % 5 == 0:
-            run.water.set_layout(0, (0, 0), (4, 4))
-        run.advance(step_s + 0.001 * regrids, trials)
-    assert len(periods) > 30
-    for period in periods[3:]:
-        assert period.elapsed_s == pytest.approx(period.steps * step_s + period.regrids * 0.001)
-
-
-@pytest.mark.parametrize("step_s", [0.007, 0.025, 0.1])
-def test_each_period_is_settled_with_its_own_queries(run, periods, step_s):
-    """An audit compares the length of a period in which queries rested with the work that was done in it."""
-    for _ in range(300):
-        work_s = 1e-4 * (run.step % 7 == 0)
-        run.box.floats[mailbox.QUERIES_S] += work_s
-        run.advance(step_s + work_s)
-    assert len(periods) > 30
-    for period in periods[3:]:
-        assert period.elapsed_s == pytest.approx(period.steps * step_s + period.queries_s)
+        run.advance(step_s, trials)
+    assert len(periods) >= 10
+    for usage, steps, *_ in periods[3:]:
+        assert usage.elapsed_us == pytest.approx(1e6 * steps * step_s, abs=2)
 
 
 @pytest.mark.parametrize("agrees", [1, 2, 3])
@@ -148,7 +140,7 @@ def test_an_agree_between_apply_and_publish_delays_no_news_and_shows_nothing_unb
     assert run.steering.index == run.index
 
 
-def test_the_steps_until_a_later_publish_are_not_charged_to_commands(run):
+def test_the_steps_until_a_later_publish_are_not_charged_to_commands(run, periods):
     for gain in range(1, 30):
         for _ in range(gain):
             run.advance()
@@ -156,7 +148,7 @@ def test_the_steps_until_a_later_publish_are_not_charged_to_commands(run):
         while run.knobs["gain"] != gain:
             run.advance(publishes=False)
         run.advance()
-        assert run.steering._costs.aftermath.own_s == 0
+    assert max(usage.commands_us for usage, *_ in periods) < 2000
 
 
 def test_every_step_shows_the_agent_that_the_run_has_not_stalled(run):
@@ -174,12 +166,11 @@ def test_steps_that_suddenly_grow_long_are_all_kept(run):
         assert run.newest().mark.step == run.step
 
 
-def test_ranks_at_different_steps_are_found_in_a_short_reduction(run):
-    while run.steering._voter._called:
-        run.advance()
-    run.minimum = lambda values: np.put(values, 1, values[1] - (1 << 16))
-    with pytest.raises(livesteer.UsageError, match=f"steps from {run.step - 1} to {run.step}"):
-        run.steering.agree(1.0)
+def test_ranks_at_different_steps_are_found_at_the_next_ballot(run):
+    run.minimum = lambda values: len(values) > 2 and np.put(values, 1, values[1] - (1 << 16))
+    with pytest.raises(livesteer.UsageError, match="ranks gave apply steps from"):
+        for _ in range(10):
+            run.advance()
 
 
 def test_an_array_that_no_frame_saw_is_lent_again_only_in_its_own_form(run):

@@ -8,17 +8,17 @@ from tests.overload.load import Load
 from tests.races.conftest import boot  # noqa: F401
 
 
-@pytest.mark.parametrize(("rate", "refusal"), [(6000, "more is being asked"), (12000, "this connection already has")])
-def test_a_flood_does_not_keep_them_waiting_until_they_time_out(boot, rate, refusal):  # noqa: F811
+@pytest.mark.parametrize(("rate", "refusal"), [(8000, "more is being asked"), (12000, "this connection already has")])
+def test_an_overload_does_not_keep_them_waiting_until_they_time_out(boot, rate, refusal):  # noqa: F811
     world = boot(nodes=2, move_every=1000, delay_s=0.012)
-    hasty, patient, flood = Load(world, 2500, 1.4), Load(world, 500, 2.0), Load(world, rate)
+    hasty, patient, excess = Load(world, 2500, 1.4), Load(world, 500, 2.0), Load(world, rate)
     patient.run(0.6)
     thaw = world.freeze("agent1")
     hasty.run(1.0)
     patient.run(0.1)
     world.scheduler.later(0.2, thaw)
-    flood.run(1.9)
+    excess.run(1.9)
     assert len(hasty.waits) > 2000  # some 400 time out before the node is back
     assert not patient.errors and len(patient.waits) == 350
-    flood.run(0.6)  # the gateway sheds nothing until the second tries are done
-    assert any(refusal in str(error) for error in flood.errors)
+    excess.run(0.6)  # the gateway sheds nothing until the second tries are done
+    assert any(refusal in str(error) for error in excess.errors)

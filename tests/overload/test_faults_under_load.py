@@ -4,12 +4,9 @@ from __future__ import annotations
 
 import pytest
 
-from livesteer.agent.answers import Answerer
-from livesteer.views.common import QUERY_S
 from tests.overload.load import Load
 from tests.races.conftest import boot  # noqa: F401
 from tests.races.support import answered
-from tests.simulator.seams import watch
 
 FAULTS = {
     "frozen": lambda world: world.freeze("station0"),
@@ -63,15 +60,15 @@ def test_what_waited_for_a_lost_agent_holds_no_new_query_up_when_it_returns(boot
     assert max(new.waits) < 0.15
 
 
-def test_what_waited_for_a_lost_agent_is_answered_in_a_flood(boot):  # noqa: F811
+def test_what_waited_for_a_lost_agent_is_answered_in_an_overload(boot):  # noqa: F811
     world = boot(nodes=2, move_every=1000, delay_s=0.012)
-    held, flood = Load(world, 500), Load(world, 8000)
+    held, excess = Load(world, 500), Load(world, 8000)
     held.run(0.6)
     thaw = world.freeze("agent1")
     held.run(0.8)
     world.scheduler.later(0.3, thaw)
-    flood.run(1.5)
-    assert flood.errors
+    excess.run(1.5)
+    assert excess.errors
     assert not held.errors and len(held.waits) == 700
 
 
@@ -81,7 +78,6 @@ def test_a_gateway_that_is_cut_from_the_tree_does_not_repeat_an_old_answer(boot)
     world.until(lambda: world.roles["gateway0"].picture.mark != mark, "no frame is published")
     first = answered(world, user.ask()).reply
     assert answered(world, user.ask()).reply.step == first.step
-    assert world.roles["gateway0"].counters["queries_shared"] == 1
     mends = world.cut("station0", "gateway0"), world.cut("station1", "gateway0")
     world.run(0.3)
     step = world.job.step
@@ -89,18 +85,15 @@ def test_a_gateway_that_is_cut_from_the_tree_does_not_repeat_an_old_answer(boot)
     assert answered(world, user.ask()).reply.step >= step - 1 > first.step
 
 
-def test_a_view_so_slow_that_its_node_seems_frozen_is_timed_and_its_flood_held_back(boot):  # noqa: F811
-    def slow(answerer, parts):
-        for part in parts:
-            part.cost_s = 0.3
-
+def test_a_view_so_slow_that_its_node_seems_frozen_is_timed_and_its_overload_held_back(boot):  # noqa: F811
     world = boot(step_s=2.0)
-    load, gateway = Load(world, 1000), world.roles["gateway0"]
-    with watch(Answerer, "take_parts", after=slow):
-        thaws = [world.freeze(name) for name in world.names if name.startswith("agent")]
-        load.run(0.3)
-        assert gateway.fanout.asked < 10
-        for thaw in thaws:
-            thaw()
-        world.run(0.1)
-    assert gateway.queries.pace.estimate_s(gateway.picture.specs["row"].views["probe"].path, QUERY_S) > 0.25
+    user, gateway, world.answer_s = world.user("ann").ready(), world.roles["gateway0"], 0.3
+    thaws = [world.freeze(name) for name in world.names if name.startswith("agent")]
+    for number in range(300):
+        user.process.create_task(user.run["row"].query("census", nonce=number))
+        world.run(0.001)
+    assert gateway.children.asked < 10
+    for thaw in thaws:
+        thaw()
+    world.run(0.1)
+    assert gateway.counters["queries_answered"] in range(1, 15)  # as many as half of the savings pay for

@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import itertools
 import math
-import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -15,9 +14,7 @@ import pytest
 
 import livesteer
 import livesteer.aio
-from livesteer.frames.mailbox import RATIONED_UNTIL, Mailbox
 from livesteer.launch import LocalCluster
-from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
 
 BUDGET, PATIENCE_S = 0.05, 60.0
@@ -77,7 +74,7 @@ async def patient_probe(cluster: LocalCluster, x: float) -> None:
 
 def from_admission(refusal: livesteer.Overloaded) -> bool:
     """Not from the port, nor one that the client has repeated."""
-    return "share" in str(refusal) and not str(refusal).startswith("not sent")
+    return "than can be served" in str(refusal) and not str(refusal).startswith("not sent")
 
 
 def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: LocalCluster) -> None:
@@ -90,7 +87,7 @@ def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: Loca
     refusals = asyncio.run(scenario())
     for refusal in refusals:
         assert 0 < refusal.retry_after < math.inf
-        assert "share" in str(refusal) or "faster than they are read" in str(refusal)
+        assert any(it in str(refusal) for it in ("raise the budget", "faster than they are read", "unread replies"))
     with cluster.connect(timeout=PATIENCE_S) as run:
         assert run.status().counters.get("queries_overloaded", 0) >= sum(map(from_admission, refusals))
     asyncio.run(patient_probe(cluster, 100))
@@ -103,20 +100,6 @@ def test_a_runaway_client_starves_nobody(cluster: LocalCluster) -> None:
             await seen.refused(1)
 
     asyncio.run(scenario())
-
-
-def test_the_ranks_hear_that_queries_are_being_refused(cluster: LocalCluster) -> None:
-    """They then find out by trials what the queries cost, even if credit is not what limits them."""
-    settings = load_cluster(cluster.folder)
-    boxes, began = [Mailbox(settings.node_dir(node)) for node in settings.nodes], time.monotonic()
-
-    async def scenario() -> None:
-        async with runaway(cluster), asyncio.timeout(PATIENCE_S):
-            while not all(box.floats[RATIONED_UNTIL] > began + 1 for box in boxes):
-                await asyncio.sleep(0.05)
-
-    asyncio.run(scenario())
-    assert all(box.floats[RATIONED_UNTIL] <= time.monotonic() + 1 for box in boxes)
 
 
 def test_commands_apply_in_order_while_queries_are_refused(cluster: LocalCluster) -> None:

@@ -2,9 +2,14 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from typing import Any
 
+from livesteer.agent.answers import Answerer
 from livesteer.model.entries import Outcome
+from livesteer.model.view import Abort
+from livesteer.wire import tree
+from tests.simulator.seams import watch
 from tests.simulator.users import Asked, Sent, User
 from tests.simulator.world import World
 
@@ -22,6 +27,16 @@ def outcome(world: World, sent: Sent, timeout_s: float = 20.0) -> Outcome:
 def answered(world: World, asked: Asked) -> Asked:
     world.until(lambda: asked.finished, "the query has not ended")
     return asked
+
+
+def losing(world: World, when: Callable[[tree.Batch], bool]) -> Any:
+    """A patch by which agent1 finds a frame overwritten, for the batches that `when` picks."""
+
+    def lose(answerer: Answerer, batch: tree.Batch) -> None:
+        if answerer is world.roles["agent1"].answerer and when(batch):
+            raise Abort
+
+    return watch(Answerer, "_read", before=lose)
 
 
 def steer(user: User, name: str, command: str, **args: Any) -> Outcome:

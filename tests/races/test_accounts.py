@@ -58,14 +58,12 @@ def test_commands_that_wait_for_credit_are_charged_nothing_meanwhile(boot):
     assert world.now - began < 2
 
 
-def test_commands_that_wait_for_credit_cause_no_binding_of_arrays_and_no_ballots(boot):
-    looks, ballots = [], []
+def test_commands_that_wait_for_credit_cause_no_binding_of_arrays(boot):
+    looks = []
 
     class Costly(Toy):
         def between_steps(self):
             looks.append((self.steering.looking, self.steering.index))
-            if 0 < self.steering.index < 50:
-                ballots.append(not self.steering._voter.quiet)
 
         def _stir(self, target, number: int, first: int = 0, end: int = PATCHES):
             self.process.cpu_s += 2e-3
@@ -74,23 +72,20 @@ def test_commands_that_wait_for_credit_cause_no_binding_of_arrays_and_no_ballots
     world = boot(toy=Costly, step_s=0.004, nodes=1, ranks=1, stations=1)
     user = world.user("ann").ready()
     for _ in range(50):
-        user.send()
-    world.until(lambda: looks[-1][1] >= 50, "commands are not applied", 60)
+        outcome(world, user.send())
     waiting = [looking for looking, index in looks if 0 < index < 50]
-    assert len(waiting) > 200 and sum(waiting) < len(waiting) / 2 and sum(ballots) < len(ballots) / 2
+    assert len(waiting) > 100 and sum(waiting) < len(waiting) / 2
 
 
-def test_a_flood_on_shared_cores_rests_in_some_steps_and_every_answer_is_whole(boot):
+def test_under_load_on_shared_cores_the_ranks_grants_stay_equal_and_every_answer_is_whole(boot):
     world = boot(shared_cores=True, cpu_s=6e-5)
-    user, rests = world.user("ann").ready(), set()
+    user, balances = world.user("ann").ready(), set()
     for _ in range(1500):
         user.ask("sum", len(user.asked) % 6, 7 + len(user.asked) % 5)
         world.run(0.004)
-        budgets = [rank.steering._costs.budget for rank in world.job.ranks]
-        if len({budget.now_s for budget in budgets}) == 1:
-            rests.add(frozenset(budget.queries.price.resting for budget in budgets))
+        balances.update(rank.steering._boundary._grant.funds() for rank in world.job.ranks)
     world.until(lambda: all(asked.finished for asked in user.asked), "queries have not ended", 30)
-    assert rests == {frozenset([True]), frozenset([False])}
+    assert len({funds[0] for funds in balances}) == len(balances) > 20
     replies = [asked.reply for asked in user.asked if asked.reply]
     assert len(replies) > 100 and all(reply.complete for reply in replies)
 
@@ -136,12 +131,16 @@ def test_what_a_solver_always_does_before_publishing_is_not_charged_to_commands(
     assert turn_knob(world, world.user("ann").ready(), 3)[1] < 0.12
 
 
-def test_a_very_costly_effect_holds_the_next_command_up_only_briefly(boot):
+def test_a_very_costly_effect_does_not_hold_the_next_command_up_but_cannot_be_had_again_and_again(boot):
     class Remeshing(Reacting):
         extra_s = 1.0
 
     world = boot(toy=Remeshing, step_s=0.026, checkpoint_every=10**6)
     user = world.user("ann").ready()
-    for gain in range(5):
+    for gain in range(2):
         ticket = user.call(lambda run, gain=gain: run["knobs"].set(gain=gain))
         assert user.call(lambda run, ticket=ticket: ticket.wait(3)).status == "applied"
+    world.run(1)
+    with pytest.raises(livesteer.Overloaded, match="budget"):
+        user.call(lambda run: run["knobs"].set(gain=2))
+    assert answered(world, user.ask("sum")).reply.complete

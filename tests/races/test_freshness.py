@@ -5,9 +5,8 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
-from livesteer.agent.answers import Answerer
 from livesteer.gateway import Gateway
-from tests.races.support import answered
+from tests.races.support import answered, losing
 from tests.simulator.seams import watch
 
 
@@ -54,7 +53,7 @@ def test_with_an_agent_dead_replies_are_not_a_frame_behind(boot):
     user, behind = world.user("ann").ready(), []
     world.kill("agent1")
     world.run(3)
-    gateway, voter = world.roles["gateway0"], world.job.ranks[0].steering._voter
+    gateway, voter = world.roles["gateway0"], world.job.ranks[0].steering._boundary._voter
     for _ in range(300):
         user.ask()
         world.run(0.003)
@@ -66,7 +65,9 @@ def test_an_answer_that_was_held_up_stands_while_queries_are_in_debt(boot):
     world = boot(step_s=0.15)
     user, gateway = world.user("ann").ready(), world.roles["gateway0"]
     heal, asked = held_up(world, user)
-    gateway.queries.pace.pause(2.0)
+    for rank in world.job.ranks:
+        rank.steering._boundary._grant.queries_us -= 100_000
+    world.until(lambda: gateway.picture.funds.queries_s < 0, "the gateway has not heard of the debt")
     heal()
     assert answered(world, asked).reply.complete
     assert asked.finished - asked.began < 1 and not gateway.counters["queries_retried"]
@@ -114,16 +115,12 @@ def test_an_agent_that_is_briefly_held_up_leaves_a_frozen_station_hardly_later(b
 
 
 def test_a_quick_query_that_keeps_losing_its_frame_on_a_busy_node_is_tried_until_it_is_whole(boot):
-    def lose(answerer, parts):
-        for part in parts if answerer is world.roles["agent1"].answerer else ():
-            part.ranks, part.partials, part.area, part.lost = b"", [], 0, True
-
     world = boot(step_s=0.02, delay_s=0.015)
     user = world.user("ann").ready()
     for _ in range(3):
         answered(world, user.ask())
         world.run(1)
-    with watch(Answerer, "take_parts", after=lose):
+    with losing(world, lambda batch: True):
         asked = user.ask()
         world.run(1.5)
     assert answered(world, asked).reply.complete

@@ -4,21 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from livesteer.agent.answers import Answerer
-from tests.races.support import answered
-from tests.simulator.seams import watch
-
-
-def losing(world, when):
-    """A patch by which agent1 finds a frame overwritten, for the questions that `when` picks."""
-
-    def lose(answerer, _):
-        if answerer is world.roles["agent1"].answerer and when(asks[-1]):
-            part = answerer._parts[-1]
-            part.ranks, part.partials, part.area, part.lost = b"", [], 0, True
-
-    asks = []
-    return watch(Answerer, "answer", before=lambda _, ask: asks.append(ask), after=lose)
+from tests.races.support import answered, losing
 
 
 def timed(world):
@@ -33,7 +19,7 @@ def timed(world):
 def test_a_query_that_needs_a_pin_gets_one_though_others_keep_asking_the_same(boot):
     world = boot(step_s=0.02, delay_s=0.015)
     user = timed(world)
-    with losing(world, lambda ask: not ask.pin):
+    with losing(world, lambda batch: not batch.pin):
         asked = []
         for _ in range(600):
             asked.append(user.ask(timeout_s=2))
@@ -53,7 +39,7 @@ def test_a_query_waits_for_a_slow_rank_when_a_quick_one_has_written_over_the_las
     world.until(lambda: picture.mark != before, "no frame is published")
     gone = picture.mark
     world.run(0.5)
-    with losing(world, lambda ask: ask.serial == gone.serial):
+    with losing(world, lambda batch: batch.serial == gone.serial):
         reply = answered(world, user.ask(view)).reply
     assert reply.complete and reply.step > gone.step
 
@@ -63,6 +49,6 @@ def test_a_query_waits_for_no_later_step_once_the_run_has_ended(boot):
     user = timed(world)
     world.job.end()
     world.until(lambda: world.roles["gateway0"].picture.vitals.ended, "the run has not ended")
-    with losing(world, lambda ask: True):
+    with losing(world, lambda batch: True):
         asked = answered(world, user.ask())
     assert asked.reply.missing and asked.finished - asked.began < 0.5

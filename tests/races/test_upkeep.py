@@ -54,7 +54,8 @@ def test_no_receipt_speaks_for_a_rank_that_was_found_in_the_middle_of_a_report()
                 late.append(FrameWriter(world.cluster.node_dir("node0"), 1, 1, 2))
                 late[0].appear(0, 0)
                 first.control.receipts.write([Receipt(0, 1, 1, 99, 0, 0.0, "applied", True, 5)])
-                first.publish(1, None, [])
+                first.begin(1)
+                first.sit_out(1)
                 first.announce(1)
 
         with watch(NodeFrames, "scan", after=overtake), watch(Uplink, "send", before=lambda _, it: said.append(it)):

@@ -1,7 +1,7 @@
 """Everything that the simulator replaces in the product, and the marks that show which branches a run reached.
 
-Replaced: clocks, sleep, rank 0's blocking socket and its nonce, links' proofs, CPU affinity, and ranks' process ids.
-Left out: bulk data, which uses threads.
+Replaced: clocks, the kernels' times, sleep, rank 0's blocking socket and its nonce, links' proofs,
+CPU affinity, and ranks' process ids. Left out: bulk data, which uses threads.
 """
 
 from __future__ import annotations
@@ -33,6 +33,7 @@ from livesteer.log.rules import Draft
 from livesteer.model.cluster import split_address
 from livesteer.rank.ballot import Ballot
 from livesteer.tree.uplink import Uplink
+from livesteer.views import batch
 from tests.simulator import ranks
 
 if TYPE_CHECKING:
@@ -120,6 +121,7 @@ def installed(world: World) -> Iterator[None]:
         patch.object(Cores, "_busy_threads", lambda _, pids: len(pids)),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
+        _answer_costs(world),
         *_descriptors(world),
         *_processes(world),
         *_marks(world),
@@ -128,6 +130,19 @@ def installed(world: World) -> Iterator[None]:
         for it in patches:
             stack.enter_context(it)
         yield
+
+
+def _answer_costs(world: World) -> Any:
+    """The kernels time themselves, with a real clock."""
+    split = batch.split
+
+    def priced(answers: Any) -> dict[int, batch.Answer]:
+        found = split(answers)
+        for answer in found.values():
+            answer.cost_s = world.answer_s
+        return found
+
+    return patch.object(batch, "split", priced)
 
 
 async def _listen(keys: Any, address: str, host: str | None, factory: Any) -> Any:

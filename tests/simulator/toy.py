@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 from random import Random
-from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
+from typing import TYPE_CHECKING, Annotated, Any, ClassVar, NamedTuple
 
 import numpy as np
 
@@ -55,6 +55,8 @@ class Checkpoint:
 
 class Census(livesteer.View):
     """Each patch, with its value. It has no proof by area, so every rank must answer or be ruled out."""
+
+    params: ClassVar = {"nonce": livesteer.Param(0)}  # so that queries can differ
 
     def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
         return [

@@ -71,6 +71,7 @@ class World(contextlib.ExitStack):
         self.disk = MemoryDisk()
         self.log_loss = 0.0  # the chance that a request to the log, or its answer, is lost
         self.rolled_back = False
+        self.answer_s = 2e-5  # what each answer is said to have cost
         self.processes: dict[str, Process] = {}  # the newest of each name
         self.roles: dict[str, Any] = {}
         self.jobs: list[Job] = []
