@@ -1,10 +1,12 @@
 """Gathers that are interrupted, overlap or are left. The field is too large to wait in the sockets' buffers."""
 
 import gc
+import re
 import signal
 import subprocess
 import sys
 import time
+import urllib.request
 from itertools import islice
 
 import numpy as np
@@ -37,10 +39,18 @@ def let_steps_pass(water, count):
     wait_until(lambda: water.max("age").step >= last)
 
 
-def test_a_gather_keeps_its_step_while_gateways_and_a_station_fail(start):
+def carried_bytes(cluster, url):
+    request = urllib.request.Request(f"{url}/metrics", headers={"Authorization": f"Bearer {cluster.token}"})
+    found = re.search(r"^\S*gather_bytes\S* (\S+)", urllib.request.urlopen(request).read().decode(), re.MULTILINE)
+    return float(found[1]) if found else 0.0
+
+
+def test_a_gather_uses_every_gateway_and_keeps_its_step_while_gateways_and_a_station_fail(start):
     cluster = start(gateways=3, cell_size=1)
     with connect(cluster) as run:
         water = run["water"]
+        size = water.gather("age", chunk_bytes=1 << 18).nbytes
+        wait_until(lambda: all(carried_bytes(cluster, url) > size / 6 for url in cluster.urls))
         stream = water.stream("age", streams=3, chunk_bytes=1 << 16)
         chunks = list(islice(stream, 5))
         let_steps_pass(water, 5)

@@ -31,6 +31,7 @@ class Ref(Struct, frozen=True, array_like=True, gc=False):
     data: bytes = b""  # of an inline array
     starts: bytes | None = None  # int64, if the array is patches end to end
     sample: tuple[bytes, int, int] | None = None  # if it is read in place: rows, ghosts, and their checksum
+    lent: bool = False  # the solver computed in it, and will want it again in a step or two
 
 
 class Block(Struct, frozen=True, array_like=True, gc=False):

@@ -141,7 +141,7 @@ class Showing:
             self._settle(field, array, buffer, None)
         elif self._thorough or buffer.first != serial:  # a solver that publishes it twice may mean to write to it
             self._sample(field, array, buffer)
-        return Ref(buffer.slot, buffer.generation, form)
+        return Ref(buffer.slot, buffer.generation, form, lent=True)
 
     def _copy(self, field: str, array: Any, serial: int) -> Ref:
         owner, buffer, starts = self._owner, None, None

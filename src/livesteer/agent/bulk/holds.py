@@ -2,7 +2,7 @@
 
 A rank never waits for a pin. It uses other buffers meanwhile, so a pin costs memory, and there are few of them.
 A step is pinned only once those other buffers have their pages, unless the gather should end before they are needed,
-or the ranks can do without them (see `single_frame`). Ranks that keep a step only now and then need no such buffers,
+or the ranks can do without them (see `single_frame`). Ranks that copy a step only now and then need no such buffers,
 and asking them again would cost another copy.
 """
 
@@ -93,7 +93,8 @@ class Holds:
         room = not args["join"] and self._has_room(frame, ask.key, hold.fields)
         if len(self.by_gather) >= HOLDS_MAX or not (room or frame.mark in steps):
             return [Offer(None, list(steps))], frame.ranks
-        in_use = args["every_step"] and not args["join"]  # the ranks would have reused its buffers in a step or two
+        hold.covered = not (args["every_step"] or any(ref.lent for _, ref in hold.refs))
+        in_use = not (hold.covered or args["join"])
         if in_use and self._reserves.filling and (lacking := self._prepare(hold.refs)):
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
         self.by_gather[args["gather"]] = hold
@@ -102,7 +103,6 @@ class Holds:
         except BaseException:
             self._end(args["gather"])
             raise
-        hold.covered = not args["every_step"]
         if in_use and (lacking := self._replace_buffers(hold)):
             self._end(args["gather"])
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
