@@ -13,7 +13,6 @@ import time
 import numpy as np
 
 from livesteer.frames.arena import Arena
-from livesteer.frames.control import ARENA_BYTES
 from livesteer.wire import bulk
 from livesteer.wire.splice import PageSender, relay
 
@@ -67,9 +66,9 @@ def trial(way: str, control: str, fd: int, memory: memoryview) -> None:
 
 if __name__ == "__main__":
     file = os.memfd_create("field")
-    os.ftruncate(file, ARENA_BYTES)
     arena = Arena(file, writable=True)
     arena.commit(0, 0, SIZE)
-    np.frombuffer(arena.memory, np.uint8, SIZE)[:] = 1
+    memory = arena.map(0, SIZE)
+    np.frombuffer(memory, np.uint8, SIZE)[:] = 1
     for control, way in itertools.product(("bbr", "reno"), ("copy", "sendfile", "vmsplice")):
-        trial(way, control, file, arena.memory[:SIZE].toreadonly())
+        trial(way, control, file, memory.toreadonly())

@@ -42,5 +42,5 @@ miss one after another, and 90 µs to set up after each regrid. A native loop th
 **That decoding only the queried object's part of a header would help the agent.** In two alternated pairs it gave 317 and 372 µs against 320 and 259 for 32 ranks,
 and 147 and 133 against 101 for 4. That was inside the spread of the unchanged code, so it was left out.
 
-With new layouts, three quarters of the agent's time is copying each rank's table and making arrays of it, at about 45 µs a rank.
+With new layouts, three quarters of the agent's time is reading each rank's header and copying its table, at about 45 µs a rank.
 Ranks could work out their own covers, but the first query would then pay the same, and the ranks more.

@@ -11,13 +11,13 @@ Every frame now has every field. A rank keeps its newest frame, and the newest t
 finished. The frame before that gives up its buffers when the next one needs them. So two copied frames are enough, and a
 run that hangs, or one of whose ranks has no room, still has a whole one.
 
-We first let the older frame go as soon as the newer was proved. A solver that reduces at the start of its step would then
+We first meant to let the older frame go as soon as the newer was proved. A solver that reduces at the start of its step would then
 overwrite it before the gateway had heard of the newer one. So while every step is kept, it stays until the next frame.
 
 That still took a step from every frame's life. In the simulator, queries whose trip lasts about a step lost their frames, and
 overload tests failed. Buffers of up to 1 MB now stay for three frames, which costs next to nothing.
 
-Saltmarsh with 488 patches a rank and six commands a second, where a buffer is 4.6 MB and the bare run has eight:
+Saltmarsh with 488 patches a rank and a few commands a second, where a buffer is 4.6 MB and the bare run has eight:
 
 | | Buffers in shared memory | Over the bare run |
 |---|---|---|

@@ -1,5 +1,7 @@
 # Frames that cost less
 
+Leaving fields out was later removed: see [which frames a rank keeps](frames-memory.md).
+
 ## The problem
 
 At 8 to 12 ms steps a tenth to a quarter of the standard load's replies were stale, and with copied frames about half. A log of the accounts at

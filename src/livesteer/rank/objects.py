@@ -249,7 +249,8 @@ class Fielded(Steerable):
     def live_part(self) -> Part:
         if self.functions or self.watches:
             self.follow()
-        arrays, bounds, fitting = self.arrays, self.bounds, self.fitting
+        arrays: Mapping[str, Any] = self.arrays
+        bounds, fitting = self.bounds, self.fitting
         for field in self.stored if len(self.columns()[0]) else ():
             array: Any = self.arrays.get(field, ())
             if (array.shape if isinstance(array, np.ndarray) else len(array)) != fitting.get(field):
