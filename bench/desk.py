@@ -12,6 +12,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 import saltmarsh
 from bench import oracle
 from bench.check import Verdict, check
@@ -140,6 +142,7 @@ def run_case(system: System, setting: Setting, trial: Trial, step_ms: float, see
     rows: list[dict[str, Any]] = [{"load": name} for name in trial.loads]
     base = Load(seed, warm_up_s=max(1.0, 0.003 * step_ms), processes=len(cores), solver=trial.solver)
     cycle = setting.regrid_every if trial.solver == "saltmarsh" else 1
+    began, stolen_s = time.monotonic(), psutil.cpu_times().steal
     with scratch(trial.keep) as folder:
         solver = setting.solver(seed, step_log=folder / "steps", **({"turn": 0} if trial.turns_s else {}))
         with system(setting, solver, folder / "run") as served, confined(cores):
@@ -151,8 +154,9 @@ def run_case(system: System, setting: Setting, trial: Trial, step_ms: float, see
                 step_s = min(it.get("step_ms", step_ms) for it in rows) / 1e3
                 phases.append((row, phase := driver.by_turns(row["load"], trial.turns_s, step_s)))
                 row |= phase.row
+        stolen = round((psutil.cpu_times().steal - stolen_s) / (time.monotonic() - began), 2)
         _check(phases, _replayed(setting, served, seed, [phase for _, phase in phases]) if trial.replay else None)
-    return rows
+    return [row | {"cores_stolen": stolen} for row in rows]
 
 
 def _replayed(setting: Setting, served: Served, seed: int, phases: list[Phase]) -> dict[int, str]:

@@ -12,6 +12,7 @@ from rich.table import Table
 from rich.text import Text
 
 WAIT_COLUMNS = ("count", "failed", "p50_ms", "p90_ms", "p99_ms", "max_ms")
+STOLEN_CORES_MAX = 0.15  # on average, from a virtual machine. A step waits for any rank that is held up
 _ROW = "{:<11} {:<13} {:>5} {:>6} {:>11} {:>9} {:>9} {:>7} {:>7} {:>13} {:>11} {:>5}"
 HEADING = _ROW.format(
     "case",
@@ -85,6 +86,8 @@ def row_line(row: dict[str, Any]) -> str:
 def row_notes(row: dict[str, Any]) -> list[str]:
     """What `row_line` leaves out."""
     notes = [text.format(row[name]) for name, text in _EXTRAS.items() if name in row]
+    if row.get("cores_stolen", 0) > STOLEN_CORES_MAX:
+        notes.insert(0, f"UNSOUND: the host kept back {row['cores_stolen']:g} cores")
     if "whole_added" in row:
         notes.append(f"whole runs added {row['whole_added']:+.1f}±{brief(row['whole_within'])}")
     if "shares" in (status := row.get("status", {})):

@@ -6,6 +6,7 @@ resampling whole rounds. The control sets the bare tree's even turns against its
 
 from __future__ import annotations
 
+import os
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import AbstractContextManager, nullcontext
@@ -82,7 +83,7 @@ class Comparison:
         plan = np.stack([demand.bytes.T, demand.lines.T * LINE_NS], axis=2).astype(np.int32)
         asking = (self.address, self.token, plan, due, np.resize(demand.client, len(due)))
         with ProcessPoolExecutor(1, get_context("forkserver")) as apart:  # or this process's threads would delay it
-            sent, waits = apart.submit(_ask, *asking).result()
+            sent, waits = apart.submit(_ask, os.sched_getaffinity(0), *asking).result()
         begin = float(sent.min()) + lead_s
         return (begin, begin + seconds), waits[sent >= begin]
 
@@ -99,7 +100,8 @@ class Comparison:
         return np.vstack([each, each.sum(axis=0)])
 
 
-def _ask(*arguments: Any) -> np.ndarray:
+def _ask(cores: set[int], *arguments: Any) -> np.ndarray:
+    os.sched_setaffinity(0, cores)  # the fork server may have been started on the ranks'
     return uvloop.run(tree.ask(*arguments))
 
 
