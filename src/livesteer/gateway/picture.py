@@ -153,8 +153,8 @@ class Picture:
                     lasting,
                     now if self.lasting or lasting.step >= vitals.step else -math.inf,
                 )
-        if self.heard:
-            self.price = vitals.price if vitals.funds.ballot else self.price
+        if vitals.funds.ballot:  # a station that has just come within reach has not said yet
+            self.price = vitals.price
             self.regular = mark is not None and 0 < vitals.regular_from <= mark.serial
         self.applied = max(self.applied, vitals.applied, mark.index if mark else 0)
         self.published = bool(self.published or mark or (vitals.funds.ballot > 1 and self._children.catalogue.revision))
