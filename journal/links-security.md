@@ -41,6 +41,10 @@ The socket's name is in the abstract namespace, and is a keyed hash of the adver
 address is local: a dialler tries the name, and a refusal, which takes microseconds, sends it to TLS. Another user who takes
 the name gains nothing but that.
 
+A profile later showed TLS inside one machine. A child that started before its parent was refused the name, spent 30 ms
+making its certificates, and then found the parent's port open, so the link stayed on TLS for life. Now the port is dialled first, and the name
+tried once more before any certificate is made.
+
 ## Whose TLS transport
 
 The event loop's own was used first. `experiments/links/crowding.py` then showed that it takes 290 to 330 kB for each connection, so

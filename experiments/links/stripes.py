@@ -19,7 +19,7 @@ from livesteer.wire import codec, link, secure, stripes
 KEYS, COUNT, SO_MAX_PACING_RATE = secure.run_keys(Cluster("run", "secret", [], [], [])), 1500, 47
 
 
-async def measure(count, may_lag):
+async def measure(count):
     accepted, waits, large = [], ([], []), bytes(500_000)
 
     def greet(end, greeting):
@@ -44,15 +44,15 @@ async def measure(count, may_lag):
     for _ in range(COUNT):
         await asyncio.sleep(draw.expovariate(200))
         apart = []
-        near.send([time.perf_counter(), link.set_apart(large, apart) if draw.random() < 1 / 3 else b""], apart, may_lag)
+        near.send([time.perf_counter(), link.set_apart(large, apart) if draw.random() < 1 / 3 else b""], apart)
     await asyncio.sleep(0.5)
     near.close()
     listener.close()
     figures = [f"{it * 1e3:8.1f}" for kind in waits for it in np.percentile(kind, (50, 99))]
-    print(f"{count} stripes, may_lag={may_lag:d}", *figures, f"{(time.process_time() - began) / COUNT * 1e6:8.0f}")
+    print(f"{count} stripes", *figures, f"{(time.process_time() - began) / COUNT * 1e6:8.0f}")
 
 
 if __name__ == "__main__":
     print("small: median, p99; large: median, p99 (ms); CPU a message (µs)")
-    for way in ((0, False), (4, False), (4, True)):
-        uvloop.run(measure(*way))
+    for count in (0, 4):
+        uvloop.run(measure(count))

@@ -61,6 +61,15 @@ async def test_members_of_a_run_reach_each_other(local):
     assert heard == [(not local, b"one"), (not local, b"two")]
 
 
+async def test_a_listener_that_starts_during_the_dial_is_still_reached_without_tls(monkeypatch):
+    keys, dial_local, looks = secure.run_keys(OURS), secure._dial_local, iter([False, True])
+    monkeypatch.setattr(secure, "_dial_local", lambda *args: dial_local(*args) if next(looks) else None)
+    async with listening(keys) as (listener, heard):
+        (await secure.connect(keys, listener.address, lambda: Recorder([]))).transport.write(b"one")
+        await until(lambda: heard)
+    assert heard == [(False, b"one")]
+
+
 async def test_a_child_tells_nothing_to_a_parent_without_the_secret():
     for keys in (secure.Keys(), secure.run_keys(THEIRS)):
         async with listening(keys) as (listener, heard):

@@ -57,17 +57,17 @@ def test_messages_of_any_size_arrive_whole_and_in_order():
     assert uvloop.run(run()) == sent
 
 
-async def test_small_messages_pass_only_a_large_one_that_may_lag():
+async def test_small_messages_wait_for_a_large_one_that_is_held_up():
     async with striped() as (near, far, got):
         far.sides[2].transport.pause_reading()
-        large = [bytes([number]) * 100_000 for number in range(2)]
-        for message, may_lag in ((large[0], True), ("passes", False), (large[1], False), ("waits", False)):
-            near.send(message, may_lag=may_lag)
+        sent = ["first", bytes(100_000), "waits", b"1" * 100_000]
+        for message in sent:
+            near.send(message)
         await until(lambda: far.received_bytes > 150_000 and got)
-        assert got == ["passes"]
+        assert got == ["first"]
         far.sides[2].transport.resume_reading()
         await until(lambda: len(got) == 4)
-        assert got == ["passes", *large, "waits"]
+        assert got == sent
 
 
 async def test_losing_one_connection_ends_the_link_at_both_ends():

@@ -25,7 +25,7 @@ GREETING_BYTES_MAX = 4096
 MESSAGE_BYTES_MAX = 64 << 20
 UNSENT_BYTES_MAX = 96 << 20
 WORKING_S_MAX = 60.0
-IN_ORDER, MAY_LAG = 0xFFFF_FFFF, 0xFFFF_FFFE  # in place of a length: the message comes by `wire.stripes`
+STRIPED = 0xFFFF_FFFF  # in place of a length: the message comes by `wire.stripes`
 _STRIPED_BYTES_MIN = 64 << 10
 _READ_BYTES = 16 << 10
 _APART_BYTES_MIN = 4 << 10
@@ -127,7 +127,7 @@ class Link(asyncio.BufferedProtocol):
         self.heard_at = self.sent_at = self._clock()
         self.decode: Callable[[Any], Any] = decoder.decode
         self.sides: list[Link] = []  # these three belong to `wire.stripes`
-        self.send_large: Callable[[Sequence[Any], int, bool], None] | None = None
+        self.send_large: Callable[[Sequence[Any], int], None] | None = None
         self.receiver: Any = None
         self._accepted = self._expects_magic = accepted
         self._chunks: list[bytes | memoryview] = []
@@ -187,10 +187,10 @@ class Link(asyncio.BufferedProtocol):
         while end - at >= 4 and not self.closed:
             (size,) = _length_at(data, at)
             if size > self.bytes_max:
-                if size < MAY_LAG or not self.receiver:
+                if size != STRIPED or not self.receiver:
                     return self._drop(f"a message of {size} bytes is over the limit of {self.bytes_max}")
                 at += 4
-                self.receiver.mark(size)
+                self.receiver.mark()
                 continue
             if end - at < 4 + size:
                 self._wanted = 4 + size
@@ -221,11 +221,8 @@ class Link(asyncio.BufferedProtocol):
             return self._drop(f"a message is malformed: {error}"[:300])
         self.deliver(message, len(data))
 
-    def send(self, message: Any, apart: Sequence[Any] = (), may_lag: bool = False) -> None:
-        """Never waits, and does nothing once closed. `apart` is from `set_apart`, and must not change afterwards.
-
-        With `may_lag`, later small messages may pass this one if it is large and the link has stripes.
-        """
+    def send(self, message: Any, apart: Sequence[Any] = ()) -> None:
+        """Never waits, and does nothing once closed. `apart` is from `set_apart`, and must not change afterwards."""
         transport = self.transport
         if self.closed or transport.is_closing():
             return
@@ -243,7 +240,7 @@ class Link(asyncio.BufferedProtocol):
         self.sent_messages += 1
         self.sent_bytes += size
         if self.send_large and size >= _STRIPED_BYTES_MIN:
-            self.send_large(pieces, size, may_lag)
+            self.send_large(pieces, size)
         else:
             transport.writelines(pieces)
 

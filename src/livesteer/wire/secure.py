@@ -94,15 +94,27 @@ def run_keys(cluster: Cluster) -> RunKeys:
 
 async def connect(keys: Keys, address: str, factory: Callable[[], Protocol]) -> Protocol:
     """Raises OSError, of which TLS's errors are a kind."""
-    loop = asyncio.get_running_loop()
-    if stream := _dial_local(keys, address):
-        return (await loop.create_unix_connection(factory, sock=stream))[1]
-    host, port = split_address(address)
+    loop, (host, port) = asyncio.get_running_loop(), split_address(address)
+    if not (stream := _dial_local(keys, address)):
+        transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
+        with ExitStack() as stack:
+            stack.callback(transport.abort)
+            # A listener on this machine may have started meanwhile, and the link would pay for TLS as long as it lived.
+            if not (stream := _dial_local(keys, address)):
+                protocol = _take_over(transport, keys, host, factory)
+                stack.pop_all()
+                return await protocol.opened() if isinstance(protocol, Tls) else protocol
+    return (await loop.create_unix_connection(factory, sock=stream))[1]
+
+
+def _take_over(transport: asyncio.Transport, keys: Keys, host: str, factory: Callable[[], Protocol]) -> Protocol | Tls:
+    if transport.is_closing():
+        raise ConnectionResetError("it closed the connection")
     context, name = keys.client_tls(host)
-    if not context:
-        return (await loop.create_connection(factory, host, port))[1]
-    _, tls = await loop.create_connection(lambda: Tls(context, name, keys.check, factory), host, port)
-    return await tls.opened()
+    protocol = Tls(context, name, keys.check, factory) if context else factory()
+    transport.set_protocol(protocol)
+    protocol.connection_made(transport)
+    return protocol
 
 
 def connect_blocking(keys: Keys, address: str, timeout_s: float) -> socket.socket:

@@ -1,9 +1,8 @@
 """Extra connections beside a link, over which each large message goes in equal shares.
 
 Between machines several connections move more than one. The link itself then carries only a mark in the message's
-place, and the message is delivered there, so the order is kept. One that is sent as `may_lag` holds up nothing: it is
-delivered no earlier than its place, and after earlier large ones, but small ones pass it. Losing any connection ends
-the link, so nothing is ever lost while the link lives.
+place, and the message is delivered there, so the order is kept. Losing any connection ends the link, so nothing is
+ever lost while the link lives.
 """
 
 from __future__ import annotations
@@ -17,7 +16,7 @@ from functools import partial
 from typing import Any
 
 from livesteer.wire import codec, secure
-from livesteer.wire.link import IN_ORDER, LENGTH, MAY_LAG, MESSAGE_BYTES_MAX, UNSENT_BYTES_MAX, Link, dial
+from livesteer.wire.link import LENGTH, MESSAGE_BYTES_MAX, STRIPED, UNSENT_BYTES_MAX, Link, dial
 
 STRIPES, STRIPES_MAX = 4, 8
 _WAITING_MAX = 16384
@@ -66,14 +65,14 @@ async def _open(link: Link, address: str, keys: secure.Keys, greeting: Any, coun
         logger.warning("sending to %s on one connection, since no more could be opened: %s", address, error)
 
 
-def _send(link: Link, pieces: Sequence[Any], size: int, may_lag: bool) -> None:
+def _send(link: Link, pieces: Sequence[Any], size: int) -> None:
     transports = [side.transport for side in link.sides]
     if (
         any(it.is_closing() for it in transports)
         or sum(it.get_write_buffer_size() for it in transports) > UNSENT_BYTES_MAX
     ):
         return link.transport.abort()
-    link.transport.write(LENGTH.pack(MAY_LAG if may_lag else IN_ORDER))
+    link.transport.write(LENGTH.pack(STRIPED))
     body = [memoryview(pieces[0])[LENGTH.size :], *pieces[1:]]
     for transport, share in zip(transports, _shares(body, size - LENGTH.size, len(transports)), strict=True):
         transport.writelines([LENGTH.pack(sum(map(len, share))), *share])
@@ -95,8 +94,9 @@ class _Receiver:
     def __init__(self, link: Link) -> None:
         self._link = link
         self._shares: list[deque[memoryview]] = []
-        self._waiting: deque[tuple[Any, int] | int] = deque()  # marks, and small messages that are behind them
-        self._lagging = 0  # marks that are ahead of all those
+        self._waiting: deque[tuple[Any, int] | None] = (
+            deque()
+        )  # None for a mark, and small messages that are behind them
         self._held_bytes = 0
 
     def add(self, side: Link) -> None:
@@ -105,8 +105,8 @@ class _Receiver:
         side.decode, side.bytes_max = memoryview, MESSAGE_BYTES_MAX
         side.on_message, side.on_close = partial(self._take_share, self._shares[-1]), lambda _: self._link.close()
 
-    def mark(self, kind: int) -> None:
-        self._waiting.append(kind)
+    def mark(self) -> None:
+        self._waiting.append(None)
         self._deliver()
 
     def take(self, message: Any, size: int) -> None:
@@ -128,22 +128,15 @@ class _Receiver:
 
     def _deliver(self) -> None:
         link, waiting = self._link, self._waiting
-        while not link.closed:
-            first = waiting[0] if waiting else None
-            if (self._lagging or first == IN_ORDER) and all(self._shares):
-                if self._lagging:
-                    self._lagging -= 1
-                else:
-                    waiting.popleft()
-                data = b"".join([shares.popleft() for shares in self._shares])
-                self._held_bytes -= len(data)
-                link.deliver_encoded(data)
-            elif first == MAY_LAG:
-                waiting.popleft()
-                self._lagging += 1
-            elif isinstance(first, tuple):
+        while waiting and not link.closed:
+            if first := waiting[0]:
                 waiting.popleft()
                 self._held_bytes -= first[1]
                 link.deliver(*first)
+            elif all(self._shares):
+                waiting.popleft()
+                data = b"".join([shares.popleft() for shares in self._shares])
+                self._held_bytes -= len(data)
+                link.deliver_encoded(data)
             else:
                 return
