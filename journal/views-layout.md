@@ -24,7 +24,20 @@ Every holder sends its own first 4,000, each row as its differences from the one
 in one or two columns, so a row takes under 3 bytes along a curve, and about 6 when scattered. Agents and stations cut their
 rows to the limit by selection, and only the gateway sorts, so no compute node does.
 
-For the whole domain that costs an agent 0.3 ms and a station 1.2 ms (0.7 and 2.4 when scattered). It grows with the
-number of nodes: 1,000 would send about 10 MB to their stations for each such layout. I have not measured that size.
+For the whole domain that costs an agent 0.3 ms and a station 1.2 ms (0.7 and 2.4 when scattered).
+
+## Sending only what the limit can use
+
+That grows with the number of nodes, and no node can tell alone that its rows come too late. A first round to find the end would cost a
+step at the boundary, on 1% of the standard load, which is just the share that sets the p99. So where more than eight nodes are likely to answer, the gateway asks for a quarter more
+than the limit, and remembers the last row's key. The same question then carries that key, and later rows are only counted. Too few rows show that the mesh has changed, and a second round asks without it.
+
+| Whole domain | Nodes send, kB: first time; again | Stations send | Station, µs | Gateway, µs |
+|---|---|---|---|---|
+| 128 nodes, curve | 1,686; 20 | 52; 13 | 2,381; 31 | 1,069; 391 |
+| 1,000 nodes, curve | 5,573; 70 | 421; 14 | 1,241; 16 | 2,981; 570 |
+| 1,000 nodes, scattered | 13,320; 86 | 918; 27 | 2,334; 14 | 4,602; 623 |
+
+A large region that never repeats gains nothing, and sends up to a quarter more than before.
 
 Lists of points keep their ladders, since their rows carry values that don't shrink.

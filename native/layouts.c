@@ -3,6 +3,7 @@
  * Each holder sends its own first `limit`, so that one round is enough. That is affordable because a row takes about
  * four bytes: one with a bit for each column that differs from the row before, and then those differences as zigzag
  * varints. Rows stay in the order of the solver's table, where neighbours differ little. The gateway sorts them.
+ * If the question has a box, its level and low corner are the last key that is wanted. Later rows are only counted.
  */
 #include "kernels.h"
 
@@ -145,20 +146,27 @@ int answer_layout(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     Writer writer;
     if (!next_patch(table, NULL, reach)) return 0;
     if (writer_start(&writer, out, question->body.limit)) return -1;
+    Place last = {{INT64_MAX}};
+    int64_t total = 0;
+    const LevelBox *given = question->boxes;
+    if (question->body.boxes) last = (Place){{given->level, given->box.lo[2], given->box.lo[1], given->box.lo[0]}};
+    question->body.boxes = 0; /* it covers nothing */
     selection_start(&selection, table, question);
     FOR_PATCHES(patch, table, reach) {
         Box within = clipped(&patch->box, reach);
         *area += volume(&within);
         if (!selection_has(&selection, patch)) continue;
+        total++;
+        if (patch->level > last.key[0]) continue;
         Row row = {{patch->level, [7] = table->owners[patch->part].rank}};
         for (int axis = 0; axis < 3; axis++) {
             row.column[3 - axis] = coarsen(&table->grid->level[patch->level], axis, patch->box.lo[axis]);
             row.column[4 + axis] = patch_size(table->grid, patch, axis);
         }
-        if (writer_add(&writer, &row)) return -1;
+        if (!place_before(&last, &row.key) && writer_add(&writer, &row)) return -1;
     }
-    writer_finish(&writer, writer.head.count);
-    if (!writer.head.count) out->size = writer.start;
+    writer_finish(&writer, total);
+    if (!total) out->size = writer.start;
     if (writer.head.count <= writer.head.limit) return 0;
     char *copy = scratch_take(&question->scratch, writer.head.head.size, 1);
     if (!copy) return -1;

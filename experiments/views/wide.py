@@ -1,10 +1,11 @@
-"""What whole-domain questions cost in a wide tree: `python -m experiments.views.wide`.
+"""What whole-domain questions cost in a wide tree: `python -m experiments.views.wide [NODES]`.
 
-128 nodes of 32 ranks hold 2 million patches along a Z curve, or dealt at random, under four stations. Figures are warm.
+4,096 ranks hold 2 million patches along a Z curve, or dealt at random, with 32 nodes to a station. Figures are warm.
 """
 
 from __future__ import annotations
 
+import sys
 from time import perf_counter
 
 import numpy as np
@@ -16,10 +17,11 @@ from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import Again, load_view
 from livesteer.views import batch, stock_views
 
-SIDE, RANKS = 32, 4096
+SIDE, RANKS, NODES = 32, 4096, int(sys.argv[1]) if sys.argv[1:] else 128
 SPEC = ObjectSpec("water", "mesh", 0, (0, 0, 2, 1), (2048 * SIDE, 1024 * SIDE), fields={"level": Field()})
 QUESTIONS = [
     ("layout", {}),
+    ("layout", {}),  # now the gateway knows where it ends
     ("layout", {"region": [0.9, 0.4, 1.1, 0.5]}),
     ("window", {"field": "level", "packed": True}),
     ("window", {"field": "level", "packed": True, "region": [0.9, 0.4, 1.1, 0.5]}),
@@ -47,8 +49,8 @@ def tier(work, inputs):
 def one_round(ranks, path, plan):
     question = batch.pack(1, SPEC.key, path, plan)
     answers = [batch.answer(question, lambda key, it=it: it) for it in ranks]
-    nodes, joining = tier(batch.join, [answers[first : first + 32] for first in range(0, RANKS, 32)])
-    stations, merging = tier(lambda some: batch.merge(some, question), [nodes[n : n + 32] for n in range(0, 128, 32)])
+    nodes, joining = tier(batch.join, [answers[n * RANKS // NODES : (n + 1) * RANKS // NODES] for n in range(NODES)])
+    stations, merging = tier(lambda some: batch.merge(some, question), [nodes[n : n + 32] for n in range(0, NODES, 32)])
     [result], finishing = tier(lambda them: batch.finish(SPEC, path, plan, batch.split(them)[1], True), [stations])
     sizes = [f"{sum(map(len, it)) / 1e3:.0f} kB" for it in (nodes, stations)]
     print(f"  nodes send {sizes[0]}, stations {sizes[1]}; agent {joining}, station {merging}, gateway {finishing}")
@@ -58,10 +60,11 @@ def one_round(ranks, path, plan):
 def main():
     for scattered in (False, True):
         ranks = deal(scattered)
+        load_view.cache_clear()
         for view, args in QUESTIONS:
             print(view, args.get("region", "whole"), "scattered" * scattered)
             path = stock_views("mesh")[view].path
-            result = Again(load_view(path).plan(SPEC, args, 128))
+            result = Again(load_view(path).plan(SPEC, args, NODES))
             while isinstance(result, Again):
                 result = one_round(ranks, path, result.plan)
 

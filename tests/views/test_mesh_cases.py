@@ -75,6 +75,19 @@ def test_a_layout_takes_one_round_and_a_few_bytes_for_a_patch(limit, nodes):
     assert sum(map(len, partials)) < 3 * min(nodes * limit, 78 * 128) + 50 * nodes
 
 
+def test_a_layout_that_is_asked_again_of_many_nodes_sends_little_more_than_its_limit():
+    def bytes_by_round(size):
+        rounds, across = [], 256 // size
+        result = ask(on_nodes(*plain(256, size, 128), 128), "layout", rounds=rounds, limit=101)
+        assert result["total"] == across**2
+        assert result["value"]["lo"].tolist() == [[n % across * size, n // across * size] for n in range(101)]
+        return [sum(map(len, partials)) for partials in rounds]
+
+    [unbounded], [bounded] = bytes_by_round(2), bytes_by_round(2)
+    assert bounded < 128 * 40 + 1000 < unbounded / 4
+    assert [len(bytes_by_round(size)) for size in (4, 4, 2)] == [2, 1, 1]
+
+
 def test_a_maximum_goes_on_to_patches_whose_bounds_are_not_the_highest():
     spec, [part] = plain(128, 4, 1)
     level = part.fields["level"].copy()

@@ -1,4 +1,9 @@
-"""The layout of a mesh. It takes one round, since native/layouts.c sends a patch in about four bytes."""
+"""The layout of a mesh. It takes one round, since native/layouts.c sends a patch in about four bytes.
+
+Each node sends its own first rows up to the limit, which with many nodes is far more than the reply can use. So the
+gateway remembers where a quarter more than the limit ended, and when the question comes again asks for no row beyond
+that. If the mesh has changed so much that too few come, a second round asks without it.
+"""
 
 from __future__ import annotations
 
@@ -10,12 +15,13 @@ from livesteer import _native
 from livesteer.model.params import check
 from livesteer.model.pieces import MeshPieces
 from livesteer.model.spec import ObjectSpec, Param
-from livesteer.model.view import Plan, Result
+from livesteer.model.view import Again, Plan, Result
 from livesteer.views import formats
-from livesteer.views.common import REGION, SMALL_REPLY_BYTES, PartsView, Selection
+from livesteer.views.common import REGION, SMALL_REPLY_BYTES, PartsView, Selection, likely_nodes
 
 ROWS_MAX = 200_000
 _LAYOUT_S = 3e-5
+_FEW_NODES, _ENDS_MAX = 8, 256
 
 
 class Layout(PartsView):
@@ -24,20 +30,44 @@ class Layout(PartsView):
     params: ClassVar = {"region": REGION, "limit": Param(4000, low=1, high=ROWS_MAX, type="int")}
     kernel = formats.LAYOUT
 
+    def __init__(self) -> None:
+        self._ends: dict[int, bytes] = {}  # by a hash of the question; a wrong one only costs a round
+
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        args = check(spec, self.params, args)
+        return self._plan(spec, check(spec, self.params, args), nodes)
+
+    def _plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         selection, limit = Selection(spec, args["region"]), args["limit"]
-        planned = {"question": formats.question(**selection.asked, limit=limit), "limit": limit}
+        wanted = limit + limit // 4 + 1 if likely_nodes(selection.cover, nodes) > _FEW_NODES else limit
+        planned = {**args, "question": formats.question(**selection.asked, limit=wanted)}
+        if wanted > limit:
+            name = hash((spec.name, planned["question"]))
+            planned |= {"name": name, "wanted": wanted, "nodes": nodes, "end": self._ends.get(name, b"")}
+            planned["question"] = formats.question(**selection.asked, limit=wanted, boxes=planned["end"])
         size = SMALL_REPLY_BYTES + 16 * (1 + spec.dim) * limit
         return Plan(planned, selection.cover, selection.needed, selection.cost_s(nodes, _LAYOUT_S), size)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         total, data = _native.rows(part) if (part := _native.condense(partials)) else (0, bytearray())
-        columns, dim = np.frombuffer(data, np.int64).reshape(8, -1), spec.dim
-        columns = columns.take(_ordered(columns[:4])[: args["limit"]], 1)
+        columns, dim, limit = np.frombuffer(data, np.int64).reshape(8, -1), spec.dim, args["limit"]
+        order = _ordered(columns[:4])
+        if whole and "name" in args:
+            self._remember(args, columns[:4].take(order[-1:], 1).ravel().tolist(), len(order), total)
+            if args["end"] and len(order) < min(limit, total):
+                return Again(self._plan(spec, args, args["nodes"]))
+        columns = columns.take(order[:limit], 1)
         lo = columns[3 : 3 - dim : -1].T.copy()
         value = {"level": columns[0], "lo": lo, "hi": lo + columns[4 : 4 + dim].T, "rank": columns[7]}
         return {"value": value, "total": total}
+
+    def _remember(self, args: dict[str, Any], last: list[int], count: int, total: int) -> None:
+        if total > count >= args["wanted"]:
+            if len(self._ends) >= _ENDS_MAX:
+                self._ends.clear()
+            level, z, y, x = last
+            self._ends[args["name"]] = np.array((x, y, z, 0, 0, 0, level), np.int64).tobytes()
+        elif 2 * count < args["limit"] + args["wanted"]:
+            self._ends.pop(args["name"], None)
 
 
 def selected(pieces: MeshPieces, region: Any) -> np.ndarray:
