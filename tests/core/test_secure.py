@@ -99,7 +99,7 @@ async def test_a_unix_socket_of_another_user_is_not_trusted_either_way(monkeypat
         monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
         (await secure.connect(keys, listener.address, lambda: Recorder([]))).transport.write(b"one")
         await until(lambda: heard)
-    assert heard == [(True, b"one")] and listener.counters == {"dropped_unproven": 1}
+    assert heard == [(True, b"one")] and listener.counters == {"dropped_unproven": 2}  # before the port, and after
 
 
 async def test_connections_that_say_nothing_make_way_and_run_out_of_time(monkeypatch, tmp_path):

@@ -95,26 +95,28 @@ def run_keys(cluster: Cluster) -> RunKeys:
 async def connect(keys: Keys, address: str, factory: Callable[[], Protocol]) -> Protocol:
     """Raises OSError, of which TLS's errors are a kind."""
     loop, (host, port) = asyncio.get_running_loop(), split_address(address)
+    if not keys.local_key and not keys.client_tls(host)[0]:
+        return (await loop.create_connection(factory, host, port))[1]
     if not (stream := _dial_local(keys, address)):
         transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
         with ExitStack() as stack:
             stack.callback(transport.abort)
             # A listener on this machine may have started meanwhile, and the link would pay for TLS as long as it lived.
             if not (stream := _dial_local(keys, address)):
-                protocol = _take_over(transport, keys, host, factory)
+                protocol = await _start_tls(transport, keys, host, factory)
                 stack.pop_all()
-                return await protocol.opened() if isinstance(protocol, Tls) else protocol
+                return protocol
     return (await loop.create_unix_connection(factory, sock=stream))[1]
 
 
-def _take_over(transport: asyncio.Transport, keys: Keys, host: str, factory: Callable[[], Protocol]) -> Protocol | Tls:
+async def _start_tls(transport: asyncio.Transport, keys: Keys, host: str, factory: Callable[[], Protocol]) -> Protocol:
     if transport.is_closing():
         raise ConnectionResetError("it closed the connection")
     context, name = keys.client_tls(host)
-    protocol = Tls(context, name, keys.check, factory) if context else factory()
-    transport.set_protocol(protocol)
-    protocol.connection_made(transport)
-    return protocol
+    assert context, "keys that name a Unix socket also have TLS"
+    transport.set_protocol(tls := Tls(context, name, keys.check, factory))
+    tls.connection_made(transport)
+    return await tls.opened()
 
 
 def connect_blocking(keys: Keys, address: str, timeout_s: float) -> socket.socket:
