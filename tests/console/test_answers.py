@@ -137,7 +137,7 @@ def test_the_map_is_of_one_step_and_is_narrowed_only_where_that_loses_nothing(cl
     console = Console(page, (160, 80)).open(cluster)
     wait_until(lambda: page.title() and sum(narrowed("bed")) > 5)  # Playwright listens only while it is called.
     frames = [json.loads(it[4 : 4 + int.from_bytes(it[:4], "little")]) for it in answered if isinstance(it, bytes)]
-    assert [(len(it["replies"]), len({each["step"] for each in it["replies"]})) for it in frames[:5]] == [(3, 1)] * 5
+    assert [(len(it["replies"]), len({each["step"] for each in it["replies"]})) for it in frames[:5]] == [(4, 1)] * 5
     assert not any(it["type"] == "Query" for it in asked)
 
     for field, heading, first in (("pressure", "pressure (Pa)", 1e9), ("cell", "cell", 2**40)):
@@ -145,6 +145,12 @@ def test_the_map_is_of_one_step_and_is_narrowed_only_where_that_loses_nothing(cl
         wait_until(lambda field=field: page.title() and len(narrowed(field)) > 2)
         assert not any(narrowed(field))
         assert set(column(console.table("#saving"), heading)) == {first + x for x in range(16)}
+
+
+def test_a_point_with_no_lasting_id_shows_none_and_is_not_followed(console):
+    console.click((105, 45))
+    console.shows("#readout", "· foam · ")
+    console.shows("figure output", "410 m")
 
 
 def test_captions_fit_a_small_screen_and_have_units(console, page):

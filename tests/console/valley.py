@@ -18,6 +18,7 @@ def main():
     fields = {"bed": "m", "age": "steps", "pressure": "Pa", "cell": Field(dtype="int64")}
     valley = steering.mesh("valley", cells=(16, 8), levels=3, ratio=(2, 4), fields=fields, **units)
     gauges = steering.points("gauges", fields={"level": "m"}, **units)
+    steering.points("foam", fields={}, ids=False, **units).set_rows(positions=[(105, 45)])
     gate = steering.parameters("gate", opening=Param(0.0, "m"), label=Param(FORMULA))
     sluice = steering.parameters("sluice", opening=Param(0.0, "m"))
     for effect in ("extend", "remove"):

@@ -65,6 +65,8 @@ program main
   call livesteer_points("floats", [0d0, 0d0, 4d0, 2d0], "track = {dtype = 'int64'}")
   call livesteer_set_rows("floats", [7_c_int64_t, 9_c_int64_t], reshape([1d0, 1d0, 2d0, 1d0], [2, 2]), [.false., .false.])
   call livesteer_bind("floats", "track", tracks(2:, 4:1:-2))
+  call livesteer_points("dust", [0d0, 0d0, 4d0, 2d0], "", "ids = false")
+  call livesteer_set_rows("dust", positions=reshape([3d0, 1d0], [2, 1]))
   call livesteer_parameters("physics", "stop = false")
 
   do step = 1, huge(0) - 1

@@ -49,6 +49,7 @@ def test_fortran(start_cluster, tmp_path):
         flat = client["flat"]
         assert flat.window("a", shape=(2, 4)).value.tolist() == [[0, 1, 2, 3], [4, 5, 6, 7]]
         assert flat.max("a").value == 7
+        assert client["dust"].layout().value["position"].tolist() == [[3, 1]]
         assert client["floats"].values("track").value.tolist() == [[11, 12], [5, 6]]
         check_age(client)
         assert flat.note(whole=5, text="a 'b'", region=[2, 0, 4, 2]).wait().pieces == 5

@@ -122,7 +122,7 @@ class Bridge:
     def set_rows(self, name: str, count: int, dim: int, ids: int, positions: int, ghost: int) -> None:
         points = self._find(name, Points)
         points.set_rows(
-            array_at(ids, np.int64, (count,), "ids"),
+            array_at(ids, np.int64, (count,), "ids") if ids or points.spec.ids else None,
             array_at(positions, float, (count, _checked_dim(dim)), "positions"),
             array_at(ghost, np.uint8, (count,), "ghost") if ghost else None,
         )

@@ -58,7 +58,7 @@ export function readout(scene, camera, pixel, at) {
   if (!holds(camera.visible, at) && !point) return "";
   const unit = scene.spec.fields[scene.field]?.unit;
   const parts = [scene.plane.names.map((name, i) => `${name} ${quantity(at[i], scene.spec.unit, 12)}`).join(", ")];
-  if (point) parts.push(`${point.set.spec.name} ${point.id}`);
+  if (point) parts.push(point.set.spec.ids ? `${point.set.spec.name} ${point.id}` : point.set.spec.name);
   const patch = scene.patches?.list.findLast(({ box }) => holds(box, at));
   const mayBeCovered = scene.spec.nested && scene.patches?.listed < scene.patches?.total;
   if (patch && !mayBeCovered) parts.push(`patch level ${patch.level}, rank ${patch.rank}`);

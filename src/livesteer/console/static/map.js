@@ -225,7 +225,7 @@ export class MapView {
     const scene = this.#scene;
     if (!scene) return;
     const point = caption.nearestPoint(scene, this.camera, pixel);
-    if (point) return this.onPick({ spec: point.set.spec, id: point.id, field: point.set.field });
+    if (point?.set.spec.ids) return this.onPick({ spec: point.set.spec, id: point.id, field: point.set.field });
     const at = this.gestures.here;
     if (scene.window && holds(this.camera.visible, at))
       this.onPick({ spec: scene.spec, field: scene.field, at: scene.plane.point(scene.spec, at) });

@@ -58,7 +58,7 @@ function paintPatches(pen, camera, patches, outlines, bare) {
   }
 }
 
-function paintPoints(pen, camera, { list, values }, scale) {
+function paintPoints(pen, camera, { spec, list, values }, scale) {
   const few = list.length <= LABELS_MAX;
   const pixels = list.map(({ at }) => camera.toScreen(at));
   pixels.forEach(([x, y], i) => {
@@ -72,7 +72,7 @@ function paintPoints(pen, camera, { list, values }, scale) {
     pen.fill();
     if (list.length <= 1000) pen.stroke();
     const crowds = ([otherX, otherY], j) => j !== i && Math.abs(otherX - x - 12) < 16 && Math.abs(otherY - y + 6) < 14;
-    if (few && !pixels.some(crowds)) label(pen, String(list[i].id), x + 8, y - 5);
+    if (few && spec.ids && !pixels.some(crowds)) label(pen, String(list[i].id), x + 8, y - 5);
   });
 }
 

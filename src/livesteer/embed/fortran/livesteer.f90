@@ -185,17 +185,23 @@ contains
   !> `positions` is (axis, point).
   subroutine livesteer_set_rows(points, ids, positions, ghost, stat)
     character(*), intent(in) :: points
-    integer(int64), intent(in) :: ids(:)
+    integer(int64), intent(in), optional :: ids(:)
     real(dp), intent(in) :: positions(:, :)
     logical, intent(in), optional :: ghost(:)
     integer, intent(out), optional :: stat
     logical(c_bool), allocatable :: flags(:)
-    if (misfit(size(positions, 2) == size(ids), "positions must be (axis, point)", stat)) return
+    integer(int64), allocatable :: numbers(:)
+    integer(c_size_t) :: count
+    count = size(positions, 2, c_size_t)
+    if (present(ids)) then
+      if (misfit(size(ids) == count, "positions must be (axis, point)", stat)) return
+      numbers = ids
+    end if
     if (present(ghost)) then
-      if (misfit(size(ghost) == size(ids), "ghost needs a flag for each point", stat)) return
+      if (misfit(size(ghost) == count, "ghost needs a flag for each point", stat)) return
       flags = logical(ghost, c_bool)
     end if
-    call check(c_set_rows(c(points), size(ids, kind=c_size_t), size(positions, 1, c_int), ids, positions, flags), stat)
+    call check(c_set_rows(c(points), count, size(positions, 1, c_int), numbers, positions, flags), stat)
   end subroutine
 
   subroutine livesteer_parameters(name, params, defaults, options, stat)

@@ -83,7 +83,7 @@ interface
     character(kind=c_char), intent(in) :: points(*)
     integer(c_size_t), value :: count
     integer(c_int), value :: dim
-    integer(int64), intent(in) :: ids(*)
+    integer(int64), intent(in), optional :: ids(*)
     real(dp), intent(in) :: positions(*)
     logical(c_bool), intent(in), optional :: ghost(*)
   end function

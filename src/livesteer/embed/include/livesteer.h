@@ -85,8 +85,8 @@ int livesteer_set_layout(const char *mesh, size_t count, int dim, const int *lev
 int livesteer_set_bounds(const char *mesh, const char *field, size_t count, const double *high, const double *low);
 
 int livesteer_points(const char *name, int dim, const double *domain, const char *fields, const char *options);
-/* This rank's points, with `dim` coordinates for each. `ghost` may be NULL. If `count` changes, it unbinds every
- * field. */
+/* This rank's points, with `dim` coordinates for each. `ghost` may be NULL, and so is `ids` for a set with the option
+ * "ids = false". If `count` changes, it unbinds every field. */
 int livesteer_set_rows(const char *points, size_t count, int dim, const int64_t *ids, const double *positions,
                        const bool *ghost);
 
