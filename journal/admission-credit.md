@@ -1,5 +1,7 @@
 # Admitting against the budget's credit
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 The design of `admission.md` found the budget's income by running into pauses. Traces of a flood's start on shared cores showed

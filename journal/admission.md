@@ -1,5 +1,7 @@
 # Refusing early, by measured capacity
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 At ten times capacity, served queries waited for seconds and fewer were served. Three causes showed in

@@ -1,5 +1,7 @@
 # What an agent spends when it is not answering
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [boundary-lane](boundary-lane.md).
+
 **Problem.** Upkeep comes off the top of the budget, and between small virtual machines each message costs 0.25 to 0.5 ms of CPU.
 The aim was to halve what an agent spends on anything but queries. **It was missed: CPU time fell by about a quarter.**
 

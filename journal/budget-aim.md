@@ -1,5 +1,7 @@
 # Aiming at 60% of the budget
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 With an aim of 72%, overloads added 4.5% on average where 3.6 was charged, and about a quarter of them were really over 5%

@@ -1,5 +1,7 @@
 # Pricing an agent's time by experiment
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 The budget counted what a clock could see, and steps grew by more: 6% near capacity and 11 to 33% during a gather with a

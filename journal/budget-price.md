@@ -1,5 +1,7 @@
 # Keeping the price from dipping
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 On shared cores, trials sometimes put the price at 0.13 where 0.3 to 0.5 is true, and steps grew by over 5% (`quiet-steps.md`).

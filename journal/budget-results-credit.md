@@ -1,5 +1,7 @@
 # What the budget holds to, with admission by credit
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 Measured at 28703b6. Since `budget-results.md`, admission was rewritten, refused floods go on trial, spare cores batch when short
 of credit, frames keep a reserve, and upkeep could take three quarters of the aim. That last was undone afterwards
 (`speed-boundary.md`), and affects only the rows at 5 ms.

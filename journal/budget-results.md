@@ -1,5 +1,7 @@
 # What the audited budget holds to
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 Measured at 91b6dca unless stated, which is before accounts in use were paid ahead of savings. That change moves income
 between accounts and not its sum.
 

@@ -1,5 +1,7 @@
 # Charging steering to the step
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 Steering may add 5% to a step. With an agent on the ranks' own core, something has to count its work and stop it.

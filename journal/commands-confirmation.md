@@ -1,5 +1,7 @@
 # Where a command's steps go
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [commands-admission](commands-admission.md).
+
 On 1,000 machines, confirmations took up to 3.2 s at 520 ms steps. To reproduce it we put four ranks and an agent on each
 core, and gave one node two cores so that it votes early:
 `python -m experiments.speed.confirm --uneven --work 28 --duration 50 --rate 200`. Each row is one run of the same 201

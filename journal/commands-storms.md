@@ -1,5 +1,7 @@
 # What a storm cost that nobody was charged
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [commands-admission](commands-admission.md).
+
 Storms added 5.1 ± 1.0% to the step where other overloads added 3.5, with the same charge (`budget-aim.md`). Step times on a
 busy machine scatter by ten points, so `python -m experiments.speed.phases` times the CPU in each phase of each rank's step, in
 steered and bare turns. Figures are percent of a step, on one node, old and new in turn. They include the timers' own cost, so

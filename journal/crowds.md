@@ -1,5 +1,7 @@
 # A crowd beside a runaway
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 A caller that had had a quarter as much as a runaway counted as modest, and could wait 2 s. Every member of a large crowd did, so a

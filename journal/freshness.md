@@ -1,5 +1,7 @@
 # Why replies were stale or partial
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [boundary-lane](boundary-lane.md).
+
 A stale, partial or refused reply counts as an infinite wait. We logged when rank 0 kept each frame and when the gateway
 learned of it, and matched both against the clients' records. All runs had 7 cores of a busy 32-core machine.
 

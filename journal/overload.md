@@ -1,5 +1,7 @@
 # Is the 5% kept under overload?
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 Not everywhere. At steps of 25 ms and more most readings are at or under about 6%, with intervals too wide to prove 5%.
 **At 5 ms steps it is missed**, at 4 to 16%. Of 80 readings, 34 are over 5%, and 11 by more than their interval.
 

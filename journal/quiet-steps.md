@@ -1,5 +1,7 @@
 # Steps with no ballot
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 At 6 to 8 ms steps a tenth to a quarter of the standard load's replies were stale. Logging the accounts at each frame showed why. Upkeep was

@@ -1,5 +1,7 @@
 # Recovering under load
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 All runs had 9 cores of a busy 32-core EPYC. "Before" is the gateway, station, tree and client of c5bbe94, beside the same
 agents and ranks as "after".
 

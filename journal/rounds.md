@@ -1,5 +1,7 @@
 # Waits between rounds in a large tree
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 On 1,000 machines the p99 was 102 to 121 ms, and layouts had the longest tails. A station holds questions for up to
 50 ms when an agent asks for a rest, and a gateway spaces its rounds by 10 ms. `python -m experiments.rounds` is a model
 of just those waits, for 1,024 nodes and the standard load. It has no CPU time in it, and **nothing here was measured on

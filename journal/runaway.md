@@ -1,5 +1,7 @@
 # What a runaway took from the others
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 On shared cores, 39 clients got 58 to 100 of the 100 queries a second that they asked beside a runaway. We traced each query's

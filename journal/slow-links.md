@@ -1,5 +1,7 @@
 # A flood over a slow link
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 On 32 machines with links of about 0.1 GB/s, 8,000 queries a second beside gathers took the one station to 257 MB. Twice it

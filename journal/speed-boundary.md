@@ -1,5 +1,7 @@
 # What a boundary costs, and why it stays in plain Python
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [grant](grant.md).
+
 ## The problem
 
 With a spare core, the ranks' own calls are most of what steering adds at the standard load. They also take 40% of the

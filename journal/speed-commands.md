@@ -1,5 +1,7 @@
 # Making stock commands cheap
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [commands-writes](commands-writes.md).
+
 Commands may take a fixed share of step time, so their cost on the busiest rank sets their rate. `set` and `add` built a
 mask and several temporaries for every cell. Now a table of each patch's first and last cell centres, made once a
 layout, turns a box into whole rows and a few slices, and a rank that is far away returns after four comparisons.

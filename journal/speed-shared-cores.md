@@ -1,5 +1,7 @@
 # With no spare core, in-band wins
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [boundary-lane](boundary-lane.md).
+
 An agent on its ranks' cores may use a few percent of one core, since a step waits for whichever rank it displaced.
 We tried three ways to serve more, at the Desk size and 21 to 28 ms steps, on an otherwise idle 32-core machine:
 `python -m experiments.speed.trade placement=shared`, with `twin=1` for step time. Each figure is one 3 s run at a2f3628.

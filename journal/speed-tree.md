@@ -1,5 +1,7 @@
 # Waits, capacity, and four choices in the tree
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [boundary-lane](boundary-lane.md).
+
 Figures are from otherwise idle 32-core AMD EPYC virtual machines, with spare cores for agents, by
 `python -m experiments.speed.trade`. The losers are in `experiments/speed/variants/`. A figure is one run of 3 to 8 s,
 so a p99 can be off by half. "Failed" means that over 1% were refused or stale. Waits are in ms.

@@ -1,5 +1,7 @@
 # What a busy agent spends
 
+This describes commit 61162b4 or earlier. Much of that design was replaced: see [views-native](views-native.md).
+
 **Problem.** The budget rations the agent's CPU time, so that sets capacity. Answering batches of 30 standard queries, an
 agent spent half of it on windows: 23% cutting them, 20% sending, and 8% copying them into the message. Maxima took 12%,
 and frames 7%. The aim was to halve the whole.

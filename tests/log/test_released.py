@@ -1,4 +1,4 @@
-"""A run saved by the released commit 61162b4, with two attempts and a skip, must open whole, resume, export and replay."""
+"""A run saved by release 61162b4, with two attempts and a skip, must open whole, resume, export and replay."""
 
 from __future__ import annotations
 

@@ -1,0 +1,107 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. Its figures are from the commit
+at which it was written. [The manual](../README.md#documentation) describes today's product, and
+[experiments](../experiments/README.md) has the code of the designs that lost.
+
+## Key decisions
+
+| Question | Entries |
+|---|---|
+| How can a query see one step while the ranks never wait? | [prior-art](prior-art.md), [frames](frames.md) |
+| Who answers when copying a step costs too much? | [boundary-lane](boundary-lane.md), [frames-in-place](frames-in-place.md) |
+| How is the 5% kept? | [grant](grant.md), [agent-placement](agent-placement.md) |
+| How is a query routed while patches move? | [flood](flood.md), [tree](tree.md) |
+| How does a gateway know which objects exist? | [object-list](object-list.md) |
+| How do all ranks apply a command at one step? | [ballot](ballot.md), [relay](relay.md), [commands-outcomes](commands-outcomes.md) |
+| How does an acked command survive? | [log-state-machine](log-state-machine.md), [log-members](log-members.md), [attempts](attempts.md) |
+| Why is there any C? | [views-native](views-native.md), [compiled-solvers](compiled-solvers.md) |
+| How do we know that the promises hold? | [simulator](simulator.md), [faults-check](faults-check.md) |
+| What happens at full size? | [scale](scale.md), [full-size](full-size.md) |
+
+## Frames and the boundary
+
+- [What a kept frame costs](frames-cost.md)
+- [Which frames a rank keeps, and where](frames-memory.md)
+- [Solvers that swap their arrays](binding.md)
+- [Ballots for ranks that drift](codes-drift.md)
+- [Real codes: what tripped, and what steering costs them](codes-real.md)
+- [Where the step time goes with lent frames and a spare core](speed-overhead.md)
+- [Where a rank's extra memory is](memory-spares.md)
+- [Spreading an agent over its ranks' cores](budget-roving.md)
+
+## Views and regions
+
+- [A layout in one round](views-layout.md)
+- [Nested levels, silent nodes and overlapping patches](views-nested.md)
+- [Regions as a GIS saves them](regions-gis.md)
+
+## Commands
+
+- [Holding commands before the ack](commands-admission.md)
+- [From a command to its outcome](commands-latency.md)
+- [One way to write cells](commands-writes.md)
+- [Groups and schedules](commands-schedules.md)
+- [Sharing handlers' fates without making ranks meet](commands-fates.md)
+- [How short a drifting solver's waits can be](commands-long-votes.md)
+- [Telling the truth about a command](client-commands.md)
+
+## The log and launching
+
+- [The log: a week of commands in bounded memory and a small etcd](log-space.md)
+- [A SQLite log where locks can't be trusted](log-shared-file-systems.md)
+- [Starting processes from a warm parent](launch-supervisor.md)
+- [malloc's thresholds in steering processes](launch-allocator.md)
+
+## Links and clients
+
+- [Proving both ends of a link](links-security.md)
+- [Several connections for a station's uplink](links-stripes.md)
+- [One bound on what clients can make a gateway hold](fronts-memory.md)
+- [The clients and the front, against bare sockets](fronts-speed.md)
+- [Failing over without reconnecting](client-failover.md)
+- [Keeping clients spread over the gateways](clients-spread.md)
+- [What each way in costs](client-paths.md)
+- [Sending only what the user meant](console-intent.md)
+- [How the console stays current](console-updates.md)
+
+## Gathers and scatters
+
+- [Gathering a field while queries go on](bulk-gather.md)
+- [Arrays too large for the log](bulk-scatter.md)
+- [What a byte of bulk data costs](bulk-cost.md)
+- [What a gather adds to the step](bulk-step-time.md)
+- [20 GB with no allocation, at an even pace](bulk-lean.md)
+- [One pace for bulk data](bulk-one-pace.md)
+- [Exports that readers can't misread](bulk-exports.md)
+
+## Measuring and checking
+
+- [The baseline: commit dc2d7c2](baseline.md)
+- [Checking every answer without keeping it](bench-checker.md)
+- [The peers](bench-peers.md)
+- [Measuring a few percent of step time](bench-overhead.md)
+- [Added step time by turns, on one machine or many](bench-turns.md)
+- [A load slows a run that it never touches](bench-neighbour.md)
+- [The crowd, and the soak](crowd.md)
+- [A newcomer's review](review.md)
+- [Second review: lent pages, header kernels, the budget and batched writes](review-second.md)
+
+## Saltmarsh
+
+- [Saltmarsh: an adaptive mesh with no global list, and the same bits on any ranks](saltmarsh-mesh.md)
+- [Saltmarsh: the stencil, and why Desk takes 10 ms and not 5](saltmarsh-stencil.md)
+
+## Designs that were replaced
+
+These run at commit 61162b4, or at the earlier commit that the entry names.
+
+| Design | Entries | Replaced by |
+|---|---|---|
+| Accounts with learned prices, and their results | [budget](budget.md), [budget-audit](budget-audit.md), [budget-price](budget-price.md), [budget-aim](budget-aim.md), [budget-results](budget-results.md), [budget-results-credit](budget-results-credit.md), [overload](overload.md), [quiet-steps](quiet-steps.md), [speed-boundary](speed-boundary.md) | [grant](grant.md) |
+| Admitting queries by measured capacity | [admission](admission.md), [admission-credit](admission-credit.md), [runaway](runaway.md), [crowds](crowds.md), [slow-links](slow-links.md), [recovery](recovery.md), [rounds](rounds.md) | [grant](grant.md) |
+| Agents as the only ones to answer | [speed-shared-cores](speed-shared-cores.md), [speed-tree](speed-tree.md), [freshness](freshness.md), [agent-upkeep](agent-upkeep.md) | [boundary-lane](boundary-lane.md) |
+| Frames that left fields out | [frames-thrift](frames-thrift.md) | [frames-memory](frames-memory.md) |
+| Numba kernels for views | [views-window](views-window.md), [views-maximum](views-maximum.md), [views-cold](views-cold.md), [views-overhead](views-overhead.md), [views-busy](views-busy.md) | [views-native](views-native.md) |
+| Three ways to write cells | [speed-commands](speed-commands.md), [commands-batches](commands-batches.md), [commands-kernels](commands-kernels.md), [commands-runs](commands-runs.md) | [commands-writes](commands-writes.md) |
+| Pacing commands by their outcomes | [commands-turns](commands-turns.md), [commands-storms](commands-storms.md), [commands-confirmation](commands-confirmation.md) | [commands-admission](commands-admission.md) |
