@@ -31,3 +31,19 @@ carries the fewest streams, with those that have lately failed last. This is tes
 
 Forty clients of eight streams each once used up a gateway's 1,024 files. Its streams are now bounded by that limit, and a gather's
 further ones leave room for others' first. All forty then finished, and the gateway had at most 221 files open.
+
+## A relay under TLS
+
+Once links between machines were TLS, a gateway's thread decrypted each stream, and its loop encrypted it again. We forced TLS on
+one machine, with the run ended so that no budget applied, and read 490 MB on three shared cores.
+
+| Relay | Streams | GB/s | Gateway's CPU seconds a GB |
+|---|---|---|---|
+| A thread for each stream, and the loop | 1 | 0.40, 0.41 | 2.8, 2.9 |
+| | 2, 4 | 0.23, 0.23 | 5.6, 5.7 |
+| **The loop alone** | 1 | 0.29, 0.65 | 3.2, 1.4 |
+| | 2, 4 | 0.57, 0.58 | 1.7, 1.6 |
+
+More streams made the threads slower. Python gives up the interpreter's lock for each 16 kB record, so we take it that they spent
+their time passing it on. Another client's probes took 28 ms at the 99th percentile beside the loop's relay, and 32 without it.
+Between machines one gateway now carries about 0.6 GB/s, so 2 GB/s there needs several. Within a machine, threads still splice.

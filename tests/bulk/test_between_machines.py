@@ -1,6 +1,7 @@
 """A run whose processes can't use Unix sockets, so that every link is TLS, as if each had a machine of its own."""
 
 import os
+from itertools import islice
 
 import numpy as np
 import psutil
@@ -35,6 +36,12 @@ def test_queries_gathers_large_arrays_and_the_close_all_go_over_tls(start_cluste
             assert any(it.status == psutil.CONN_ESTABLISHED for it in links)
         gathered = water.gather("inflow")
         assert gathered.value.nbytes > 1 << 20 and np.isin(gathered.value, rain).mean() > 0.5
+        slow, chunks = water.stream("inflow", streams=2, chunk_bytes=4096), []
+        chunks += islice(slow, 3)
+        cluster.kill("gateway0")
+        chunks = sorted([*chunks, *slow], key=lambda chunk: chunk.start)
+        assert sum(chunk.value.nbytes for chunk in chunks) == slow.nbytes
+        assert np.isin(np.concatenate([chunk.value for chunk in chunks]), rain).mean() > 0.5
         assert np.isin(water.window("inflow").value, rain).mean() > 0.5
         last = water.add("inflow", 1.0)
         cluster.end_simulation()

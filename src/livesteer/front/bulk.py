@@ -8,14 +8,14 @@ import socket
 from collections.abc import Callable
 from functools import partial
 
+from livesteer.front.relay import Relay
 from livesteer.gateway import Caller, Gateway
 from livesteer.model.errors import BadRequest, Overloaded, Unauthorized
-from livesteer.wire import bulk
-from livesteer.wire.bulk_port import OpeningReader, StreamThreads, Work, lower_priority
-from livesteer.wire.splice import relay
+from livesteer.wire import bulk, secure
+from livesteer.wire.bulk_port import OpeningReader, Serving, StreamThreads
 
 STREAMS_MAX = 512
-_FILES_PER_STREAM = 7  # the client, a pair of sockets behind TLS, the agent, and a pipe
+_FILES_PER_STREAM = 7  # the client and the agent, twice each if a thread has them, a pipe, and one to spare
 
 
 class BulkFront:
@@ -23,11 +23,10 @@ class BulkFront:
 
     def __init__(self, gateway: Gateway, admit: Callable[[asyncio.BaseTransport, str], Caller]) -> None:
         self._gateway, self._admit = gateway, admit
-        self._loop = asyncio.get_running_loop()
         files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._streams_max = min(STREAMS_MAX, files_max // 2 // _FILES_PER_STREAM) if files_max > 0 else STREAMS_MAX
         self._threads = StreamThreads(self._streams_max)
-        self._reads: dict[socket.socket, str] = {}  # the gather that each reads; threads add and remove their own
+        self._relays: set[Relay] = set()
 
     def accept(self) -> asyncio.Protocol:
         return OpeningReader(self._threads, self._work)
@@ -35,7 +34,7 @@ class BulkFront:
     def close(self) -> None:
         self._threads.close()
 
-    def _work(self, transport: asyncio.Transport, opening: bulk.Opening) -> Work | bulk.Message:
+    def _work(self, transport: asyncio.Transport, opening: bulk.Opening) -> Serving:
         caller, request = self._admit(transport, opening.key), opening.request
         gathers, answer = self._gateway.gathers, self._threads.answer
         match request:
@@ -46,30 +45,25 @@ class BulkFront:
             case bulk.Ping():
                 return bulk.Ready()
             case bulk.Read():
-                self._check_share(request.gather)
-                return partial(self._read, gathers.address_of(request.node), request)
+                return self._relay(request)
             case bulk.Upload():
                 if not caller.can_steer:
                     raise Unauthorized(f"the token of {caller.user} may watch, but not steer")
                 return partial(self._upload, request)
         raise BadRequest(f"a client can't send a {type(request).__name__}")
 
-    def _check_share(self, gather: str) -> None:
+    def _relay(self, request: bulk.Read) -> Relay:
         """Further streams leave room for other gathers' first, and all leave room for pins, renewals and uploads."""
-        busy = len(self._threads.streams) / self._streams_max
-        if busy >= 7 / 8 or (busy >= 1 / 2 and gather in list(self._reads.values())):
+        busy = len(self._relays) / self._streams_max
+        if busy >= 7 / 8 or (busy >= 1 / 2 and any(it.request.gather == request.gather for it in self._relays)):
             raise Overloaded("this gateway carries as many gathers' streams as it can", 0.5)
+        address, keys = self._gateway.gathers.address_of(request.node), secure.run_keys(self._gateway.cluster)
+        self._relays.add(relay := Relay(request, partial(secure.connect, keys, address), self._threads, self._ended))
+        return relay
 
-    def _read(self, address: str, request: bulk.Read, stream: socket.socket) -> None:
-        self._reads[stream] = request.gather
-        try:
-            bulk.send(stream, bulk.Ready())
-            with self._gateway.gathers.dial_node(address, request) as source:
-                lower_priority()
-                moved = relay(source, stream)
-        finally:
-            del self._reads[stream]
-        self._loop.call_soon_threadsafe(self._gateway.counters.update, {"gather_bytes": moved})
+    def _ended(self, relay: Relay, moved: int) -> None:
+        self._relays.discard(relay)
+        self._gateway.counters["gather_bytes"] += moved
 
     def _upload(self, request: bulk.Upload, stream: socket.socket) -> None:
         self._gateway.blobs.receive(request.blob, stream, announce=True)

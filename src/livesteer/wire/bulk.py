@@ -217,11 +217,15 @@ def unpace(stream: socket.socket) -> None:
             stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
+def opening(key: str, request: Any) -> bytes:
+    data = link.frame(Opening(key, request))
+    if len(data) > REQUEST_BYTES_MAX:
+        raise BadRequest(f"the request takes {len(data)} bytes, and the limit is {REQUEST_BYTES_MAX}")
+    return MAGIC + data
+
+
 def greet(stream: socket.socket, key: str, request: Any) -> None:
-    opening = link.frame(Opening(key, request))
-    if len(opening) > REQUEST_BYTES_MAX:
-        raise BadRequest(f"the request takes {len(opening)} bytes, and the limit is {REQUEST_BYTES_MAX}")
-    stream.sendall(MAGIC + opening)
+    stream.sendall(opening(key, request))
 
 
 def greet_inside(stream: socket.socket, request: Fetch | Replicate) -> None:

@@ -20,6 +20,7 @@ _NICENESS = 10  # not the least priority, at which a busy machine would starve a
 logger = logging.getLogger(__name__)
 
 Work = Callable[[socket.socket], None]  # blocks; a SteeringError that it raises is sent as a Failure
+Serving = bulk.Message | Work | asyncio.Protocol  # an answer, work for a thread, or a protocol for the loop
 
 
 class StreamThreads:
@@ -133,11 +134,9 @@ def _opening(first: bytearray) -> bulk.Opening | None:
 
 
 class OpeningReader(asyncio.Protocol):
-    """Reads an Opening. `admit` checks its key on the loop, and says what to do in a thread, or answers."""
+    """Reads an Opening. `admit` checks its key on the loop, and answers, or says what is to serve the connection."""
 
-    def __init__(
-        self, threads: StreamThreads, admit: Callable[[asyncio.Transport, bulk.Opening], Work | bulk.Message]
-    ) -> None:
+    def __init__(self, threads: StreamThreads, admit: Callable[[asyncio.Transport, bulk.Opening], Serving]) -> None:
         self._threads, self._admit = threads, admit
         self._first = bytearray()
         self._stream: socket.socket | None = None
@@ -160,6 +159,9 @@ class OpeningReader(asyncio.Protocol):
             work = self._admit(self._transport, opening)
             if isinstance(work, bulk.Message):
                 return answer_and_close(self._transport, work)
+            if isinstance(work, asyncio.Protocol):
+                self._transport.set_protocol(work)
+                return work.connection_made(self._transport)
             self._stream = self._threads.take(self._transport, work)
         except SteeringError as error:
             answer_and_close(self._transport, error)

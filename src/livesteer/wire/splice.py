@@ -20,7 +20,6 @@ import numpy as np
 from livesteer.wire import bulk
 
 _PIPE_BYTES = 1 << 20
-_RECORD_BYTES, _COPY_BYTES = 16 << 10, 128 << 10  # TLS's unit, and what a relay takes of it at once
 _FLAGS = os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
 _vmsplice = ctypes.CDLL(None).vmsplice
 _vmsplice.restype = ctypes.c_ssize_t
@@ -58,8 +57,7 @@ def relay(source: socket.socket, sink: socket.socket) -> int:
     moved, readable = 0, select.poll()
     readable.register(source, select.POLLIN)
     readable.register(sink, select.POLLIN)
-    pipe = _Decrypter() if isinstance(source, ssl.SSLSocket) else Pipe()
-    with contextlib.closing(pipe), contextlib.suppress(OSError):
+    with contextlib.closing(Pipe()) as pipe, contextlib.suppress(OSError):
         while ready := dict(readable.poll(bulk.IDLE_S * 1000)):
             if sink.fileno() in ready:
                 if not (receipt := sink.recv(len(bulk.RECEIPT))):
@@ -81,30 +79,6 @@ def send_some(stream: socket.socket, buffers: list[memoryview]) -> int:
     stream.sendall(data)
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
     return len(data)
-
-
-class _Decrypter:
-    """Stands in for a pipe where the source is TLS, whose bytes have to come through this process."""
-
-    def __init__(self) -> None:
-        self._buffer = memoryview(bytearray(_COPY_BYTES))
-
-    def pass_on(self, source: socket.socket, sink: socket.socket) -> int:
-        size = count = source.recv_into(self._buffer)
-        while count == _RECORD_BYTES and size < _COPY_BYTES and _is_readable(source):
-            count = source.recv_into(self._buffer[size:])
-            size += count
-        sink.sendall(self._buffer[:size])
-        return size
-
-    def close(self) -> None:
-        del self._buffer
-
-
-def _is_readable(stream: socket.socket) -> bool:
-    readable = select.poll()
-    readable.register(stream, select.POLLIN)
-    return bool(readable.poll(0))
 
 
 class PageSender:
