@@ -16,6 +16,7 @@ from livesteer.wire import api, codec, tree
 
 _decode_spec = codec.decoder(ObjectSpec).decode
 _SETTLING_SILENCES, _GRACE_SILENCES = 30, 3
+_FORGETTING = 1.05
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
     "silent": "it has fallen silent",
@@ -45,6 +46,7 @@ class Picture:
         self.mark: tree.Mark | None = None  # the newest frame
         self.lasting: tree.Mark | None = None  # the newest that the solver's writes don't spoil
         self.step, self.time, self.applied, self.funds = -1, 0.0, 0, Funds()
+        self.shortest_s, self._answered_step = 0.0, -1  # of the steps between recent answers from the ranks
         self.published = False
         self.regular = False  # frames are fresh, so the agents answer
         self.stuck = self.dead = self._stalled = False  # no step finishes; and a rank has died, so none will
@@ -163,8 +165,10 @@ class Picture:
     def take_boundary(self, mark: tree.Mark, funds: Funds) -> bool:
         """Answers from the ranks show how the run stands too. True if they are of a step that is news."""
         now, news = self._clock(), mark.step > self.step or funds.ballot > self.funds.ballot
-        if mark.step >= self.step and now > self.answered_at + self.vitals.step_s / 2:
-            self.answered_at = now
+        if mark.step > self._answered_step:
+            step_s = (now - self.answered_at) / (mark.step - self._answered_step)
+            self.shortest_s = min(step_s, max(self.shortest_s * _FORGETTING, step_s / 4))
+            self.answered_at, self._answered_step = now, mark.step
         self._take_step(mark.step, mark.time, funds, now)
         return news
 

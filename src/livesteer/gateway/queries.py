@@ -253,7 +253,7 @@ class Queries:
         step_s = picture.vitals.step_s
         shortage = self._spending.shortage(self._spending.saved_s(now, step_s))
         if lane:
-            due_at = pacing.boundary_due_at(self._sent_at[1], picture.answered_at, step_s, shortage)
+            due_at = pacing.boundary_due_at(self._sent_at[1], picture.answered_at, step_s, picture.shortest_s, shortage)
         else:
             self._gap_s = pacing.frame_gap_s(step_s, picture.vitals.shared, self._nodes, shortage)
             due_at = self._sent_at[0] + self._gap_s

@@ -5,7 +5,7 @@ PERIOD_S = 0.2
 EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
 UPKEEP_SHARE = 0.6  # of the income, at most, with fresh frames: they must never shut everybody out
 COMMANDS_SHARE = 1 / 3  # of what is left after upkeep and the loan; queries get the remainder
-LOAN_SHARE = 1 / 4  # of what is left after upkeep, while there is a loan to repay
+LOAN_SHARE = 0.1  # of what is left after upkeep, while there is a loan to repay; and whatever the balances can't hold
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of whichever is longer
 
 # What the ranks spend unasked.

@@ -179,7 +179,7 @@ class Grant:
         affordable = self.frame_us <= step_us * self.budget * constants.FRAMES_SHARE * _HYSTERESIS
         every = affordable and self.rich and step_us >= _FRAME_GAP_US and self._unwanted_us >= _WANTED_US
         self.frame_steps = 1 if every else math.ceil(constants.FRESH_S * 1e6 / step_us)
-        self.lasting_us = usage.lasting_us or self.lasting_us
+        self.lasting_us = max(usage.lasting_us or self.lasting_us, self.frame_us)
         self._unlasting_us += usage.elapsed_us
         earned_us = self._unlasting_us * self.budget
         wanted = usage.wanted and (self.rich or earned_us * constants.WANTED_FRAMES_SHARE >= self.lasting_us)

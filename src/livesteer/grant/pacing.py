@@ -13,8 +13,9 @@ from livesteer.model.view import Plan
 
 _KINDS_MAX, _SAVED_TURNS = 1024, 3
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.05
-_FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 6, 0.012  # in a step, and the least gap, where cores are shared
-_EARLY = 0.6  # of a step: no boundary is expected so soon after the last, so nothing is sent to the ranks
+_FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 4, 0.012  # in a step, and the least gap, where cores are shared
+_BOUNDARY_GAP_S_MAX, _SHORT_GAP_S = 0.03, 0.08  # the second is added when no savings are left
+_EARLY = 0.55  # of the shortest recent step: no boundary is expected so soon after the last, so nothing is sent
 
 
 class Spending:
@@ -39,8 +40,8 @@ class Spending:
         return min(funds.queries_s + funds.income * min(now - self._heard_at, 1.0 + step_s) / 2, funds.full_s)
 
     def shortage(self, saved_s: float) -> float:
-        """From 0, while over half of the savings are left, to 1 when none are."""
-        return 0.0 if saved_s == math.inf else min(max(1 - 2 * saved_s / self._funds.full_s, 0.0), 1.0)
+        """From 0, while over half of the savings are left, ever faster to 1 when none are."""
+        return 0.0 if saved_s == math.inf else min(max(1 - 2 * saved_s / self._funds.full_s, 0.0), 1.0) ** 2
 
     def land(self, cost_s: float, spent: bool) -> None:
         """A query is no longer in flight. One that has shared another's answer has spent nothing."""
@@ -86,7 +87,7 @@ def frame_gap_s(step_s: float, shared: bool, nodes: int, shortage: float) -> flo
     gap_s = min(nodes * _GAP_S_PER_NODE, _GAP_S_LARGE)
     if shared:
         gap_s = min(max(step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
-    gap_s += shortage * min(max(step_s / 2, _SHARED_GAP_S), _GAP_S_MAX)
+    gap_s += shortage * _SHORT_GAP_S
     return gap_s if gap_s >= _GAP_S_MIN else 0.0
 
 
@@ -95,9 +96,9 @@ def frame_turn(last_turn: float, gap_s: float, now: float) -> float:
     return min(max(last_turn + gap_s, now - _SAVED_TURNS * gap_s), now)
 
 
-def boundary_due_at(sent_at: float, answered_at: float, step_s: float, shortage: float) -> float:
+def boundary_due_at(sent_at: float, answered_at: float, step_s: float, shortest_s: float, shortage: float) -> float:
     """When the next batch for the ranks may go. Any time before the boundary is as good, so it waits for company."""
-    gap_s = max(
-        step_s / _BOUNDARY_BATCHES * (1 + 2 * shortage), _SHARED_GAP_S * (1 + 2 * shortage) * (step_s < _SHARED_GAP_S)
+    gap_s = _SHARED_GAP_S if step_s < _SHARED_GAP_S else min(step_s / _BOUNDARY_BATCHES, _BOUNDARY_GAP_S_MAX)
+    return max(
+        sent_at + gap_s + shortage * max(_SHORT_GAP_S, step_s / 2), answered_at + _EARLY * min(shortest_s, step_s)
     )
-    return max(sent_at + gap_s, answered_at + _EARLY * step_s)

@@ -29,7 +29,7 @@ from livesteer.rank.voter import Voter
 
 # What `apply` and `publish` are charged when they have nothing to do, and when skipped. Timing that would double it.
 _CALLS_S, _SKIPPED_S = 1e-5, 2e-6
-_FIRST_FRAMES = 3  # they fault their pages in, so their times say nothing of those to come
+_FIRST_FRAMES = 3  # they fault their pages in, which is part of starting up, and says nothing of those to come
 
 
 class Frame(IntEnum):
@@ -274,9 +274,9 @@ class Boundary:
         elif not lasting or publisher.estimate_s(objects) == publisher.estimate_s(objects, lasting=True):
             costs.note_frame(spent_s - (pool.allocating_s - allocating_s if pool else 0.0), first=False)
             costs.frames_s, spent_s = costs.frames_s + spent_s, 0.0
-        if lasting:  # the first is part of starting up
-            costs.add_lasting_frame(spent_s if voter.published > 1 else publisher.estimate_s(objects, lasting=True))
-        else:
+        if lasting:
+            costs.add_lasting_frame(0.0 if early else spent_s)
+        elif not early:
             costs.frames_s += spent_s
         return own_s
 
