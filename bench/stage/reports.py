@@ -22,7 +22,7 @@ from msgspec import Struct
 
 from bench.overhead import Span
 from bench.waits import Steps
-from saltmarsh.comm.sockets import Address, Door, dial
+from saltmarsh.comm.sockets import Address, TokenListener, dial
 
 MEET_S = 600.0
 STEP_WAIT_S = 120.0
@@ -63,7 +63,7 @@ class Reports:
     @contextmanager
     def listening(self, address: Address, token: bytes) -> Iterator[None]:
         """Leaving this ends the run on every machine, and waits for that, so that no role meets the next run."""
-        door, hearers, done = Door(socket.create_server(address, backlog=4096), token), [], threading.Event()
+        door, hearers, done = TokenListener(socket.create_server(address, backlog=4096), token), [], threading.Event()
 
         def admit() -> None:
             while not done.is_set():

@@ -40,7 +40,7 @@ class Counts:
 
 
 @dataclass(slots=True)
-class _Parcel:
+class _Leaves:
     """Leaves on their way to one rank."""
 
     table: np.ndarray
@@ -58,7 +58,7 @@ class _Parcel:
         return np.concatenate([part.reshape(-1).view(np.uint8) for part in (lengths, *self.parts)])
 
     @classmethod
-    def unpack(cls, message: np.ndarray, patch_shape: tuple[int, ...]) -> _Parcel:
+    def unpack(cls, message: np.ndarray, patch_shape: tuple[int, ...]) -> _Leaves:
         kinds = (PATCH, np.dtype(np.int64), np.dtype((np.float64, patch_shape)), _ENTRY, GAUGE)
         lengths = np.frombuffer(message, np.int64, len(kinds))
         parts, offset = [], lengths.nbytes
@@ -213,19 +213,19 @@ class Mesh:
         known = np.column_stack((halo.key, halo.level, fate, owner)).view(_ENTRY).ravel()
         own_fate, bound_for = fate[halo.mine], owner[halo.mine]
 
-        def parcel(which: np.ndarray, entries: np.ndarray, to: int) -> _Parcel:
-            riders = gauges.table[bound_for[gauges.patch] == to]
-            return _Parcel(patches.table[which], own_fate[which], patches.read(which), entries, riders)
+        def leaves_for(which: np.ndarray, entries: np.ndarray, to: int) -> _Leaves:
+            their_gauges = gauges.table[bound_for[gauges.patch] == to]
+            return _Leaves(patches.table[which], own_fate[which], patches.read(which), entries, their_gauges)
 
         sends = {}
         for to in {*takers, *bound_for[bound_for != rank].tolist()}:
             entries = known[halo.around((halo.owner == rank) & (owner == to))]
-            sends[to] = parcel(bound_for == to, entries, to).pack()
+            sends[to] = leaves_for(bound_for == to, entries, to).pack()
         received = self._comm.exchange(sends, {*givers, *halo.owner[owner == rank].tolist()} - {rank})
 
-        staying = parcel((bound_for == rank) & (own_fate != KEEP), known, rank)
-        parcels = [staying, *(_Parcel.unpack(message, staying.values.shape[1:]) for message in received.values())]
-        here = _Parcel(*(np.concatenate(parts) for parts in zip(*(each.parts for each in parcels), strict=True)))
+        staying = leaves_for((bound_for == rank) & (own_fate != KEEP), known, rank)
+        arrived = [staying, *(_Leaves.unpack(message, staying.values.shape[1:]) for message in received.values())]
+        here = _Leaves(*(np.concatenate(parts) for parts in zip(*(each.parts for each in arrived), strict=True)))
         order = np.argsort(here.table["key"])
         plain, parents, siblings = (order[here.fate[order] == each] for each in (KEEP, SPLIT, MERGE))
         self.counts.splits += len(parents)

@@ -6,7 +6,7 @@ import pytest
 
 from livesteer.agent import meter as metering
 from livesteer.agent.bulk import pacing
-from livesteer.agent.ranks import State
+from livesteer.agent.ranks import LastBoundary
 from livesteer.grant.grant import Funds
 
 
@@ -25,7 +25,7 @@ def test_a_debt_is_slept_off_at_once_but_never_for_longer_than_a_reader_waits(mo
 def test_savings_buy_a_gather_no_burst_and_queries_keep_half_of_them(monkeypatch, saved_s, least_s, most_s):
     """What an eager sender is charged in the first 2 s of a long step, after a long pause."""
     now, spent_s = 100.0, 0.0
-    state = State(1, 0.0, 60.0, now, 1, Funds(ballot=1, income=0.04, full_s=10.0, queries_s=saved_s))
+    state = LastBoundary(1, 0.0, 60.0, now, 1, Funds(ballot=1, income=0.04, full_s=10.0, queries_s=saved_s))
     monkeypatch.setattr(metering, "monotonic", lambda: now)
     monkeypatch.setattr(metering, "thread_time", lambda: 0.0)
     meter = metering.Meter(SimpleNamespace(state=lambda: state, board=None), True)

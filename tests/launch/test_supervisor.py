@@ -13,7 +13,7 @@ import pytest
 
 from livesteer.launch import LaunchError, claims, process_list
 from livesteer.launch.claims import Claims
-from livesteer.launch.supervisor import End, Job, Look, Start
+from livesteer.launch.supervisor import End, Job, ListProcesses, Start
 from livesteer.launch.supervisor_process import SupervisorProcess
 from livesteer.model.cluster import split_address
 from tests.support import wait_until
@@ -33,7 +33,7 @@ def start(supervisor, argv, **options):
 
 
 def child(supervisor):
-    return supervisor.ask(Look("job"))["job"]
+    return supervisor.ask(ListProcesses("job"))["job"]
 
 
 def test_a_dead_child_comes_back_and_a_stopped_or_held_one_does_not(supervisor):

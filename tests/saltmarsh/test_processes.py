@@ -150,12 +150,12 @@ def test_idle_links_are_dropped_and_dialled_again(monkeypatch):
     assert result(launch(small(ranks=9, move_fraction=0.3))) == result(run(small()))
 
 
-def test_a_door_lets_in_only_the_token_and_is_not_held_up_by_silence():
+def test_a_listener_lets_in_only_the_token_and_is_not_held_up_by_silence():
     listener = socket.create_server(("127.0.0.1", 0))
-    address, door = listener.getsockname(), sockets.Door(listener, b"k" * 32)
+    address, listener = listener.getsockname(), sockets.TokenListener(listener, b"k" * 32)
     with socket.create_connection(address), sockets.dial(address, b"x" * 32, 1), sockets.dial(address, b"k" * 32, 2):
-        rank, caller = door.admit(60)
+        rank, caller = listener.admit(60)
         caller.close()
         assert rank == 2
-        assert door.admit(0.05) is None
-    door.close()
+        assert listener.admit(0.05) is None
+    listener.close()

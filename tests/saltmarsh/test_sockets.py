@@ -22,7 +22,7 @@ def test_started_minimums_end_with_the_next_one_or_when_they_are_waited_for():
         comm.minimum(carrier)
         assert all(request.Test() for request in requests)
         comm.start_minimum(last).Wait()
-        for closable in (comm._door, *[link.socket for link in comm._links.values()]):
+        for closable in (comm._listener, *[link.socket for link in comm._links.values()]):
             closable.close()
         return [array.tolist() for array in (first, second, whole, carrier, last)]
 

@@ -21,7 +21,7 @@ _decode_catalogue = codec.decoder(Catalogue).decode
 _FUNDS = slice(5, 5 + len(Funds.__struct_fields__))
 
 
-class State(NamedTuple):
+class LastBoundary(NamedTuple):
     """The ranks' last boundary that had a ballot. Frames from `regular_from` on are fresh, if that isn't 0."""
 
     step: int = -1
@@ -74,11 +74,11 @@ class NodeRanks:
         if self.board:
             self.board.floats[board.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S
 
-    def state(self) -> State:
+    def state(self) -> LastBoundary:
         words = self.board.read_state() if self.board else ()
         if not words or not words[3]:
-            return State()
-        return State._make((*words[:5], Funds(*words[_FUNDS]), words[_FUNDS.stop :]))
+            return LastBoundary()
+        return LastBoundary._make((*words[:5], Funds(*words[_FUNDS]), words[_FUNDS.stop :]))
 
     def catalogue(self) -> Catalogue:
         if self.board and (word := self.board.ints[board.CATALOGUE]) != self._catalogue_word:

@@ -16,7 +16,7 @@ import numpy as np
 from livesteer.client import arguments, compound
 from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.follow import Follower
-from livesteer.client.pipeline import Order
+from livesteer.client.pipeline import PendingCommand
 from livesteer.client.places import Target, locate
 from livesteer.client.reply import STOCK_WINDOW, Reply, whole
 from livesteer.client.session import Session, seconds
@@ -240,7 +240,7 @@ class Run:
         data = arguments.encoded(call.args)  # Decoded below, so that a resend is the same whatever the caller changes.
         timeout_s = seconds(timeout, self.timeout + size / UPLOAD_BYTES_PER_S)
         submit = api.Submit(0, "", 0, 0, call.object, call.command, codec.decode(data), call.incarnation)
-        order = Order(submit, len(data) + size, session.loop.time() + timeout_s, session.loop.create_future())
+        order = PendingCommand(submit, len(data) + size, session.loop.time() + timeout_s, session.loop.create_future())
         order.ticket = Ticket(order, session, self.timeout)
         session.submit(order, partial(_bulk().upload, session, arrays, timeout_s) if arrays else None)
         return order.acked

@@ -111,7 +111,7 @@ def _serve(loop: asyncio.AbstractEventLoop, closers: list[Callable[[], None]]) -
         runner.run(asyncio.sleep(0))  # so that callers get the errors from closing, with their tickets
 
 
-class Ticket(ticket.Receipt):
+class Ticket(ticket.TicketBase):
     def __init__(self, worker: Worker, inner: ticket.Ticket) -> None:
         super().__init__(inner._order)
         self._worker, self._inner = worker, inner

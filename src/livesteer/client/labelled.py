@@ -15,7 +15,7 @@ from livesteer.model.extras import library
 from livesteer.model.spec import ObjectSpec
 
 
-class Reply(Protocol):
+class ReplyLike(Protocol):
     """What is needed of `client.reply.Reply`."""
 
     spec: ObjectSpec
@@ -33,7 +33,7 @@ AXES = "xyz"
 _LAYOUT_KEYS = {"value", "mask", "unit", "units", "extent", "start", "end", "position", "positions", "ids"}
 
 
-def to_xarray(reply: Reply) -> Any:
+def to_xarray(reply: ReplyLike) -> Any:
     xarray, result = library("xarray", "xarray"), reply.result
     attrs = {
         key: item for key, item in result.items() if key not in _LAYOUT_KEYS and isinstance(item, int | float | str)
@@ -53,7 +53,7 @@ def to_xarray(reply: Reply) -> Any:
     return netcdf.placed(xarray.DataArray(value, coords | when, dims, name, attrs), reply.spec.crs, _spacing(result))
 
 
-def save(reply: Reply, path: PathLike, overwrite: bool) -> None:
+def save(reply: ReplyLike, path: PathLike, overwrite: bool) -> None:
     suffix = Path(path).suffix.lower()
     if suffix not in SUFFIXES:
         raise BadRequest(
@@ -66,7 +66,7 @@ def save(reply: Reply, path: PathLike, overwrite: bool) -> None:
             netcdf.write(to_xarray(reply), draft)
 
 
-def _raster(reply: Reply) -> Raster:
+def _raster(reply: ReplyLike) -> Raster:
     result, name = reply.result, reply.args.get("field") or reply.view
     if not (spacing := _spacing(result)):
         raise BadRequest(f"a GeoTIFF holds a picture such as a window, and {reply.view} gives none; use .nc")
@@ -85,7 +85,7 @@ def _spacing(result: dict[str, Any]) -> list[float]:
     return [(x1 - x0) / shape[1], (y1 - y0) / shape[0]]
 
 
-def _coordinates(reply: Reply, value: np.ndarray) -> tuple[list[str], dict[str, Any]]:
+def _coordinates(reply: ReplyLike, value: np.ndarray) -> tuple[list[str], dict[str, Any]]:
     result = reply.result
     if "extent" in result and value.ndim == 2:
         across, up = (axis for axis in AXES if axis != reply.args.get("axis", "z"))
@@ -112,7 +112,7 @@ def _positions(dim: str, points: Any) -> dict[str, Any]:
     return {axis: (dim, column) for axis, column in zip(AXES, np.transpose(points), strict=False)}
 
 
-def _columns(reply: Reply) -> dict[str, Any]:
+def _columns(reply: ReplyLike) -> dict[str, Any]:
     arrays = {name: np.asarray(np.nan if item is None else item) for name, item in reply.result["value"].items()}
     units = {name: field.unit for name, field in reply.spec.fields.items()} if "id" in arrays else {}
     units |= reply.result.get("units", {})

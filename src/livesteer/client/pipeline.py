@@ -9,7 +9,7 @@ whichever gateways the copies pass through, and this file only has to see that e
   For a while after it, a command that is near its deadline is refused here, since a gateway may keep it waiting.
 - A command whose deadline passes is in doubt. Its caller gets Unavailable with the ticket, it is still sent until it
   is settled, and no new command is sent before then.
-- If every copy of the oldest command was turned away at the door, none can reach the log, so it may be refused here.
+- If every copy of the oldest command was refused on arrival, none can reach the log, so it may be refused here.
   Its number is then never filled, which also dooms all copies of its successors: they start afresh under a new name.
 - The log remembers a bounded number of clients. One that it has forgotten takes a new name too, and carries over
   only commands that can't have been logged under the old one.
@@ -42,7 +42,7 @@ RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
 Upload = Callable[[], Coroutine[Any, Any, list[Blob]]]
 
 
-class Order:
+class PendingCommand:
     """One command on its way to the log."""
 
     def __init__(self, submit: api.Submit, size: int, deadline: float, acked: asyncio.Future[Any]) -> None:
@@ -64,9 +64,9 @@ class Pipeline:
     def __init__(self, gateways: Gateways, ids: Iterator[int], random: Random) -> None:
         self._gateways, self._ids, self._random = gateways, ids, random
         self._loop = asyncio.get_running_loop()
-        self._waiting: deque[Order] = deque()  # not numbered yet
-        self._flight: deque[Order] = deque()  # from the oldest that is unsettled
-        self._copies: dict[int, Order] = {}
+        self._waiting: deque[PendingCommand] = deque()  # not numbered yet
+        self._flight: deque[PendingCommand] = deque()  # from the oldest that is unsettled
+        self._copies: dict[int, PendingCommand] = {}
         self._waiting_bytes = self._flight_bytes = 0
         self._name, self._born, self._seq = "", 0, 0
         self._acked = (0, "")  # the highest index, and its proof
@@ -82,7 +82,7 @@ class Pipeline:
     def busy(self) -> bool:
         return bool(self._waiting or self._flight)
 
-    def add(self, order: Order, upload: Upload | None = None) -> None:
+    def add(self, order: PendingCommand, upload: Upload | None = None) -> None:
         if len(self._waiting) >= WAITING_MAX or self._waiting_bytes > WAITING_BYTES_MAX:
             raise Overloaded(f"this client already has {len(self._waiting)} commands queued; wait for some of them")
         if upload is not None:
@@ -97,7 +97,7 @@ class Pipeline:
         if unanswered := [order.acked for order in (*self._flight, *self._waiting) if not order.acked.done()]:
             await asyncio.wait(unanswered)
 
-    def withdraw(self, order: Order) -> None:
+    def withdraw(self, order: PendingCommand) -> None:
         """Ask the log to refuse a command in doubt, unless it already has it."""
         if not order.settled.is_set():
             order.submit.void, order.link = True, None
@@ -195,13 +195,13 @@ class Pipeline:
             else:
                 self._settle(order, type(error)(str(error)))
 
-    def _is_too_late(self, order: Order) -> bool:
+    def _is_too_late(self, order: PendingCommand) -> bool:
         """Whether a gateway that was overloaded just now may not answer by the command's deadline."""
         now = self._loop.time()
         lately = self._window < api.PIPELINE_MAX and now < self._calm_at + OVERDUE_S
         return lately and order.deadline < max(now, self._calm_at) + ANSWER_S
 
-    def _launch(self, order: Order, link: Link) -> None:
+    def _launch(self, order: PendingCommand, link: Link) -> None:
         submit = order.submit
         if not self._name:
             assert self._gateways.welcome is not None
@@ -214,7 +214,7 @@ class Pipeline:
         self._flight_bytes += order.size
         self._send(order, link)
 
-    def _send(self, order: Order, link: Link) -> None:
+    def _send(self, order: PendingCommand, link: Link) -> None:
         submit = order.submit
         submit.id, (submit.acked, submit.proof) = next(self._ids), self._acked
         if len(order.ids) > len(self._gateways.peers):
@@ -225,7 +225,7 @@ class Pipeline:
         self._copies[submit.id] = order
         link.send(submit)
 
-    def _set_back(self, order: Order, link: Link, error: SteeringError) -> None:
+    def _set_back(self, order: PendingCommand, link: Link, error: SteeringError) -> None:
         order.link = None
         if not order.submit.void:
             order.setback = error
@@ -247,7 +247,7 @@ class Pipeline:
         elif not isinstance(error, Overloaded):
             order.submit.void = True
 
-    def _expire(self, order: Order, error: SteeringError) -> None:
+    def _expire(self, order: PendingCommand, error: SteeringError) -> None:
         if not order.submit.seq:
             unsent = "the command was not sent, and will never apply"
             if self._overload and self._window < api.PIPELINE_MAX and self._gateways.link:
@@ -297,7 +297,7 @@ class Pipeline:
                 return self.rewind()
         self.pump()
 
-    def _settle(self, order: Order, answer: int | SteeringError) -> None:
+    def _settle(self, order: PendingCommand, answer: int | SteeringError) -> None:
         if order.settled.is_set():
             return
         self._forget_copies(order)
@@ -314,13 +314,13 @@ class Pipeline:
             if not order.acked.done():
                 order.acked.set_exception(answer)
 
-    def _forget_copies(self, order: Order) -> None:
+    def _forget_copies(self, order: PendingCommand) -> None:
         for id in order.ids:
             del self._copies[id]
         order.ids.clear()
 
 
-def _doubt(order: Order, reason: str) -> Unavailable:
+def _doubt(order: PendingCommand, reason: str) -> Unavailable:
     error = Unavailable(f"it is not known whether {order.submit.command} was logged (its ticket will tell): {reason}")
     error.ticket = order.ticket
     return error

@@ -25,7 +25,7 @@ class Place(NamedTuple):
     keys: secure.Keys
 
 
-class Connection(msgspec.Struct):
+class ConnectionFile(msgspec.Struct):
     gateways: list[str]
     token: str | None = None
     ca: str | None = None  # certificates to trust, relative to the file
@@ -50,11 +50,11 @@ def default_target() -> str:
     return os.environ.get("LIVESTEER_CONNECTION") or os.environ.get("LIVESTEER_DIR") or "run"
 
 
-def load_connection(target: Target) -> Connection:
+def load_connection(target: Target) -> ConnectionFile:
     if target is None:
         target = default_target()
     if isinstance(target, str) and "://" in target:
-        return Connection(target.split(","))
+        return ConnectionFile(target.split(","))
     if isinstance(target, Mapping):
         return _convert(target, "the connection")
     if not isinstance(target, str | os.PathLike):
@@ -73,9 +73,9 @@ def load_connection(target: Target) -> Connection:
     return connection
 
 
-def _convert(value: Any, what: str) -> Connection:
+def _convert(value: Any, what: str) -> ConnectionFile:
     try:
-        return msgspec.convert(value, Connection)
+        return msgspec.convert(value, ConnectionFile)
     except msgspec.ValidationError as error:
         raise BadRequest(
             f'{what} should be like {{"gateways": ["http://HOST:PORT"], "token": "..."}}: {error}'

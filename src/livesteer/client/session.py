@@ -7,8 +7,8 @@ A query that is overdue at a live gateway is repeated at another, and new ones g
 are overdue themselves: they probably wait for a lost node, and every copy would be answered when it returns.
 A gateway that is left before it counts as silent may only be held up, so just a few of its queries are repeated then.
 
-A program that floods on after a refusal, without waiting as it was told to, has its queries refused here until then.
-So a flood costs the gateway a few refusals a second, and not one for each query.
+A program that asks again after a refusal, without waiting as it was told to, has its queries refused here until then.
+So an overload costs the gateway a few refusals a second, and not one for each query.
 """
 
 from __future__ import annotations
@@ -20,7 +20,7 @@ from random import Random
 from typing import Any
 
 from livesteer.client.gateways import Gateways
-from livesteer.client.pipeline import Order, Pipeline, Upload
+from livesteer.client.pipeline import PendingCommand, Pipeline, Upload
 from livesteer.client.places import Place
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api
@@ -55,7 +55,7 @@ def _settle(future: asyncio.Future[Any], answer: Any) -> None:
         future.set_result(answer)
 
 
-class Call:
+class PendingRequest:
     """A request that is safe to repeat. With no message, it only waits for a login."""
 
     __slots__ = (
@@ -89,7 +89,7 @@ class Session:
         self.closed = False
         self.gateways = Gateways(places, token, random, self._receive, self._moved, self._fail_all)
         self.pipeline = Pipeline(self.gateways, self.ids, random)
-        self._calls: dict[int, Call] = {}
+        self._calls: dict[int, PendingRequest] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._ticked_at = 0.0
         self._copies = COPIES_MAX
@@ -127,12 +127,12 @@ class Session:
                 )
                 self.loop.call_soon(_settle, future, error)  # so that a loop which asks again at once lets others run
                 return future
-        call = self._calls[id] = Call(message, future, now, timeout_s)
+        call = self._calls[id] = PendingRequest(message, future, now, timeout_s)
         self._send(id, call, now)
         self.watch()
         return call.future
 
-    def submit(self, order: Order, upload: Upload | None = None) -> None:
+    def submit(self, order: PendingCommand, upload: Upload | None = None) -> None:
         """Put a command next in this client's order."""
         self.check_open()
         if not self.welcome.can_steer:
@@ -165,7 +165,7 @@ class Session:
         self.gateways.close()
         self._fail_all(Unavailable("the connection was closed"))
 
-    def _send(self, id: int, call: Call, now: float) -> None:
+    def _send(self, id: int, call: PendingRequest, now: float) -> None:
         link, message = self.gateways.link, call.message
         if link is None or link in call.links or (call.trusts and self.gateways.is_heard(call.trusts)):
             return
@@ -198,7 +198,7 @@ class Session:
             self.note(0, -1, response.outcome.index)
         self._finish(response.id, response)
 
-    def _failed(self, link: Link, id: int, call: Call, error: SteeringError) -> None:
+    def _failed(self, link: Link, id: int, call: PendingRequest, error: SteeringError) -> None:
         now = self.loop.time()
         call.links = [other for other in call.links if other is not link and not other.closed]
         call.trusts = None if call.trusts is link else call.trusts
@@ -248,7 +248,7 @@ class Session:
         waited_s = min(now - self._ticked_at, 2 * TICK_S)
         self.watch()
         self.gateways.tick(waited_s, {call.trusts for call in self._calls.values()})
-        if now > self._retry_at + OVERDUE_S_MIN:  # in a flood, a move would only add work
+        if now > self._retry_at + OVERDUE_S_MIN:  # in an overload, a move would only add work
             self.gateways.ask_another()
         self.pipeline.tick(now)
         slow: dict[Link, None] = {}

@@ -4,17 +4,17 @@ from __future__ import annotations
 
 import asyncio
 
-from livesteer.client.pipeline import Order
+from livesteer.client.pipeline import PendingCommand
 from livesteer.client.session import Session, seconds
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.wire import api
 
 
-class Receipt:
+class TicketBase:
     """What is known of a command without waiting."""
 
-    def __init__(self, order: Order) -> None:
+    def __init__(self, order: PendingCommand) -> None:
         self._order = order
 
     @property
@@ -40,8 +40,8 @@ class Receipt:
         return f"<Ticket for {self._name}: {state}>"
 
 
-class Ticket(Receipt):
-    def __init__(self, order: Order, session: Session, timeout_s: float) -> None:
+class Ticket(TicketBase):
+    def __init__(self, order: PendingCommand, session: Session, timeout_s: float) -> None:
         super().__init__(order)
         self._session, self._timeout_s = session, timeout_s
 

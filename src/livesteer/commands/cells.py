@@ -20,7 +20,7 @@ BLOCK_CELLS_MAX = 1 << 14  # unless one patch has more: they stay in a core's ca
 Cut = tuple[int, ...]  # a level, then the first cell and the end along each axis, from a patch's corner and x first
 
 
-class Block:
+class PatchCells:
     """The same cells of some patches of one level. `mask` says which the region holds, unless it holds them all."""
 
     __slots__ = ("_cut", "_layout", "_slices", "_spec", "mask", "patches", "rows", "rows_max")
@@ -64,14 +64,14 @@ class Block:
             storage[(self.rows, *self._slices)] = cells
 
 
-def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool) -> list[Block]:
+def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool) -> list[PatchCells]:
     """Patches share a block only if the field is `stacked` in one array."""
     grid, found = grid_of(spec), []
-    filling: dict[Cut, Block] = {}
+    filling: dict[Cut, PatchCells] = {}
     for patch, cut in _native.cut(grid.native, layout.level, layout.lo, layout.hi, grid.box(region.bounds)):
         block = filling.get(cut)
         if block is None or len(block.rows) >= block.rows_max:
-            found.append(block := Block(spec, layout, cut, stacked))
+            found.append(block := PatchCells(spec, layout, cut, stacked))
             filling[cut] = block
         block.patches.append(patch)
         block.rows.append(layout.row.item(patch))

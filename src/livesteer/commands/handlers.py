@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.commands.cells import Block, blocks
+from livesteer.commands.cells import PatchCells, blocks
 from livesteer.commands.values import Change, Target, add, put, put_unchecked
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
@@ -20,7 +20,9 @@ from livesteer.model.region import Region
 Ghosts = tuple[np.ndarray, np.ndarray]  # some ghost rows, and whether the region holds each one's owner
 
 
-def _write_cells(target: Target, field: str, region: Region, change: Change, values: Callable[[Block], Any]) -> int:
+def _write_cells(
+    target: Target, field: str, region: Region, change: Change, values: Callable[[PatchCells], Any]
+) -> int:
     spec, part = target.spec, target.part()
     found = blocks(spec, part.layout, region, isinstance(part.fields.get(field), np.ndarray))
     rows = [row for block in found for row in block.rows]
@@ -50,7 +52,7 @@ def scatter_cells(target: Target, field: str, values: np.ndarray, region: Region
     """Stretch an array over a region's bounds, lowest y first. Each cell takes the element under its centre."""
     box = grid_of(target.spec).box(region.bounds)
 
-    def under(block: Block) -> np.ndarray:
+    def under(block: PatchCells) -> np.ndarray:
         index = []
         for axis, centres in enumerate(block.centres()):
             size = values.shape[-1 - axis]

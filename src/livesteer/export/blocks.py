@@ -22,7 +22,7 @@ Corner = tuple[int, ...]
 Box = tuple[Corner, Corner]  # low, and exclusive high
 
 
-class Block(NamedTuple):
+class ExportedBox(NamedTuple):
     level: int
     lo: Corner
     hi: Corner
@@ -30,11 +30,11 @@ class Block(NamedTuple):
     parent: int = -1  # the number of the block that it lies in
 
 
-def blocks(fields: Fields, parent_ratio: int | None = None) -> list[Block]:
+def blocks(fields: Fields, parent_ratio: int | None = None) -> list[ExportedBox]:
     """Coarsest first. With `parent_ratio`, a block is that many times finer than its parent."""
     table = fields.patches
     patches = sorted(
-        Block(level, tuple(lo), tuple(hi), number)
+        ExportedBox(level, tuple(lo), tuple(hi), number)
         for number, (level, lo, hi) in enumerate(
             zip(*(table[it].tolist() for it in ("level", "lo", "hi")), strict=True)
         )
@@ -45,14 +45,14 @@ def blocks(fields: Fields, parent_ratio: int | None = None) -> list[Block]:
     return _hierarchy(patches, scales, parent_ratio) or sorted(_leaves(patches, scales))
 
 
-def cells_of(fields: Fields, field: str, block: Block) -> np.ndarray:
+def cells_of(fields: Fields, field: str, block: ExportedBox) -> np.ndarray:
     """As ([z,] y, x)."""
     scales, level, origin = grid_of(fields.spec).scales, fields.patches["level"], fields.patches["lo"]
     factor = scales[level[block.patch]] // scales[block.level]
     return enlarged(fields.cells(field, block.patch), origin[block.patch], factor, block.lo, block.hi)
 
 
-def _hierarchy(patches: list[Block], scales: list[int], parent_ratio: int | None) -> list[Block] | None:
+def _hierarchy(patches: list[ExportedBox], scales: list[int], parent_ratio: int | None) -> list[ExportedBox] | None:
     """None unless every patch is made of whole cells of the level before, and lies within that level."""
     levels = sorted({patch.level for patch in patches})
     found, first = [patch for patch in patches if patch.level == levels[0]], 0
@@ -62,7 +62,8 @@ def _hierarchy(patches: list[Block], scales: list[int], parent_ratio: int | None
         for patch in (it for it in patches if it.level == level):
             box = patch.lo, patch.hi
             pieces = [
-                Block(level, *_shared(box, _box(parents[at])), patch.patch, first + at) for at in _meeting(parents, box)
+                ExportedBox(level, *_shared(box, _box(parents[at])), patch.patch, first + at)
+                for at in _meeting(parents, box)
             ]
             whole = sum(_size((it.lo, it.hi)) for it in pieces) == _size(box)
             if not whole or parent_ratio not in (None, ratio) or any(at % ratio for at in patch.lo + patch.hi):
@@ -72,14 +73,14 @@ def _hierarchy(patches: list[Block], scales: list[int], parent_ratio: int | None
     return found
 
 
-def _leaves(patches: list[Block], scales: list[int]) -> Iterator[Block]:
+def _leaves(patches: list[ExportedBox], scales: list[int]) -> Iterator[ExportedBox]:
     levels = np.array([patch.level for patch in patches])
     boxes = np.array([(it.lo, it.hi) for it in patches]) * np.take(scales, levels)[:, None, None]  # in finest cells
     for patch, box in zip(patches, map(_box, boxes), strict=True):
         finer = boxes[np.searchsorted(levels, patch.level, "right") :]
         for level, (lo, hi) in _visible(box, patch.level, finer[_meeting(finer, box)], scales):
             scale = scales[level]
-            yield Block(level, tuple(at // scale for at in lo), tuple(at // scale for at in hi), patch.patch)
+            yield ExportedBox(level, tuple(at // scale for at in lo), tuple(at // scale for at in hi), patch.patch)
 
 
 def _visible(box: Box, level: int, holes: np.ndarray, scales: list[int]) -> Iterator[tuple[int, Box]]:

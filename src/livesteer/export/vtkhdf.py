@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.export.blocks import Block, blocks, cells_of
+from livesteer.export.blocks import ExportedBox, blocks, cells_of
 from livesteer.export.fields import Fields, array_labels, check_mesh, in_memory
 from livesteer.export.raster import common_dtype
 from livesteer.model.errors import BadRequest
@@ -47,7 +47,7 @@ def write(fields: Fields, path: Path) -> None:
                 group["CellData"][_GHOSTS] = np.concatenate([hidden[at].ravel() for at in chosen])
 
 
-def _write_level(group: Any, fields: Fields, level: list[Block]) -> None:
+def _write_level(group: Any, fields: Fields, level: list[ExportedBox]) -> None:
     boxes, dim = np.zeros((len(level), 3, 2), np.int64), fields.spec.dim
     boxes[:, :dim, 0], boxes[:, :dim, 1] = [it.lo for it in level], np.array([it.hi for it in level]) - 1
     if boxes.max() >= (1 << 31) - 1:
@@ -62,7 +62,7 @@ def _write_level(group: Any, fields: Fields, level: list[Block]) -> None:
     facts["step"], facts["time"] = np.full(len(level), fields.step), np.full(len(level), fields.time)
 
 
-def _hidden(found: list[Block], scales: list[int]) -> list[np.ndarray]:
+def _hidden(found: list[ExportedBox], scales: list[int]) -> list[np.ndarray]:
     """VTK's flags for each block's cells, or nothing if no block covers another."""
     children = [block for block in found if block.parent >= 0]
     flags = [np.zeros(np.subtract(it.hi, it.lo)[::-1], np.uint8) for it in found] if children else []

@@ -43,7 +43,7 @@ class Block(Struct, frozen=True, array_like=True, gc=False):
     columns: tuple[tuple[str, tuple[int, ...]], ...] = ()
 
 
-class Contents(Struct, array_like=True):
+class ContentsIndex(Struct, array_like=True):
     """What seldom changes: a list of encoded ObjectSpecs, and the tables by key. Parameters have none."""
 
     catalogue: Block

@@ -31,7 +31,7 @@ from livesteer.model.parts import Layout, Packed, Rows, Storage
 from livesteer.model.view import Abort
 from livesteer.wire import codec
 
-_decode_head, _decode_contents = codec.decoder(Head).decode, codec.decoder(head.Contents).decode
+_decode_head, _decode_contents = codec.decoder(Head).decode, codec.decoder(head.ContentsIndex).decode
 _decode_form = lru_cache(4096)(codec.decoder(Form).decode)
 _TABLES: dict[int, Any] = {4: Layout, 3: Rows}
 _ARRAYS_MAX = 256
@@ -164,7 +164,7 @@ class RankReader:
             )
         return memory
 
-    def _copy_contents(self, given: head.Contents) -> Contents:
+    def _copy_contents(self, given: head.ContentsIndex) -> Contents:
         """Private copies, so that nothing can change a table between its check and its use."""
         catalogue, known, copies = self._contents.catalogue, self._tables, {}
         if (block := given.catalogue) != self._catalogue:

@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 _Args = TypeVar("_Args", bound=Struct)
 
 
-class Bodies:
+class BodyEncoder:
     def __init__(self, log: CommandLog, picture: Picture, blobs: BlobStore) -> None:
         self._log, self._picture, self._blobs = log, picture, blobs
 

@@ -9,7 +9,7 @@ from hashlib import blake2b
 from typing import TYPE_CHECKING
 
 from livesteer.gateway.blob_store import BlobStore
-from livesteer.gateway.bodies import Bodies
+from livesteer.gateway.bodies import BodyEncoder
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.command_queue import CommandQueue, Request
 from livesteer.gateway.picture import Picture
@@ -35,7 +35,7 @@ class Commands:
         blobs: BlobStore,
         tickets: Tickets,
     ) -> None:
-        self._bodies, self._tickets = Bodies(log, picture, blobs), tickets
+        self._bodies, self._tickets = BodyEncoder(log, picture, blobs), tickets
         self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
         self._queue = CommandQueue(log, picture)
         recorder.on_poke = self._queue.log_changed

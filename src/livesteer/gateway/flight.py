@@ -20,7 +20,6 @@ class Item(Struct, eq=False, gc=False):
     key: str
     path: str
     kind: object
-    first_plan: Plan
     plan: Plan  # of this round
     number: int = 0
 
@@ -67,7 +66,7 @@ class Flight(Struct, eq=False):
             # A derived field is the simulation's own code, and so is its own view: no plan knows what they cost.
             field = plan.args.get("field")
             kind = (path, field if isinstance(field, str) else None) if view.in_ranks else (path, self.caller.user)
-            items.append(Item(spec, picture.keys[spec.name], path, kind, plan, plan))
+            items.append(Item(spec, picture.keys[spec.name], path, kind, plan))
             stock &= view.in_ranks
         self.items, self.stock, self.rounds, self.absent = items, stock, 0, 0
         self.needs_frame |= not stock

@@ -25,7 +25,6 @@ _PATIENCE_S_MIN, _PATIENCE_S_MAX = 0.01, 0.25
 
 class ReceiptCollector:
     def __init__(self, log: CommandLog, picture: Picture, children: Children) -> None:
-        self.rewinds = 0
         self._log, self._picture, self._sums = log, picture, ReceiptSums(children)
         self._loop = asyncio.get_running_loop()
         self._attempt = self._actions_saved = self._actions_seen = 0
@@ -101,7 +100,6 @@ class ReceiptCollector:
     def _ask_again(self, after: tuple[int, int]) -> None:
         self._timer = None
         if self._lacking() and after == self._after():
-            self.rewinds += 1
             self._links_changed = False
             self._sums.rewind(Rewind(self._attempt, after))
             self._patience_s = min(3 * self._patience_s, _PATIENCE_S_MAX)

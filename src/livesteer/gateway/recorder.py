@@ -85,7 +85,7 @@ class Recorder:
         self.receipts.close()
 
     async def until(self, condition: Callable[[], Any], index: int | None = None) -> None:
-        """With `index`, look again only when that entry is saved or never will be. A storm has thousands waiting."""
+        """With `index`, look again only when that entry is saved or never will be. Thousands may be waiting."""
         if self._awaiting >= AWAITING_MAX:
             raise Overloaded("too many requests are waiting on this gateway", 1.0)
         self._awaiting += 1

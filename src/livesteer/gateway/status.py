@@ -3,15 +3,19 @@
 from __future__ import annotations
 
 import asyncio
-from typing import TYPE_CHECKING, Any
+from collections import Counter
+from typing import TYPE_CHECKING, Any, Protocol
 
 from livesteer.gateway.picture import Picture
+from livesteer.gateway.recorder import Recorder
 from livesteer.grant.grant import KINDS
 from livesteer.model import bits
+from livesteer.model.cluster import Cluster
+from livesteer.tree.children import Children
 from livesteer.wire import api, tree
 
 if TYPE_CHECKING:
-    from livesteer.gateway.gateway import Gateway
+    from livesteer.log import CommandLog
 
 _WORK = {
     "upkeep": "ballots",
@@ -30,7 +34,23 @@ _ADVICE = {
 }
 
 
-def describe(gateway: Gateway, id: int, details: dict[str, Any]) -> api.Status:
+class Source(Protocol):
+    """What a status is made from, all of which a gateway has."""
+
+    cluster: Cluster
+    index: int
+    log: CommandLog
+    picture: Picture
+    children: Children
+    recorder: Recorder
+    counters: Counter[str]
+
+    def budget(self) -> float: ...
+
+    def traffic(self) -> dict[str, float]: ...
+
+
+def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     picture, log, cluster = gateway.picture, gateway.log, gateway.cluster
     picture.watch(asyncio.get_running_loop().time())
     vitals = picture.vitals

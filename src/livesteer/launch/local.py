@@ -39,7 +39,7 @@ from livesteer.launch.process_list import SIMULATION, Process
 from livesteer.launch.roles import Role
 from livesteer.launch.routes import Route, seen_from
 from livesteer.launch.simulation import SALTMARSH, ranks_below, under_mpi
-from livesteer.launch.supervisor import End, Job, JobState, Look, Start, describe_exit
+from livesteer.launch.supervisor import End, Job, JobState, ListProcesses, Start, describe_exit
 from livesteer.launch.supervisor_process import SupervisorProcess, tail
 from livesteer.launch.system import ONE_THREAD, WARNING_SIGNALS, raise_descriptor_limit
 from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
@@ -352,7 +352,9 @@ class LocalCluster:
 
     def check(self) -> None:
         """Raise LaunchError if the simulation has failed, or a steering process fails each time that it starts."""
-        for name, child in (self._main_supervisor.ask(Look()) | self._agent_supervisor.ask(Look())).items():
+        for name, child in (
+            self._main_supervisor.ask(ListProcesses()) | self._agent_supervisor.ask(ListProcesses())
+        ).items():
             if child.failures >= FAILURES_MAX and name not in self._held and self._jobs[name].restart:
                 raise LaunchError(f"{name} fails each time that it starts. {tail(self._output(name))}")
         if SIMULATION in self._jobs:
@@ -468,7 +470,7 @@ class LocalCluster:
         return self._agent_supervisor if role and role.kind == "agent" else self._main_supervisor
 
     def _child(self, name: str) -> JobState:
-        return self._supervisor(name).ask(Look(name))[name]
+        return self._supervisor(name).ask(ListProcesses(name))[name]
 
     def _output(self, name: str) -> Path:
         return self.logs / f"{name}.log"

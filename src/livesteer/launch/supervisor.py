@@ -68,11 +68,11 @@ class End(Struct, tag=True):
     number: int
 
 
-class Look(Struct, tag=True):
+class ListProcesses(Struct, tag=True):
     name: str | None = None  # None for all
 
 
-Instruction = Start | End | Look
+Instruction = Start | End | ListProcesses
 Answer = dict[str, JobState] | str  # the children concerned, or what went wrong
 
 

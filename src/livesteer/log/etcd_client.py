@@ -57,13 +57,13 @@ class Range(Struct):
     header: _Header = _Header()
 
 
-class Result(Struct):
+class OperationResult(Struct):
     response_range: Range = msgspec.field(default_factory=Range)
 
 
 class Transaction(Struct):
     succeeded: bool = False
-    responses: list[Result] = []
+    responses: list[OperationResult] = []
 
 
 class _Failure(Struct):
@@ -136,7 +136,7 @@ class Etcd:
             for request in gets:
                 request = request["request_range"] | {"revision": ranges[0].header.revision if ranges else "0"}
                 ranges.append(msgspec.json.decode(await self.call("kv/range", request), type=Range))
-            return Transaction(True, list(map(Result, ranges)))
+            return Transaction(True, list(map(OperationResult, ranges)))
 
     async def call(self, method: str, request: Any) -> bytes:
         """The first answer from any endpoint. After Unavailable the request may still take effect."""

@@ -62,7 +62,7 @@ class MemberReport(Struct, frozen=True):
     term_seen: int = 0
 
 
-class Seat(Struct, rename={"id": "ID", "peers": "peerURLs", "learner": "isLearner"}):
+class ListedMember(Struct, rename={"id": "ID", "peers": "peerURLs", "learner": "isLearner"}):
     """A member, as the cluster lists it."""
 
     id: str
@@ -70,8 +70,8 @@ class Seat(Struct, rename={"id": "ID", "peers": "peerURLs", "learner": "isLearne
     learner: bool = False
 
 
-class _Seats(Struct):
-    members: list[Seat] = []
+class _MemberList(Struct):
+    members: list[ListedMember] = []
 
 
 class Member:
@@ -129,17 +129,17 @@ class Member:
                     reports[self._url] = report
                     furthest = max(self._cluster.log.endpoints, key=lambda url: (reports[url].term, reports[url].index))
                     if furthest == self._url:
-                        seats = None
+                        members = None
                         break
-                elif seats := await self._take_seat(reports):
+                elif members := await self._join_as_learner(reports):
                     break
                 if missing := [url for url, other in reports.items() if other.state == "unreachable"]:
                     self._say(
                         f"waits for a quorum of the others, or for all of them; unreachable: {', '.join(missing)}"
                     )
                 await asyncio.sleep(TICK_S)
-        if seats:
-            await self._join(seats)
+        if members:
+            await self._join(members)
         else:
             await self._found(best, term=1 + max(max(other.term, other.term_seen) for other in reports.values()))
 
@@ -193,31 +193,31 @@ class Member:
             logger.debug("log member %d: %s: %r", self._index, method, error)
             return None
 
-    async def _seats(self, url: str) -> list[Seat]:
+    async def _list_members(self, url: str) -> list[ListedMember]:
         """The membership, if the member at `url` is part of a quorum. The read brings it up to date first."""
         if await self._call(url, "kv/range", {"key": closed_key(self._cluster.run_id)}) is None:
             return []
-        return _decode_seats(await self._call(url, "cluster/member/list", {}))
+        return _decode_members(await self._call(url, "cluster/member/list", {}))
 
-    async def _take_seat(self, reports: dict[str, MemberReport]) -> list[Seat]:
+    async def _join_as_learner(self, reports: dict[str, MemberReport]) -> list[ListedMember]:
         """Tries to become a learner. Returns the new membership if it has."""
         for url in (url for url, report in reports.items() if report.state == "running"):
-            if not (seats := await self._seats(url)):
+            if not (members := await self._list_members(url)):
                 continue
-            if self._must_defer(reports, seats):
+            if self._must_defer(reports, members):
                 return []
-            voters = [seat for seat in seats if not seat.learner and self._peer not in seat.peers]
-            for seat in seats:
-                if seat.learner or (self._peer in seat.peers and len(voters) >= 2):
-                    await self._call(url, "cluster/member/remove", {"ID": seat.id}, CHANGE_S)
+            voters = [member for member in members if not member.learner and self._peer not in member.peers]
+            for member in members:
+                if member.learner or (self._peer in member.peers and len(voters) >= 2):
+                    await self._call(url, "cluster/member/remove", {"ID": member.id}, CHANGE_S)
             request = {"peerURLs": [self._peer], "isLearner": True}
-            return _decode_seats(await self._call(url, "cluster/member/add", request, CHANGE_S))
+            return _decode_members(await self._call(url, "cluster/member/add", request, CHANGE_S))
         return []
 
-    def _must_defer(self, reports: dict[str, MemberReport], seats: list[Seat]) -> bool:
+    def _must_defer(self, reports: dict[str, MemberReport], members: list[ListedMember]) -> bool:
         """Members join one by one: etcd allows one learner, and silently drops a change made during another."""
         place = self._cluster.log
-        others = [seat.peers[0] for seat in seats if seat.learner and self._peer not in seat.peers]
+        others = [member.peers[0] for member in members if member.learner and self._peer not in member.peers]
         if any(reports[place.endpoints[place.peers.index(peer)]].state == "running" for peer in others):
             self._deferred = 0
             return True
@@ -225,19 +225,19 @@ class Member:
         earlier = any(reports[url].state == "waiting" for url in place.endpoints[: self._index])
         return (earlier or bool(others)) and self._deferred <= DEFERRALS_MAX
 
-    async def _join(self, seats: list[Seat]) -> None:
+    async def _join(self, members: list[ListedMember]) -> None:
         self.state = "joining"
         self._say("joins with an empty disk")
-        if sum(not seat.learner for seat in seats) >= 2:  # they committed this seat, so they hold all before it
+        if sum(not member.learner for member in members) >= 2:  # they committed this member, so they hold all before it
             await asyncio.to_thread(self._disk.keep_only, None)
         data, peers = self._disk.fresh(), self._cluster.log.peers
-        me = next(seat.id for seat in seats if self._peer in seat.peers)
-        listed = ",".join(f"member{peers.index(seat.peers[0])}={seat.peers[0]}" for seat in seats)
+        me = next(member.id for member in members if self._peer in member.peers)
+        listed = ",".join(f"member{peers.index(member.peers[0])}={member.peers[0]}" for member in members)
         async with self._etcd.running(data, {"initial-cluster-state": "existing", "initial-cluster": listed}):
-            await self._until(lambda: self._serves(self._url), lambda: self._is_seated(me))
+            await self._until(lambda: self._serves(self._url), lambda: self._is_listed(me))
             self._disk.sync(data)
-            await self._until(lambda: self._promote(me), lambda: self._is_seated(me))
-            await self._until(self._is_voter, lambda: self._is_seated(me))
+            await self._until(lambda: self._promote(me), lambda: self._is_listed(me))
+            await self._until(self._is_voter, lambda: self._is_listed(me))
             self._disk.trust(data)
             await asyncio.to_thread(self._disk.keep_only, data)
             await self._vote()
@@ -246,9 +246,9 @@ class Member:
         """etcd answers only once it has applied the entry that announces it, so it has all that came before."""
         return await self._call(url, "maintenance/status", {}) is not None
 
-    async def _is_seated(self, me: str) -> bool:
-        lists = await asyncio.gather(*map(self._seats, self._others))
-        return any(seat.id == me for seats in lists for seat in seats)
+    async def _is_listed(self, me: str) -> bool:
+        lists = await asyncio.gather(*map(self._list_members, self._others))
+        return any(member.id == me for members in lists for member in members)
 
     async def _promote(self, me: str) -> bool:
         for url in self._others:
@@ -258,7 +258,7 @@ class Member:
 
     async def _is_voter(self) -> bool:
         """Whether its own disk holds its promotion. A learner refuses the read."""
-        return bool(await self._seats(self._url))
+        return bool(await self._list_members(self._url))
 
     async def _until(self, done: Callable[[], Awaitable[bool]], hopeful: Callable[[], Awaitable[bool]] | None) -> None:
         """Waits however long a large log takes, but only while etcd runs and there is reason to."""
@@ -328,12 +328,12 @@ class Member:
         while True:
             self._etcd.check()
             # An election fails the read that waited for it, just when a second would succeed.
-            if seats := await self._seats(self._url) or await self._seats(self._url):
+            if members := await self._list_members(self._url) or await self._list_members(self._url):
                 healthy = self._now()
-                shared = sum(not seat.learner for seat in seats) >= 2
+                shared = sum(not member.learner for member in members) >= 2
                 if shared and not reclaimed:  # once a life: a member that has just joined holds all old revisions
                     reclaimed = await self._reclaim_space(
-                        self._url, [it.id for it in seats if self._peer not in it.peers]
+                        self._url, [it.id for it in members if self._peer not in it.peers]
                     )
                 if shared and closed:
                     request = {"key": closed_key(self._cluster.run_id)}
@@ -348,8 +348,8 @@ class Member:
             await asyncio.sleep(TICK_S if closed else CHECK_S)
 
 
-def _decode_seats(answer: bytes | None) -> list[Seat]:
-    return msgspec.json.decode(answer, type=_Seats).members if answer else []
+def _decode_members(answer: bytes | None) -> list[ListedMember]:
+    return msgspec.json.decode(answer, type=_MemberList).members if answer else []
 
 
 async def _serve(folder: Path, index: int, listen: str | None) -> None:

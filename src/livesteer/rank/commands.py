@@ -75,11 +75,6 @@ class Commands:
         """Whether something may run at the next boundary whatever the ballot says. It is the same on all ranks."""
         return bool(self._saved_steps or self._schedules.waiting)
 
-    @property
-    def replaying(self) -> bool:
-        """Whether entries wait for their saved steps. New ones wait behind them."""
-        return bool(self._saved_steps)
-
     def react(self, effect: str, reaction: Callable[[], Any], per_step: int) -> None:
         self._reactions[effect] = reaction, per_step
         self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.items())), 0)

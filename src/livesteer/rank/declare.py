@@ -23,7 +23,7 @@ _ABSENT = object()
 _CELLS_BITS_MAX = 61  # kernels count in halves of the finest cells, as int64
 
 
-class Declared(Protocol):
+class Comparable(Protocol):
     spec: ObjectSpec
     compared: bool
 
@@ -149,7 +149,7 @@ def check_layout(spec: ObjectSpec, layout: Layout, corners: Sequence[Any]) -> No
             raise UsageError(f"the patch of {spec.name} {box} {problem}")
 
 
-def compare(comm: Communicator, objects: Iterable[Declared]) -> list[dict[str, Any]]:
+def compare(comm: Communicator, objects: Iterable[Comparable]) -> list[dict[str, Any]]:
     """Raise UsageError on all ranks if two declare an object differently. Collective.
 
     Returns the declarations that were shown, as plain data.

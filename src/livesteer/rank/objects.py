@@ -7,7 +7,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
 from sys import getrefcount
-from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple
+from typing import Any, ClassVar, NamedTuple, Protocol
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,9 +22,6 @@ from livesteer.rank.declare import check_importable, check_layout, declaring
 from livesteer.rank.watch import UNHELD_COUNT, Watch, is_held
 from livesteer.views import describe, stock_views
 from livesteer.wire import codec
-
-if TYPE_CHECKING:
-    from livesteer.rank.publisher import Publisher
 
 _SAMPLED_ROWS = 64
 _DROPPED = (
@@ -87,12 +84,26 @@ class Handler(NamedTuple):
     check: Callable[..., Any] | None = None
 
 
+class Frames(Protocol):
+    """What objects need of the rank's `Publisher`."""
+
+    owners: dict[str, Fielded]
+
+    def enrol(self, owner: Fielded) -> None: ...
+
+    def redeclare(self) -> None: ...
+
+    def writing(self, arrays: Sequence[np.ndarray]) -> None: ...
+
+    def withdraw(self, owner: Fielded, field: str, rows: Any) -> None: ...
+
+
 class Steerable:
     """What all kinds of object share: their own commands and views."""
 
     _PIECES_UNSAID: ClassVar[int | None] = None  # what a handler has touched, if it doesn't say
 
-    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         stock = stock_commands(spec)
         commands = {name: it[0] for name, it in stock.items()}
         self.spec = as_decoded(replace(spec, views=stock_views(spec.kind), commands=commands))
@@ -166,7 +177,7 @@ class Fielded(Steerable):
 
     table: Layout | Rows
 
-    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
         self.stored = {name: field for name, field in spec.fields.items() if not field.derive}
         self.static = frozenset(name for name, field in self.stored.items() if field.static)
@@ -373,7 +384,7 @@ class Fielded(Steerable):
 
 
 class Mesh(Fielded):
-    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
         self._vetted = False
         self.set_layout([], [], [])
@@ -445,7 +456,7 @@ class Mesh(Fielded):
 
 
 class Points(Fielded):
-    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
         self.set_rows([] if spec.ids else None, [])
 
@@ -501,7 +512,7 @@ class Parameters(Steerable):
 
     _PIECES_UNSAID = 1  # each rank's values are one piece
 
-    def __init__(self, spec: ObjectSpec, rank: int, publisher: Publisher) -> None:
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
         self.values: dict[str, Any] = dict.fromkeys(spec.params)
         self._declared = spec.params  # in which arrays still have their types

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from msgspec import Raw, msgpack
 
-from livesteer.frames.head import Block, Contents, Head, Share
+from livesteer.frames.head import Block, ContentsIndex, Head, Share
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
@@ -33,7 +33,7 @@ class Publisher:
         self._showings: dict[str, Showing] = {}
         self._head = Head(NOTHING, {})
         self._catalogue: Buffer | None = None
-        self._contents = Contents(Block(0, 0, 0), {})
+        self._contents = ContentsIndex(Block(0, 0, 0), {})
         self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
         self._revision = 0
         self._problems: dict[str, str] = {}  # by subject
@@ -194,7 +194,7 @@ class Publisher:
         if self._catalogue:
             self._pool.drop(self._catalogue)
         self._catalogue, keys = buffer, [it.key for it in objects]
-        self._contents = Contents(Block(buffer.slot, buffer.generation, len(data)), dict.fromkeys(keys))
+        self._contents = ContentsIndex(Block(buffer.slot, buffer.generation, len(data)), dict.fromkeys(keys))
         self._head.shares = {
             key: self._showings[key].share if key in self._showings else Share({}, {}, NOTHING) for key in keys
         }

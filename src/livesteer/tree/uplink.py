@@ -26,7 +26,7 @@ class Uplink:
     Waking costs a node more than anything else that an idle agent does, so a child speaks in answer to its parent's
     beats, and its one timer, for when silence would run out, is put back before it fires. A parent that falls silent is
     left, as one that resets is. If its successor falls silent too, the fault is probably load, or ours, so the wait
-    doubles and a slow network causes no storm of reconnections.
+    doubles and a slow network doesn't cause endless reconnections.
     """
 
     def __init__(

@@ -20,7 +20,7 @@ from livesteer.model.view import Plan, Result
 from livesteer.views import conditions
 from livesteer.views.common import FIELD, QUERY_S, REGION, SMALL_REPLY_BYTES
 from livesteer.views.layouts import ROWS_MAX
-from livesteer.views.tally import Reduction, Tally, exactly
+from livesteer.views.tally import Reduction, Totals, exactly
 
 IDS = Param(type="array", nullable=True, doc="Only the points with these ids.")
 POINTS_S = 10 * QUERY_S
@@ -75,7 +75,7 @@ class _OverPoints(Reduction):
         "component": _COMPONENT,
     }
 
-    def report(self, spec: ObjectSpec, field: Field, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
         raise NotImplementedError
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
@@ -101,7 +101,7 @@ class _OverPoints(Reduction):
         return _native.condense(tallies) or None, 0
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        field, tally = spec.fields[args["field"]], Tally(partials)
+        field, tally = spec.fields[args["field"]], Totals(partials)
         return self.report(spec, field, tally) | self.spoilt(spec, tally) | {"unit": field.unit}
 
     def place(self, spec: ObjectSpec, place: Sequence[int] | None) -> dict[str, Any]:
@@ -116,7 +116,7 @@ class Max(_OverPoints):
 
     sign = 1
 
-    def report(self, spec: ObjectSpec, field: Field, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
         return self.extreme(spec, field, tally)
 
 
@@ -129,12 +129,12 @@ class Min(Max):
 class Sum(_OverPoints):
     """The sum of the finite values."""
 
-    def report(self, spec: ObjectSpec, field: Field, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
         return {"value": exactly(field, tally.plain), "count": tally.count}
 
 
 class Mean(_OverPoints):
     """The mean of the finite values, with every point weighted alike."""
 
-    def report(self, spec: ObjectSpec, field: Field, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
         return {"value": exactly(field, tally.plain) / tally.count if tally.count else None, "count": tally.count}

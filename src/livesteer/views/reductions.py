@@ -19,7 +19,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Again, Plan, Result
 from livesteer.views import conditions, formats
 from livesteer.views.common import FIELD, REGION, SMALL_REPLY_BYTES, Selection
-from livesteer.views.tally import Reduction, Tally, exactly
+from livesteer.views.tally import Reduction, Totals, exactly
 
 _SEARCH_S, _SCAN_S = 5e-5, 2e-3  # for all of a node's cells: with the solver's bounds, and reading every one
 
@@ -28,7 +28,7 @@ class _OverCells(Reduction):
     params: ClassVar = {"field": FIELD, "region": REGION, "where": conditions.WHERE}
     kernel, needs_tiling = formats.REDUCTION, True
 
-    def report(self, spec: ObjectSpec, field: str, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
         raise NotImplementedError
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
@@ -46,7 +46,7 @@ class _OverCells(Reduction):
         return Plan(planned, selection.cover, selection.needed, cost_s, SMALL_REPLY_BYTES)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        tally, flags, reach = Tally(partials), args["flags"], args["asked"]["reach"]
+        tally, flags, reach = Totals(partials), args["flags"], args["asked"]["reach"]
         boxes = [part[formats.PART.size :] for part in formats.parts(partials, formats.OUTLINE)] if flags else []
         if flags & formats.NESTED:
             silent &= grid_of(spec).cover(reach)
@@ -94,7 +94,7 @@ class Max(_OverCells):
 
     sign = 1
 
-    def report(self, spec: ObjectSpec, field: str, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
         return self.extreme(spec, spec.fields[field], tally) | {"unit": spec.fields[field].unit}
 
 
@@ -107,7 +107,7 @@ class Min(Max):
 class Sum(_OverCells):
     """The integral over a region: each finite value times its cell's area, or volume in 3-D."""
 
-    def report(self, spec: ObjectSpec, field: str, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
         declared = spec.fields[field]
         result = {"value": sum(tally.weighted), "count": tally.count, "area": sum(tally.weight)}
         return result | {"plain": exactly(declared, tally.plain), "unit": integral_unit(spec, declared.unit)}
@@ -116,7 +116,7 @@ class Sum(_OverCells):
 class Mean(Sum):
     """The mean of the finite values in a region, weighted by cell area, or volume in 3-D."""
 
-    def report(self, spec: ObjectSpec, field: str, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
         total = super().report(spec, field, tally)
         return total | {
             "value": total["value"] / total["area"] if total["area"] else None,
@@ -129,5 +129,5 @@ class Area(_OverCells):
 
     params: ClassVar = {"region": REGION, "where": conditions.WHERE}
 
-    def report(self, spec: ObjectSpec, field: str, tally: Tally) -> dict[str, Any]:
+    def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
         return {"value": sum(tally.weight), "count": tally.count, "unit": area_unit(spec)}

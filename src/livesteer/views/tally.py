@@ -14,7 +14,7 @@ from livesteer.views.common import PartsView
 _BLANK = (0,) * 12 + (-math.inf,) + (0.0,) * 7
 
 
-class Tally:
+class Totals:
     """One question's tallies, merged. Each of `best`, `weighted`, `weight` and `plain` is a number in two parts."""
 
     __slots__ = ("area", "bad", "bad_at", "best", "best_at", "count", "fingerprint", "plain", "weight", "weighted")
@@ -40,10 +40,10 @@ class Reduction(PartsView):
         """A place as clients are told it: `position`, and whatever else names it."""
         raise NotImplementedError
 
-    def extreme(self, spec: ObjectSpec, field: Field, tally: Tally) -> dict[str, Any]:
+    def extreme(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
         value = exactly(field, [self.sign * it + 0 for it in tally.best]) if tally.count else None
         return {"value": value, **self.place(spec, tally.best_at if tally.count else None)}
 
-    def spoilt(self, spec: ObjectSpec, tally: Tally) -> dict[str, Any]:
+    def spoilt(self, spec: ObjectSpec, tally: Totals) -> dict[str, Any]:
         position = self.place(spec, tally.bad_at)["position"] if tally.bad else None
         return {"nonfinite": tally.bad, "nonfinite_position": position}

@@ -121,7 +121,6 @@ class Link(asyncio.BufferedProtocol):
         self.farewell: Callable[[str], Any] | None = None  # makes the message that tells a peer why it is dropped
         self.closed = False
         self.message_bytes = 0  # of the message being handled
-        self.bytes_behind = 0  # that have been read after it
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
         self._clock = asyncio.get_running_loop().time
         self.heard_at = self.sent_at = self._clock()
@@ -204,14 +203,14 @@ class Link(asyncio.BufferedProtocol):
                 self.receiver.take(message, size)
             else:
                 self.received_messages += 1
-                self.message_bytes, self.bytes_behind = size, end - at
+                self.message_bytes = size
                 self.on_message(self, message)
         self._held = end - at
         self._chunks = [data[at:]] if at < end else []
 
     def deliver(self, message: Any, size: int) -> None:
         self.received_messages += 1
-        self.message_bytes, self.bytes_behind = size, 0
+        self.message_bytes = size
         self.on_message(self, message)
 
     def deliver_encoded(self, data: bytes) -> None:

@@ -16,7 +16,7 @@ import time
 from contextlib import ExitStack
 from typing import Any
 
-from saltmarsh.comm.sockets import Address, Door, dial
+from saltmarsh.comm.sockets import Address, TokenListener, dial
 from saltmarsh.errors import SaltmarshError
 from saltmarsh.options import Options, flag
 
@@ -87,10 +87,10 @@ def _coordinate(options: Options, port: int, here: list[Address], token: bytes) 
     machines = []
     deadline = time.monotonic() + WAIT_S
     with ExitStack() as stack:
-        door = Door(listen(options.listen, port), token)
-        stack.callback(door.close)
+        listener = TokenListener(listen(options.listen, port), token)
+        stack.callback(listener.close)
         while len(table) < options.ranks:
-            if not (caller := door.admit(timeout_s=15)):
+            if not (caller := listener.admit(timeout_s=15)):
                 missing = [rank for rank in range(options.ranks) if rank not in table]
                 waiting = f"{len(missing)} ranks have not been started, among them {missing[:8]}"
                 if time.monotonic() > deadline:

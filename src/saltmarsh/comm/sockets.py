@@ -28,7 +28,7 @@ _LENGTH = struct.Struct("<Q")
 _HELLO = struct.Struct("<32sQ")
 
 
-class Door:
+class TokenListener:
     """A listening socket that lets in only callers who open with the run's token. Silent ones hold nobody up."""
 
     def __init__(self, listener: socket.socket, token: bytes) -> None:
@@ -83,7 +83,7 @@ class Door:
 
 
 def dial(address: Address, token: bytes, rank: int) -> socket.socket:
-    """Open a connection that a `Door` lets in."""
+    """Open a connection that a `TokenListener` lets in."""
     connection = socket.create_connection(address)
     connection.sendall(_HELLO.pack(token, rank))
     return connection
@@ -118,7 +118,7 @@ class _Link:
 
 
 @dataclass(slots=True)
-class _Rider:
+class _PendingMinimum:
     """Stands for an MPI request."""
 
     comm: Communicator
@@ -146,7 +146,7 @@ def _tree(rank: int, size: int) -> tuple[list[int], list[int]]:
 class SocketCommunicator(Communicator):
     """The communicator interface on TCP. With no arguments it is a world of one rank, and opens nothing."""
 
-    overlaps = True  # for Livesteer. A rider's wait is collective, and so are Saltmarsh's checkpoints
+    overlaps = True  # for Livesteer. A pending minimum's wait is collective, and so are Saltmarsh's checkpoints
 
     def __init__(
         self,
@@ -159,11 +159,11 @@ class SocketCommunicator(Communicator):
         self.size = len(addresses)
         self._addresses = addresses
         self._token = token
-        self._door = Door(listener, token) if listener else None
+        self._listener = TokenListener(listener, token) if listener else None
         self._links: dict[int, _Link] = {}
         self._callers: dict[int, socket.socket] = {}  # ranks that are ahead of this one, and have dialled already
         self._calls = 0
-        self._riders: list[_Rider] = []
+        self._pending: list[_PendingMinimum] = []
         self._parent, self._children = _tree(rank, self.size)
 
     def exchange(self, sends: Mapping[int, Buffer], sources: Iterable[int]) -> dict[int, np.ndarray]:
@@ -171,21 +171,21 @@ class SocketCommunicator(Communicator):
         return self._swap(sends, list(sources))
 
     def minimum(self, array: np.ndarray) -> None:
-        if not self._riders or array.dtype != np.float64:
+        if not self._pending or array.dtype != np.float64:
             return self._reduce(array, np.minimum)
-        riders, self._riders = self._riders, []
-        arrays = [array, *[rider.array for rider in riders]]
+        pending, self._pending = self._pending, []
+        arrays = [array, *[it.array for it in pending]]
         joined = np.concatenate(arrays, axis=None)
         self._reduce(joined, np.minimum)
         for each in arrays:
             each[...], joined = joined[: each.size].reshape(each.shape), joined[each.size :]
-        for rider in riders:
-            rider.done = True
+        for it in pending:
+            it.done = True
 
-    def start_minimum(self, array: np.ndarray) -> _Rider:
+    def start_minimum(self, array: np.ndarray) -> _PendingMinimum:
         """Have some float64s ride in the next `minimum`. Until then, waiting for them is collective."""
-        self._riders.append(_Rider(self, array))
-        return self._riders[-1]
+        self._pending.append(_PendingMinimum(self, array))
+        return self._pending[-1]
 
     def sum(self, array: np.ndarray) -> None:
         self._reduce(array, np.add)
@@ -272,8 +272,8 @@ class SocketCommunicator(Communicator):
             connection = dial(self._addresses[rank], self._token, self.rank)
         else:
             while rank not in self._callers:
-                assert self._door is not None
-                if caller := self._door.admit(timeout_s=1):
+                assert self._listener is not None
+                if caller := self._listener.admit(timeout_s=1):
                     self._callers[caller[0]] = caller[1]
                 else:
                     self._check_links()
