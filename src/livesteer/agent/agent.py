@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import zlib
-from collections import deque
 from typing import Any
 
 from livesteer.agent.answers import Answerer
 from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
+from livesteer.agent.own_views import OwnViews
 from livesteer.agent.processes import count_running
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
@@ -26,7 +26,6 @@ from livesteer.wire import tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Rewind
 
-_WAITING_MAX = 1024
 _SURVEY_S_MIN, _SURVEY_S_MAX = (
     1.0,
     16.0,
@@ -38,7 +37,6 @@ class Agent:
     def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
         self.cluster, self.node, self.listen = cluster, node, listen
         self._home = cluster.home_station(node)
-        self._waiting: deque[tree.Batch] = deque()  # of a simulation's own views, which may be slow
         self._wanted: int | None = None  # the station will send what follows this index
         self._asked = 0  # in the latest Want, whose answers start there or later
         self._placed: tuple[int, bytes] = (0, b"")
@@ -57,6 +55,7 @@ class Agent:
         self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services[details.PATH] = self._details
+        self._own_views = OwnViews(self.answerer, self.meter)
         self._bulk = BulkPort(cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer)
         self._reporter.bulk_address = await self._bulk.start(self.listen)
         # A lost station's nodes spread over all the others, so that none of them gets twice its load.
@@ -78,7 +77,6 @@ class Agent:
     def _opened(self, link: Link) -> None:
         self._wanted = None
         self._reporter.forget()
-        self._waiting.clear()
         self._look()
 
     def _rung(self) -> None:
@@ -178,12 +176,8 @@ class Agent:
             self.answerer.pin(batch)
         if not batch.ask or batch.ask.view in self.answerer.services:
             self._answer(link, batch)
-        elif len(self._waiting) >= _WAITING_MAX:
-            send_up(link, self.answerer.refuse(batch))
         else:
-            self._waiting.append(batch)
-            if len(self._waiting) == 1:
-                self._loop.call_soon(self._work)
+            self._own_views.take(link, batch, batch.ask.timeout_s)
         # A gateway that can't hear every node knows of a frame only by its proof, and till then asks about an old one.
         if 0 < batch.serial < self._reporter.reported and batch.serial < self.frames.most(control.PROVED):
             self._look(in_full=True)
@@ -192,15 +186,6 @@ class Agent:
         for message in self.answerer.answer(batch):
             send_up(link, message)
         self.meter.charge()
-
-    def _work(self) -> None:
-        """One at a time, cheapest first, so that stock views and other messages get in between."""
-        if self._waiting and (link := self._uplink.link):
-            batch = min(self._waiting, key=lambda it: (it.serial, it.cost_s))
-            self._waiting.remove(batch)
-            self._answer(link, batch)
-            if self._waiting:
-                self._loop.call_later(0, self._work)
 
     def _details(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
         link = self._uplink.link

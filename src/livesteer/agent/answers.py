@@ -29,22 +29,50 @@ class Answerer:
         self.answered = self.lost = 0
         self._node, self._frames = node, frames
 
-    def pin(self, batch: tree.Batch) -> None:
+    def pin(self, batch: tree.Batch, frame: NodeFrame | None = None) -> None:
         """Keep the frame of a batch that may be too slow for it."""
-        if frame := self._frames.frame(batch.attempt, batch.serial):
+        if frame := frame or self._frames.frame(batch.attempt, batch.serial):
             lease_s = min(max(_PIN_S_MIN, _PIN_COSTS * batch.cost_s), _PIN_S_MAX)
             for key in filter(None, map(frame.keys.get, batch.covers)):
                 frame.pin(key, lease_s)
 
     def answer(self, batch: tree.Batch) -> list[tree.Answers]:
-        """One message for the ranks that have answered, and one for any whose frames were gone."""
-        self.answered += 1
+        frames, ask, frame = self._frames, batch.ask, None
         try:
-            records, ranks = self._read(batch)
+            if batch.attempt != frames.attempt:
+                raise Abort
+            if ask and (service := self.services.get(ask.view)):
+                return self.messages(batch, self._serve(service, ask, self.frame_of(batch) if batch.serial else None))
+            frame = self.frame_of(batch)
+            return self.messages(batch, self.read(batch, frame))
         except Abort:
+            if frame:
+                frames.discard(frame)
+            return self.messages(batch, None)
+
+    def frame_of(self, batch: tree.Batch) -> NodeFrame:
+        """Raises Abort if it is gone."""
+        if not (frame := self._frames.frame(batch.attempt, batch.serial)):
+            raise Abort
+        return frame
+
+    @staticmethod
+    def read(batch: tree.Batch, frame: NodeFrame) -> tuple[bytes, bytes]:
+        """The records and their ranks. Raises Abort unless the frame is still whole afterwards, errors included."""
+        if not frame.reads.reused():  # a rank may have given those pages back, and reading would take them again
+            records = batches.answer(batch.questions, frame.pieces_for)
+            if frame.intact():
+                return records, frame.ranks
+        raise Abort
+
+    def messages(self, batch: tree.Batch, answer: tuple[bytes, bytes] | None) -> list[tree.Answers]:
+        """One for the ranks that have answered, and one for any whose frames were gone."""
+        self.answered += 1
+        if answer is None:
             self.lost += 1
             return [self.refuse(batch)]
-        numbers, data = (batch.number, batch.number), [memoryview(records)]
+        (records, ranks), numbers = answer, (batch.number, batch.number)
+        data = [memoryview(records)]
         messages = [tree.Answers(batch.gateway, batch.attempt, batch.serial, numbers, numbers, ranks, data)]
         if ranks != self._frames.ranks:
             messages.append(self.refuse(batch, ranks))
@@ -53,23 +81,6 @@ class Answerer:
     def refuse(self, batch: tree.Batch, but: bytes = b"") -> tree.Answers:
         ranks = _without(self._frames.ranks, but)
         return tree.Answers(batch.gateway, batch.attempt, batch.serial, (batch.number, batch.number), (1, 0), ranks)
-
-    def _read(self, batch: tree.Batch) -> tuple[bytes, bytes]:
-        """Whatever has come from a frame counts only if that frame is still whole afterwards, errors included."""
-        frames, ask = self._frames, batch.ask
-        frame = frames.frame(batch.attempt, batch.serial) if batch.serial > 0 else None
-        if batch.attempt != frames.attempt or (batch.serial > 0 and not frame):
-            raise Abort
-        if ask and (service := self.services.get(ask.view)):
-            return self._serve(service, ask, frame)
-        if not frame:
-            raise Abort
-        if not frame.reads.reused():  # a rank may have given those pages back, and reading would take them again
-            records = batches.answer(batch.questions, frame.pieces_for)
-            if frame.intact():
-                return records, frame.ranks
-        frames.discard(frame)
-        raise Abort
 
     def _serve(self, service: Service, ask: tree.Ask, frame: NodeFrame | None) -> tuple[bytes, bytes]:
         """A service checks the frames that it reads, since it may choose an older one."""

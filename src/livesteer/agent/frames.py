@@ -78,6 +78,13 @@ class NodeFrame:
         """Raises FrameLost."""
         return [self.by_rank[rank] for rank in self.inventory.readers]
 
+    def apart(self) -> NodeFrame:
+        """The same frame, for another thread to read. Raises FrameLost."""
+        frames = self.frames
+        for frame in frames:
+            frame.read_head()
+        return NodeFrame(frames, self.fleeting, self.inventory, {})
+
     def pieces(self, key: str) -> Any:
         """The object's pieces on this node, or None if no rank here has the object."""
         pieces = self._pieces.get(key)
