@@ -36,7 +36,7 @@ def losing(world: World, when: Callable[[tree.Batch], bool]) -> Any:
         if answerer is world.roles["agent1"].answerer and when(batch):
             raise Abort
 
-    return watch(Answerer, "_read", before=lose)
+    return watch(Answerer, "frame_of", before=lose)
 
 
 def steer(user: User, name: str, command: str, **args: Any) -> Outcome:

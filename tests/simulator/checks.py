@@ -5,9 +5,10 @@ No check reads the state of an agent, station or gateway.
 
 from __future__ import annotations
 
+from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Iterable
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
 from livesteer.log.records import decode_record
@@ -149,7 +150,9 @@ def check_reply(world: World, asked: Asked) -> None:
     reply = asked.reply
     jobs = [job for job in world.jobs if job.attempt == reply.attempt]
     require(len(jobs) == 1, "attempt", f"{len(jobs)} attempts have the number {reply.attempt}")
-    job = jobs[0]
+    job, other = jobs[0], (asked.first_of_all or asked).reply
+    together = (reply.attempt, reply.step, reply.index) == (other.attempt, other.step, other.index)
+    require(together, "two steps", f"{asked} was asked with {asked.first_of_all}")
     applied = [it for it in history(job) if it.index <= reply.index]
     later = history(job)[len(applied) :]
     fits = all(it.step <= reply.step for it in applied)
@@ -173,15 +176,22 @@ def check_reply(world: World, asked: Asked) -> None:
 
 def check_sequence(user: User) -> None:
     """A client never sees time go back, and sees the commands that it knows to be applied."""
-    replies = [asked for asked in user.asked if asked.reply]
+    replies = sorted([asked for asked in user.asked if asked.reply], key=lambda it: it.finished)
+    newest = list(accumulate(replies, lambda one, other: max(one, other, key=_moment)))
+    applied = [sent for sent in user.sent if sent.outcome and sent.outcome.status == "applied"]
+    applied.sort(key=lambda it: it.confirmed_at)
+    latest = list(accumulate(applied, lambda one, other: max(one, other, key=lambda it: it.index)))
     for asked in replies:
-        now = (asked.reply.attempt, asked.reply.step)
-        for earlier in replies:
-            before = (earlier.reply.attempt, earlier.reply.step)
-            require(earlier.finished > asked.began or before <= now, "backwards", f"{asked} follows {earlier}")
-        for sent in user.sent:
-            if sent.outcome and sent.outcome.status == "applied" and sent.confirmed_at < asked.began:
-                require(asked.reply.index >= sent.index, "stale", f"{asked} does not show {sent}")
+        count = bisect_right(replies, asked.began, key=lambda it: it.finished)
+        if count and _moment(earlier := newest[count - 1]) > _moment(asked):
+            raise Violation("backwards", f"{asked} follows {earlier}")
+        count = bisect_left(applied, asked.began, key=lambda it: it.confirmed_at)
+        if count and asked.reply.index < (sent := latest[count - 1]).index:
+            raise Violation("stale", f"{asked} does not show {sent}")
+
+
+def _moment(asked: Asked) -> tuple[int, int]:
+    return asked.reply.attempt, asked.reply.step
 
 
 def check_deadlines(world: World, user: User) -> None:

@@ -183,6 +183,8 @@ class Process(asyncio.AbstractEventLoop):
         self.scheduler.at(self.scheduler.now, self, handle)
         return handle
 
+    call_soon_threadsafe = call_soon
+
     def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> asyncio.TimerHandle:
         return self.call_at(self.scheduler.now + delay, callback, *args, context=context)
 

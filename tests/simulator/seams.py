@@ -1,7 +1,8 @@
 """Everything that the simulator replaces in the product, and the marks that show which branches a run reached.
 
 Replaced: clocks, the kernels' times, sleep, rank 0's blocking socket and its nonce, links' proofs,
-CPU affinity, and ranks' process ids. Left out: bulk data, which uses threads.
+CPU affinity, ranks' process ids, and the thread for a simulation's own views.
+Left out: bulk data, which uses threads.
 """
 
 from __future__ import annotations
@@ -23,11 +24,14 @@ from unittest.mock import patch
 from livesteer.agent.answers import Answerer
 from livesteer.agent.cores import Cores
 from livesteer.agent.frames import NodeFrames
+from livesteer.agent.own_views import Worker
 from livesteer.frames import control
+from livesteer.frames.board import Board
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.gateway.flights import Flights
+from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
 from livesteer.log.rules import Draft
 from livesteer.model.cluster import split_address
@@ -41,7 +45,7 @@ if TYPE_CHECKING:
 
 _SIMULATED = ("agent", "client", "frames", "front", "gateway", "log", "model", "rank", "station", "tree", "wire")
 _CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
-_EPOCH = 1.7e9
+_LANE_TURN_S = 0.7
 _BULK = ("agent.agent.BulkPort", "gateway.gateway.BlobStore")
 
 
@@ -87,7 +91,7 @@ def _clocks(world: World) -> SimpleNamespace:
         thread_time=cpu_time,
         process_time=cpu_time,
         sleep=sleep,
-        time=lambda: _EPOCH + scheduler.now,
+        time=lambda: world.epoch_s + scheduler.now,
     )
 
 
@@ -122,6 +126,9 @@ def installed(world: World) -> Iterator[None]:
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         _answer_costs(world),
+        patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
+        patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),
+        patch("livesteer.rank.costs._LANE_TURN_S", _LANE_TURN_S),
         *_descriptors(world),
         *_processes(world),
         *_marks(world),
@@ -203,7 +210,7 @@ def _processes(world: World) -> list[Any]:
 
 
 def _marks(world: World) -> list[Any]:
-    mark, parents = world.mark, {}
+    mark, parents, lanes = world.mark, {}, {}
 
     def linked(uplink: Uplink, link: Any, address: str) -> None:
         mark("station change", parents.setdefault(uplink, address) != address and address != uplink._addresses[0])
@@ -215,12 +222,26 @@ def _marks(world: World) -> list[Any]:
     def answered(answerer: Answerer, messages: list[Any]) -> None:
         mark("frame lost", any(it.answered != it.asked for it in messages))
 
+    def reported(picture: Picture, _: None) -> None:
+        mark("change of lane", picture.regular and lanes.get(picture) is False)
+        if picture.regular or picture in lanes:
+            lanes[picture] = picture.regular
+
+    def replying(flights: Flights, tally: Any, to: Any, results: Any, lacking: int, asked: Any) -> None:
+        mark("answered by ranks", tally.serial < 0)
+        mark("partial reply by ranks", tally.serial < 0 and lacking)
+        mark("answered while stuck", flights._picture.stuck and not flights._picture.regular)
+        mark("answered in place", world.shape.toy.__name__ == "InPlace" and tally.mark is not flights._picture.lasting)
+
     return [
+        watch(Picture, "take_reports", after=reported),
+        watch(Flights, "_reply", before=replying),
+        watch(Board, "questions", after=lambda _, found: mark("batch missed", found[0] > found[1])),
         watch(Ballot, "relay", before=lambda ballot: mark("relay")),
         watch(Ballot, "count", after=lambda ballot, _: mark("fork", ballot.forked)),
         watch(Uplink, "_adopt", before=linked),
         watch(Draft, "submit", before=submitted),
-        watch(Answerer, "answer", after=answered),
+        watch(Answerer, "messages", after=answered),
         watch(NodeFrames, "discard", before=lambda *_: mark("frame overwritten")),
         watch(Flights, "_retry", before=lambda *_: mark("query retried")),
         watch(Recorder, "distrust", before=lambda *_: mark("log distrusted")),

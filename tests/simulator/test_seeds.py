@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import gc
 import os
 import subprocess
@@ -10,48 +11,55 @@ from pathlib import Path
 
 import pytest
 
+from livesteer import aio
 from livesteer.client.pipeline import Pipeline
+from livesteer.frames.board import Board
 from livesteer.frames.mailbox import STAGED
 from livesteer.frames.reader import Reads
+from livesteer.gateway.flight import Flight
 from livesteer.gateway.flights import Flights
 from livesteer.log.rules import Draft
 from livesteer.rank import log_client, voter
 from livesteer.rank.ballot import Ballot
-from tests.simulator.trial import Result, run_trial
+from livesteer.rank.boundary import Boundary
+from tests.simulator.trial import PLAIN_SEEDS, Result, run_trial
 
-BATCH = 100
+PLAIN, VARIED = range(PLAIN_SEEDS), range(PLAIN_SEEDS, PLAIN_SEEDS + 60)
 RARE = {"relay", "frame lost", "frame overwritten", "station change", "resend of a logged command", "fork"}
 RARE |= {"doubt settled as logged", "withdrawal", "partial reply", "query retried", "resume", "log distrusted"}
+RARE_IN_LANES = {"answered by ranks", "partial reply by ranks", "batch missed", "change of lane", "query_all"}
+RARE_IN_LANES |= {"answered while stuck", "answered in place"}
 
 
-def trial(seed: int) -> Result:
-    result = run_trial(seed)
+def trial(seed: int, plain: bool = False) -> Result:
+    result = run_trial(seed, plain=plain)
     gc.collect(1)
     return result
 
 
-def test_a_batch_keeps_every_promise_and_reaches_the_rare_branches():
+@pytest.mark.parametrize(("seeds", "rare"), [(PLAIN, RARE), (VARIED, RARE_IN_LANES)], ids=["plain", "varied"])
+def test_a_batch_keeps_every_promise_and_reaches_the_rare_branches(seeds, rare):
     marks = set()
-    for seed in range(BATCH):
+    for seed in seeds:
         result = trial(seed)
         assert not result.kind, f"seed {seed}; see `python -m tests.simulator --tell {seed}`\n{result.detail}"
         marks |= result.marks
-    assert marks >= RARE
+    assert marks >= rare
 
 
 def test_a_backlog_of_commands_drains_though_votes_are_many_seconds_apart():
     """Its solver has no reduction, and uneven steps of 0.3 s."""
-    assert not (result := trial(531695985)).kind, result.detail
+    assert not (result := trial(531695985, plain=True)).kind, result.detail
 
 
 def test_a_seed_gives_the_same_history_in_any_process():
-    code = "from tests.simulator.trial import *; print([run_trial(seed).digest for seed in (2, 1, 0)][::-1])"
+    code = "from tests.simulator.trial import *; print([run_trial(seed).digest for seed in (101, 100, 0)][::-1])"
     environment = os.environ | {"PYTHONHASHSEED": "7"}
     elsewhere = subprocess.check_output([sys.executable, "-c", code], cwd=Path(__file__).parents[2], env=environment)
-    results = [trial(seed) for seed in range(3)]
+    results = [trial(seed) for seed in (0, 100, 101)]
     assert elsewhere.decode().strip() == str([it.digest for it in results])
     assert len({it.digest for it in results}) == 3
-    assert trial(1).story == results[1].story
+    assert trial(100).story == results[1].story
 
 
 def _then(owner, name, change):
@@ -79,8 +87,22 @@ def _wait_for_agent(voter, *args):
         log_client.sleep(0.001)
 
 
+def _claim_all(board, gateway, first, last, questions=Board.questions):
+    return first, last, questions(board, gateway, first, last)[2]
+
+
+def _due_but_for_questions(boundary, is_due=Boundary._is_due):
+    due, boundary._lane.due = boundary._lane.due, False
+    found, boundary._lane.due = is_due(boundary), due
+    return found
+
+
+async def _one_by_one(run, questions, **options):
+    return await asyncio.gather(*[run[name].query(view, **options, **args) for name, view, args in questions])
+
+
 PLANTED = {
-    "overwritten frames are not noticed": ((Reads, "intact", lambda *_: True), {"wrong answer", "exception"}),
+    "overwritten frames are not noticed": ((Reads, "reused", lambda *_: False), {"wrong answer", "exception"}),
     "a gap is not named": ((Flights, "_finish_in_part", _finish_as_whole), {"wrong answer"}),
     "ranks apply what they hold": (
         _then(Ballot, "count", lambda it, _: setattr(it, "frontier", it._ledger.have)),
@@ -94,12 +116,18 @@ PLANTED = {
     "a rank waits for its agent": (_first(voter.Voter, "cast", _wait_for_agent), {"waiting"}),
     "a client does not resend": ((Pipeline, "rewind", lambda it: None), {"stuck"}),
 }
+PLANTED_IN_LANES = {
+    "a rank claims batches that it lacks": ((Board, "questions", _claim_all), {"wrong answer"}),
+    "questions don't make the library look": ((Boundary, "_is_due", _due_but_for_questions), {"wrong answer"}),
+    "an old frame is shown after a change of lane": ((Flight, "accepts", lambda *_: True), {"backwards", "stale"}),
+    "several views are asked one by one": ((aio.Run, "query_all", _one_by_one), {"two steps"}),
+}
 
 
-@pytest.mark.parametrize("bug", PLANTED)
+@pytest.mark.parametrize("bug", PLANTED | PLANTED_IN_LANES)
 def test_a_planted_bug_is_caught(bug, monkeypatch):
-    change, kinds = PLANTED[bug]
+    change, kinds = (PLANTED | PLANTED_IN_LANES)[bug]
     monkeypatch.setattr(*change)
-    found = next(result for result in map(trial, range(BATCH)) if result.kind)
+    found = next(result for result in map(trial, PLAIN if bug in PLANTED else VARIED) if result.kind)
     print(f"seed {found.seed}: {found.kind}")
     assert found.kind in kinds, found.detail

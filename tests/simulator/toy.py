@@ -141,6 +141,9 @@ class Toy:
     def between_steps(self) -> None:
         pass
 
+    def before_closing(self) -> None:
+        pass
+
     def _stir(self, target: Any, number: int, first: Patch = 0, end: Patch = PATCHES) -> int:
         self.applied.append(Applied(self.steering.index, self.steering.step, number, first, end))
         mine = [patch for patch in self.states if first <= patch < end]
@@ -171,6 +174,7 @@ class Toy:
             self.step += 1
             self._advance()
         self.phase, began = "closing", self.process.time()
+        self.before_closing()
         self.steering.close()
         self.phase, self.closing_s = "ended", self.process.time() - began
 
@@ -221,3 +225,40 @@ class Knobbed(Toy):
     def declare(self) -> None:
         super().declare()
         self.steering.parameters("knobs", gain=livesteer.Param(1.0))
+
+
+class InPlace(Toy):
+    """It spoils its array late in each step, and patches take new rows whenever any of them moves."""
+
+    def declare(self) -> None:
+        super().declare()
+        self._level = self.mesh["level"] = self.steering.share(np.zeros((PATCHES, SIDE, SIDE)))
+
+    def _advance(self) -> None:
+        self.process.sleep(self.shape.step_s * self._random.uniform(0, 0.3))
+        self.steering.writing()
+        self._level[...] = -1
+        super()._advance()
+
+    def _show(self) -> None:
+        patches = list(self.states)
+        if patches != self._laid_out:
+            self._laid_out, self._rows = patches, self._random.sample(range(PATCHES), len(patches))
+            corners = np.array([(patch * SIDE, 0) for patch in patches], int)
+            self.mesh.set_layout([0] * len(patches), corners, corners + SIDE, self._rows)
+        self.steering.writing()  # the last commands come after the last step's frame
+        self._level.T[..., self._rows] = [shown(state, self.step) for state in self.states.values()]
+
+
+class Lazy(Toy):
+    """It binds its arrays only if the library is `looking`."""
+
+    def between_steps(self) -> None:
+        self.looking = self.steering.looking
+
+    def before_closing(self) -> None:
+        self._show()
+
+    def _show(self) -> None:
+        if self.looking or self.phase == "closing":
+            super()._show()

@@ -6,17 +6,19 @@ import traceback
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import cycle
 from random import Random
 
 from tests.simulator import checks
 from tests.simulator.checks import require
 from tests.simulator.loop import Violation
 from tests.simulator.scripts import split_history
-from tests.simulator.toy import PATCHES, Checkpoint, Toy
+from tests.simulator.toy import PATCHES, Checkpoint, InPlace, Lazy, Toy
 from tests.simulator.users import User
 from tests.simulator.world import Shape, World
 
 HEALED_S = 12.0  # after the last fault is undone, everything must work again within this
+PLAIN_SEEDS = 100  # later ones also vary the lane, the solver's ways and the kinds of query
 Undo = Callable[[], None] | None
 
 
@@ -57,8 +59,8 @@ def random_shape(random: Random) -> Shape:
 
 
 class Trial:
-    def __init__(self, world: World, random: Random) -> None:
-        self.world, self.random = world, random
+    def __init__(self, world: World, random: Random, variety: Random | None = None) -> None:
+        self.world, self.random, self._variety = world, random, variety
         self.faults = 0
         self._loaded = True
         self._undos: dict[int, Callable[[], None]] = {}
@@ -98,7 +100,10 @@ class Trial:
             return
         timeout_s, draw = random.choice((0.25, 1.0, 3.0)), random.random()
         first, end = sorted(random.sample(range(PATCHES + 1), 2))
-        if draw < 0.3:
+        if draw < 0.6 and self._variety and self._variety.random() < 0.5:
+            views = self._variety.choice((("sum",), ("sum", "probe"), ("probe", "sum", "sum"), ("sum", "census")))
+            user.ask_all(views, first, end, timeout_s)
+        elif draw < 0.3:
             user.ask("census", timeout_s=timeout_s)
         elif draw < 0.6:
             user.ask(random.choice(("sum", "probe")), first, end, timeout_s)
@@ -227,7 +232,11 @@ class Trial:
             applied = self._applied()
             self._until(lambda: self._all_settled() or self._applied() > applied, "a command is left", deadline)  # noqa: B023
             deadline = max(deadline, world.now + HEALED_S)
-        calls = [(user.ask(timeout_s=HEALED_S), user.send(timeout_s=HEALED_S)) for user in world.users]
+        views = ("sum", "census") if self._variety else ("census",)
+        calls = [
+            (user.ask(view, timeout_s=HEALED_S), user.send(timeout_s=HEALED_S))
+            for user, view in zip(world.users, cycle(views))
+        ]
         self._until(lambda: all(a.finished and s.outcome for a, s in calls), "a new call has not ended", deadline)
         for asked, _ in calls:
             require(asked.reply and asked.reply.complete, "not whole", f"after healing: {asked}")
@@ -285,10 +294,15 @@ class Trial:
         require(asked.reply and asked.reply.complete, "not whole", f"after closing: {asked}")
 
 
-def run_trial(seed: int, toy: type[Toy] = Toy) -> Result:
+def run_trial(seed: int, toy: type[Toy] = Toy, plain: bool = False) -> Result:
     random, kind, detail = Random(seed), "", ""
-    with World(replace(random_shape(random), toy=toy), seed) as world:
-        trial = Trial(world, random)
+    shape = replace(random_shape(random), toy=toy)
+    variety = None if plain or seed < PLAIN_SEEDS else Random(-seed - 0.5)
+    if variety:
+        lane, toy = variety.choice(("", "boundary", "boundary", "both", "both")), variety.choice((Toy, Lazy, InPlace))
+        shape = replace(shape, lane=lane, toy=toy)
+    with World(shape, seed) as world:
+        trial = Trial(world, random, variety)
         world.say(str(world.shape))
         try:
             trial.run()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import TYPE_CHECKING, Any
 
@@ -28,6 +28,7 @@ class Asked:
     finished: float | None = None
     reply: aio.Reply | None = None
     error: SteeringError | None = None
+    first_of_all: Asked | None = field(default=None, repr=False)  # if it was asked with others
 
 
 @dataclass
@@ -82,6 +83,16 @@ class User:
         self.process.create_task(self._ask(self.asked[-1]))
         return self.asked[-1]
 
+    def ask_all(self, views: tuple[str, ...], first: int = 0, end: int = PATCHES, timeout_s: float = 5.0) -> Asked:
+        """Returns the first."""
+        group = [Asked(view, first, end, timeout_s, self.world.now) for view in views]
+        for asked in group:
+            asked.first, asked.end = (0, PATCHES) if asked.view == "census" else (first, end)
+            asked.first_of_all = group[0]
+        self.asked += group
+        self.process.create_task(self._ask(*group))
+        return group[0]
+
     def send(self, command: str = "stir", first: int = 0, end: int = PATCHES, timeout_s: float = 5.0) -> Sent:
         self._numbers += 1
         self.sent.append(Sent(command, self._numbers, first, end, timeout_s, self.world.now))
@@ -106,19 +117,21 @@ class User:
     async def _open(self) -> None:
         self.run = await self.connect()
 
-    async def _ask(self, asked: Asked) -> None:
-        args = {
-            "census": {},
-            "sum": {"field": "level", "region": (asked.first, 0, asked.end, 1)},
-            "probe": {"field": "level", "at": (asked.first + 0.5, 0.5)},
-        }[asked.view]
+    async def _ask(self, *group: Asked) -> None:
+        world, first, replies, error = self.world, group[0], [None] * len(group), None
+        options = {"timeout": first.timeout_s, "allow_partial": True}
         try:
-            asked.reply = await self.run["row"].query(asked.view, timeout=asked.timeout_s, allow_partial=True, **args)
-        except SteeringError as error:
-            asked.error = error
-        asked.finished = self.world.now
-        self.world.mark("partial reply", asked.reply and asked.reply.missing)
-        self.world.say(f"{asked.view} of {asked.began:.4f}: {asked.error or asked.reply!r} {_gaps(asked.reply)}")
+            if first.first_of_all:
+                replies = await self.run.query_all([("row", it.view, _arguments(it)) for it in group], **options)
+                world.mark("query_all")
+            else:
+                replies = [await self.run["row"].query(first.view, **options, **_arguments(first))]
+        except SteeringError as raised:
+            error = raised
+        for asked, reply in zip(group, replies, strict=True):
+            asked.reply, asked.error, asked.finished = reply, error, world.now
+            world.mark("partial reply", reply and reply.missing)
+            world.say(f"{asked.view} of {asked.began:.4f}: {error or reply!r} {_gaps(reply)}")
 
     async def _send(self, sent: Sent) -> None:
         world, args = self.world, {"number": sent.number, "first": sent.first, "end": sent.end}
@@ -145,6 +158,14 @@ class User:
             self.world.mark("doubt settled as logged", sent.error)
             sent.stored = len(self.world.disk.records)
         sent.outcome, sent.confirmed_at = await sent.ticket.wait(3), self.world.now
+
+
+def _arguments(asked: Asked) -> dict[str, Any]:
+    return {
+        "census": {},
+        "sum": {"field": "level", "region": (asked.first, 0, asked.end, 1)},
+        "probe": {"field": "level", "at": (asked.first + 0.5, 0.5)},
+    }[asked.view]
 
 
 def _gaps(reply: aio.Reply | None) -> str:

@@ -58,6 +58,7 @@ class Shape:
     splitting: float = 0.1
     log_s: float = 1e-3
     toy: type[Toy] = Toy
+    lane: str = ""  # "boundary", or "both" to change lanes often; otherwise the grant chooses
 
 
 class World(contextlib.ExitStack):
@@ -71,6 +72,7 @@ class World(contextlib.ExitStack):
         self.disk = MemoryDisk()
         self.log_loss = 0.0  # the chance that a request to the log, or its answer, is lost
         self.rolled_back = False
+        self.epoch_s = 1.7e9  # what the time of day is ahead of `now`
         self.answer_s = 2e-5  # what each answer is said to have cost
         self.processes: dict[str, Process] = {}  # the newest of each name
         self.roles: dict[str, Any] = {}
