@@ -29,7 +29,7 @@ from faults.injuries import inflicted
 from faults.network import Network
 from faults.scenarios import _victim
 from faults.stage import Setting, Stage
-from livesteer.frames.control import LEAN_UNTIL
+from livesteer.frames.control import SINGLE_FRAME_UNTIL
 from livesteer.launch import LocalCluster
 from saltmarsh.options import flag
 from tests.bulk.helpers import readers
@@ -44,7 +44,7 @@ class Large(Setting):
 
 
 def lean_ranks(stage: Stage) -> int:
-    return sum(reader.floats[LEAN_UNTIL] > time.monotonic() for reader in readers(stage.cluster))
+    return sum(reader.floats[SINGLE_FRAME_UNTIL] > time.monotonic() for reader in readers(stage.cluster))
 
 
 def strike(stage: Stage, word: str) -> str:

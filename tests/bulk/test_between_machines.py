@@ -8,7 +8,7 @@ import psutil
 
 import livesteer
 from livesteer.wire import secure
-from tests.bulk.helpers import TIMEOUT_S
+from tests.bulk.helpers import TIMEOUT_S, assert_whole
 
 NO_UNIX_SOCKETS = """
 import socket
@@ -26,7 +26,9 @@ def test_queries_gathers_large_arrays_and_the_close_all_go_over_tls(start_cluste
     (tmp_path / "sitecustomize.py").write_text(NO_UNIX_SOCKETS)
     monkeypatch.setenv("PYTHONPATH", os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")])))
     monkeypatch.setattr(secure, "_dial_local", lambda keys, address: None)
-    cluster = start_cluster(nodes=3, ranks=3, saltmarsh=["--patches", "400"], settings={"shared_cores": False})
+    cluster = start_cluster(
+        nodes=3, ranks=3, saltmarsh=["--patches", "400", "--witness"], settings={"shared_cores": False}
+    )
     rain = np.random.default_rng(1).uniform(1, 50, (400, 600))
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
         water = run["water"]
@@ -36,13 +38,11 @@ def test_queries_gathers_large_arrays_and_the_close_all_go_over_tls(start_cluste
             assert any(it.status == psutil.CONN_ESTABLISHED for it in links)
         gathered = water.gather("inflow")
         assert gathered.value.nbytes > 1 << 20 and np.isin(gathered.value, rain).mean() > 0.5
-        slow, chunks = water.stream("inflow", streams=2, chunk_bytes=4096), []
-        chunks += islice(slow, 3)
-        cluster.kill("gateway0")
-        chunks = sorted([*chunks, *slow], key=lambda chunk: chunk.start)
-        assert sum(chunk.value.nbytes for chunk in chunks) == slow.nbytes
-        assert np.isin(np.concatenate([chunk.value for chunk in chunks]), rain).mean() > 0.5
         assert np.isin(water.window("inflow").value, rain).mean() > 0.5
+        slow = water.stream("age", streams=2, chunk_bytes=4096)
+        chunks = list(islice(slow, 3))
+        cluster.kill("gateway0")
+        assert_whole(water.spec, [*chunks, *slow])
         last = water.add("inflow", 1.0)
         cluster.end_simulation()
         assert last.wait().status == "applied"
