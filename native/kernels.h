@@ -346,6 +346,7 @@ void buffers_close(Buffers *buffers);
 int merge_rows(const Span *parts, size_t count, Output *out);
 PyObject *py_rows(PyObject *module, PyObject *part);
 PyObject *py_tally_points(PyObject *module, PyObject *args);
+PyObject *py_match_points(PyObject *module, PyObject *args);
 PyObject *py_cover_points(PyObject *module, PyObject *args);
 PyObject *py_answer(PyObject *module, PyObject *args);
 PyObject *py_condense(PyObject *module, PyObject *bodies);

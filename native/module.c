@@ -20,6 +20,7 @@ SHIELDED(condense)
 SHIELDED(cover_points)
 SHIELDED(cut)
 SHIELDED(join)
+SHIELDED(match_points)
 SHIELDED(paint)
 SHIELDED(select)
 SHIELDED(tally_points)
@@ -48,6 +49,7 @@ static PyMethodDef functions[] = {
     {"fingerprint", py_fingerprint, METH_O},
     {"grid", py_grid, METH_VARARGS},
     {"join", shielded_join, METH_O},
+    {"match_points", shielded_match_points, METH_VARARGS},
     {"overlap", py_overlap, METH_O},
     {"paint", shielded_paint, METH_VARARGS},
     {"rows", py_rows, METH_O},

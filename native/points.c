@@ -98,3 +98,85 @@ PyObject *py_cover_points(PyObject *module, PyObject *args) {
     points_close(&points);
     return cover;
 }
+
+#define BANDS_MAX 1024
+
+/* A polygon's edges, by the bands of y that they meet. */
+typedef struct {
+    double low, density;
+    int64_t count, starts[BANDS_MAX + 2];
+    Edge *edges;
+} Bands;
+
+INLINE int64_t band_of(const Bands *bands, double y) {
+    double at = (y - bands->low) * bands->density;
+    return at >= bands->count - 1 ? bands->count - 1 : at > 0 ? (int64_t)at : 0;
+}
+
+/* The caller frees `bands->edges`. */
+static int bands_fill(Bands *bands, const char *edges, size_t count, double low, double high) {
+    *bands = (Bands){.low = low, .count = least(4 * count, BANDS_MAX)};
+    bands->density = bands->count / (high - low);
+    for (int filling = 0; filling < 2; filling++) {
+        for (size_t at = 0; at < count; at++) {
+            Edge edge = LOAD(Edge, edges + at * sizeof edge);
+            for (int64_t band = band_of(bands, edge.y0); band <= band_of(bands, edge.y1); band++)
+                if (filling)
+                    bands->edges[bands->starts[band + 1]++] = edge;
+                else
+                    bands->starts[band + 2]++;
+        }
+        for (int64_t band = 2; !filling && band < bands->count + 2; band++)
+            bands->starts[band] += bands->starts[band - 1];
+        if (!filling && !(bands->edges = PyMem_New(Edge, bands->starts[bands->count + 1]))) return PyErr_NoMemory(), -1;
+    }
+    return 0;
+}
+
+/* Whether the winding number isn't 0, as in Region.contains. */
+INLINE bool is_wound(const Bands *bands, double x, double y) {
+    int64_t band = band_of(bands, y), winding = 0;
+    for (const Edge *it = bands->edges + bands->starts[band]; it < bands->edges + bands->starts[band + 1]; it++)
+        winding +=
+            ((it->y0 <= y) & (y < it->y1) & (x < it->x0 + (y - it->y0) * it->slope)) * (it->sign > 0 ? 1 : -1);
+    return winding;
+}
+
+/* It works on copies of all that it reads, since a store to the mask could change anything else. */
+static void match(const Points *points, int dim, const double *bounds, const Bands *bands) {
+    const Py_buffer *positions = &points->positions.view, *keep = &points->keep.view;
+    Py_ssize_t step = positions->strides[1], stride = positions->strides[0], kept_stride = keep->strides[0];
+    double low[3] = {bounds[0], bounds[1], bounds[2]}, high[3] = {bounds[dim], bounds[dim + 1], bounds[2 * dim - 1]};
+    const char *at = positions->buf;
+    char *kept = keep->buf;
+    for (Py_ssize_t left = keep->shape[0]; left; left--, at += stride, kept += kept_stride) {
+        double x = LOAD(double, at), y = LOAD(double, at + step), z = dim == 3 ? LOAD(double, at + 2 * step) : 0;
+        bool inside = (low[0] <= x) & (x < high[0]) & (low[1] <= y) & (y < high[1]);
+        if (dim == 3) inside &= (low[2] <= z) & (z < high[2]);
+        *kept &= bands ? inside && is_wound(bands, x, y) : inside;
+    }
+}
+
+PyObject *py_match_points(PyObject *module, PyObject *args) {
+    PyObject *ids, *positions, *keep;
+    const char *box, *edges;
+    Py_ssize_t box_size, edges_size;
+    if (!PyArg_ParseTuple(args, "OOOy#y#", &ids, &positions, &keep, &box, &box_size, &edges, &edges_size)) return NULL;
+    Points points;
+    Bands bands = {0};
+    double bounds[6];
+    int dim = box_size == sizeof bounds ? 3 : 2;
+    size_t count = edges_size / sizeof(Edge);
+    if (!points_open(&points, ids, positions, keep)) {
+        if (box_size != 2 * dim * (Py_ssize_t)sizeof(double) || dim > points.positions.view.shape[1] ||
+            points.keep.view.readonly)
+            malformed();
+        else
+            memcpy(bounds, box, box_size);
+    }
+    if (!PyErr_Occurred() && (!count || !bands_fill(&bands, edges, count, bounds[1], bounds[dim + 1])))
+        match(&points, dim, bounds, count ? &bands : NULL);
+    PyMem_Free(bands.edges);
+    points_close(&points);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}

@@ -225,17 +225,44 @@ INLINE int32_t shared_level(const Grid *grid, const Question *question, const Pa
     return question->body.flags & NESTED ? patch->level : grid->levels - 1;
 }
 
+/* A segment in finest cells of x and y: its middle, half of its run, and room for rounding. */
+typedef struct {
+    double middle[2], half[2], slack[2];
+} Course;
+
+static Course course_of(const Grid *grid, const Segment *segment) {
+    Course course;
+    for (int axis = 0; axis < 2; axis++) {
+        double from = segment->from[axis], to = segment->to[axis], low = grid->low[axis], density = grid->density[axis];
+        course.middle[axis] = ((from + to) / 2 - low) * density, course.half[axis] = (to - from) / 2 * density;
+        course.slack[axis] = 1 + 1e-12 * (grid->count[axis] + (fabs(from) + fabs(to) + fabs(low)) * density);
+    }
+    return course;
+}
+
+/* With scattered patches every one has to be tried, and this rules most out far quicker than `narrow` does. */
+INLINE bool misses(const Course *course, const Box *box) {
+    double apart[2], reach[2];
+    for (int axis = 0; axis < 2; axis++) {
+        apart[axis] = (box->lo[axis] + box->hi[axis]) / 2.0 - course->middle[axis];
+        reach[axis] = (box->hi[axis] - box->lo[axis]) / 2.0 + course->slack[axis];
+    }
+    double run = fabs(course->half[0]), rise = fabs(course->half[1]);
+    return (fabs(apart[0]) > reach[0] + run) | (fabs(apart[1]) > reach[1] + rise) |
+           (fabs(apart[0] * course->half[1] - apart[1] * course->half[0]) > reach[0] * rise + reach[1] * run);
+}
+
 static int follow(Sampling *sampling, const Segment *segment) {
     const Table *table = sampling->mesh->table;
     int64_t samples = sampling->question->body.samples[0], all[2] = {segment->first, segment->end};
     if (!narrow(table->grid, segment, samples, &table->bounds, all)) return 0;
+    Course course = course_of(table->grid, segment);
     for (int64_t first = 0; first < table->count; first += GROUP) {
-        int64_t near[2] = {all[0], all[1]};
-        if (!narrow(table->grid, segment, samples, &table->groups[first / GROUP], near)) continue;
+        if (misses(&course, &table->groups[first / GROUP])) continue;
         for (const Patch *patch = table->patches + first; patch < table->patches + least(first + GROUP, table->count);
              patch++) {
-            int64_t range[2] = {near[0], near[1]};
-            if (!narrow(table->grid, segment, samples, &patch->box, range)) continue;
+            int64_t range[2] = {all[0], all[1]};
+            if (misses(&course, &patch->box) || !narrow(table->grid, segment, samples, &patch->box, range)) continue;
             Item item = {
                 patch, segment, shared_level(table->grid, sampling->question, patch), {range[0], 0}, {range[1], 1}};
             if (output_add(&sampling->items, &item, sizeof item)) return -1;

@@ -53,6 +53,9 @@ def rows(part: _Buffer, /) -> tuple[int, bytearray]:
 def select(table: object, question: bytes, /) -> bytes:
     """Two int64 for each patch that has a cell in the region: its part, and its place in that part's layout."""
 
+def match_points(ids: np.ndarray, positions: np.ndarray, keep: np.ndarray, bounds: bytes, edges: bytes, /) -> None:
+    """Clear the bools of the points that are outside a region, given its `bounds` and `edges` as doubles."""
+
 def tally_points(ids: np.ndarray, positions: np.ndarray, keep: np.ndarray, values: np.ndarray, sign: int, /) -> bytes:
     """`keep` is 0 to leave a row out, 1 to count it, and 2 to count it as not finite."""
 

@@ -8,10 +8,12 @@ from msgspec.structs import replace
 
 from livesteer.model import params
 from livesteer.model.errors import BadRequest
-from livesteer.model.parts import ParametersPart
+from livesteer.model.parts import ParametersPart, PointsPart, Rows
+from livesteer.model.pieces import make_pieces
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.view import View
+from livesteer.views.points import matching
 from tests.views.meshes import Cloud, ask, on_nodes
 
 REGIONS = [None, [2, 1, 7.5, 4], [20, 20, 30, 30], {"type": "Polygon", "coordinates": [[[0, 0], [10, 1], [3, 5]]]}]
@@ -45,6 +47,22 @@ def test_reductions_leave_out_ghosts(world, region):
             [None] * 3 if row is None else [cloud.columns["level"][row], cloud.ids[row], list(cloud.positions[row])]
         )
         assert [result["value"], result["id"], result["position"]] == expected
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("seed", range(8))
+def test_points_on_edges_and_corners_are_chosen_as_the_region_itself_chooses(seed, dim):
+    random = np.random.default_rng(seed)
+    positions = random.integers(-2, 26, (5000, dim)) / 2
+    positions[:3, 0], positions[3:6, -1] = (np.nan, np.inf, -np.inf), np.nan
+    rings = [random.integers(0, 12, (count, 2)).tolist() for count in (3 + 9 * seed, 4)]
+    for region in map(
+        Region.parse, ([1, 2, 7, 9], [1, 2, 3][:dim] + [7] * dim, {"type": "Polygon", "coordinates": rings})
+    ):
+        rows = Rows(np.arange(5000), positions, random.random(5000) < 0.1)
+        spec = ObjectSpec("cloud", "points", 0, (0,) * dim + (12,) * dim)
+        [mask] = matching(make_pieces(spec, [PointsPart(0, rows, {})], 0, 0.0), {"region": region.to_wire()})
+        assert mask.any() and (mask == region.contains(*positions.T) & ~rows.ghost).all()
 
 
 @pytest.mark.parametrize("region", REGIONS)

@@ -50,7 +50,8 @@ def matching(pieces: PointsPieces, args: dict[str, Any]) -> list[np.ndarray]:
         if args.get("ids") is not None:
             mask &= np.isin(part.rows.ids, args["ids"])
         if region is not None:
-            mask &= region.contains(*part.rows.positions.T)
+            bounds = struct.pack(f"{len(region.bounds)}d", *region.bounds)
+            _native.match_points(part.rows.ids, part.rows.positions, mask, bounds, region.edges.tobytes())
         masks.append(mask)
     return masks
 
