@@ -1,7 +1,7 @@
 """Times each stock view of each kind of object, by each way in: `python -m experiments.views.kinds [OBJECT...]`.
 
-Two ranks on two nodes hold meshes of 8 million cells, dealt out at random, and two sets of points. The fields are static
-and the budget is lifted, so agents answer, and the times are the views' and the paths' own. Needs MPI.
+Two ranks on two nodes hold meshes of 8 million cells, dealt out at random, and two sets of points. The fields are
+static and the budget is lifted, so agents answer, and the times are the views' and the paths' own. Needs MPI.
 """
 
 import asyncio

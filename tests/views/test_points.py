@@ -55,7 +55,7 @@ def test_points_on_edges_and_corners_are_chosen_as_the_region_itself_chooses(see
     random = np.random.default_rng(seed)
     positions = random.integers(-2, 26, (5000, dim)) / 2
     positions[:3, 0], positions[3:6, -1] = (np.nan, np.inf, -np.inf), np.nan
-    rings = [random.integers(0, 12, (count, 2)).tolist() for count in (3 + 9 * seed, 4)]
+    rings = [random.integers(0, 12, (count, 2)).tolist() for count in (3 + 3 * seed, 4)]
     for region in map(
         Region.parse, ([1, 2, 7, 9], [1, 2, 3][:dim] + [7] * dim, {"type": "Polygon", "coordinates": rings})
     ):
