@@ -14,18 +14,25 @@ from msgspec import Struct
 
 from bench.waits import Steps
 from faults import recovery, scenarios
+from faults.abacus.checks import check as check_abacus
+from faults.abacus.stage import AbacusStage
 from faults.checks import check
 from faults.stage import Setting, Stage, Stuck, perform
 
 Scenario = Callable[[Stage], None]
 _LOG = ("log", "leader")
 
-# name: (gateways, scenario, how many of it a full campaign has); the longest first, so that lanes end together
+# name: (gateways, scenario, how many of it a full campaign has); the longest first, so that clusters end together
 TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "singly-log": (3, partial(scenarios.singly, roles=_LOG), 1),
     "singly-tree": (3, partial(scenarios.singly, roles=("gateway", "station", "agent")), 1),
-    "storm": (3, partial(scenarios.storm, faults=140), 3),
-    "storm-lone": (1, partial(scenarios.storm, faults=140), 3),
+    "storm": (3, partial(scenarios.storm, faults=140), 2),
+    "storm-lone": (1, partial(scenarios.storm, faults=140), 2),
+    "abacus-storm": (3, partial(scenarios.storm, faults=70), 3),
+    "abacus-storm-lone": (1, partial(scenarios.storm, faults=70), 3),
+    "abacus-pauses": (3, scenarios.pauses, 3),
+    "abacus-resumes": (3, partial(scenarios.resumes, faults=8), 1),
+    "abacus-resumes-lone": (1, scenarios.resumes, 1),
     "rush": (3, partial(scenarios.storm, faults=40), 1),
     "rush-lone": (1, partial(scenarios.storm, faults=40), 1),
     "rush-resumes": (3, partial(scenarios.resumes, rounds=2), 1),
@@ -37,6 +44,7 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "resumes-stormy": (3, partial(scenarios.resumes, rounds=3, faults=20), 1),
     "double-resume": (1, scenarios.double_resume, 1),
     "paused": (3, scenarios.paused_node, 1),
+    "pauses": (1, scenarios.pauses, 1),
     "blackout": (3, scenarios.blackout, 1),
     "standstill": (3, scenarios.standstill, 1),
     "resume-on-old-log": (1, scenarios.resume_on_old_log, 1),
@@ -45,6 +53,9 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "end-and-resume": (3, partial(scenarios.ending, kind="down", role="gateway", resume=True), 1),
     "end-agents-down": (1, partial(scenarios.ending, kind="down", role="agent"), 1),
     "end-log-frozen": (3, partial(scenarios.ending, kind="freeze", role="log"), 1),
+    "abacus-standstill": (1, scenarios.standstill, 1),
+    "abacus-end-and-resume": (1, partial(scenarios.ending, kind="down", role="gateway", resume=True), 1),
+    "abacus-calm": (1, partial(scenarios.minutes, roles=(), length_s=15.0), 0),
     "targets": (3, partial(scenarios.singly, only=("down", "freeze"), rounds=3), 0),
     "minutes": (3, partial(scenarios.minutes, roles=("gateway", "station")), 0),
     "calm": (3, partial(scenarios.minutes, roles=(), length_s=15.0), 0),
@@ -68,16 +79,22 @@ def run_trial(name: str, scenario: Scenario, setting: Setting, folder: Path) -> 
     result, began = Result(name, setting.crowd.seed), time.monotonic()
     folder.mkdir(parents=True)
     try:
-        trial = perform(folder, setting, scenario)
-        verdict, steps = check(trial, setting), Steps.read(folder / "steps")
+        abacus = name.startswith("abacus")
+        trial = perform(folder, setting, scenario, AbacusStage if abacus else Stage)
+        verdict = check_abacus(trial, folder) if abacus else check(trial, setting)
+        steps = Steps.read(folder / "steps")
     except Stuck as error:
         result.violations = [str(error)]
     except Exception:
         result.violations = [f"the trial could not be finished: {traceback.format_exc()}"]
     else:
-        counts = Counter({"faults": len(trial.faults), "replies replayed": verdict.replayed})
+        counts = Counter({"faults": len(trial.faults), "replies checked": verdict.replayed})
         counts["whole replies that no log can vouch for"] = verdict.unvouched
         counts.update(f"queries {read.status}" for read in trial.reads if not read.gathered)
+        counts.update(f"of the queries, by {read.front}" for read in trial.reads if read.front != "native")
+        counts.update(f"of the commands, by {sent.front}" for sent in trial.sent if sent.front != "native")
+        counts.update(f"scheduled actions {status}" for status, _ in trial.actions.values())
+        counts["of the queries, whole but stale"] = recovery.count_stale(trial, steps)
         counts["of the queries, updates of a subscription"] = sum(read.watched for read in trial.reads)
         counts.update(f"commands {sent.status}" for sent in trial.sent)
         counts["of the commands, refused as overloaded"] = sum(sent.code == "overloaded" for sent in trial.sent)

@@ -14,18 +14,22 @@ import saltmarsh
 from bench import oracle, promises
 from bench.record import Header, Logged, Record
 from bench.workload import Load
-from faults.record import Attempt, Read, Sent, Trial
+from faults.record import Attempt, Fault, Read, Sent, Trial
 from faults.stage import Setting
 from livesteer.log import read_script
 
+_HONEST = ("ok", "gathered", "streamed", "incomplete", "unavailable", "overloaded", "rank_died")
+TOLD_S = 1.0  # that news may take to reach a client
 
-def _name(sent: Sent) -> str:
-    return f"client {sent.client}'s command {sent.number} ({sent.order.kind}, due at {sent.due:.3f})"
+
+def name_of(sent: Sent) -> str:
+    return f"{sent.front} client {sent.client}'s command {sent.number} ({sent.order.kind}, due at {sent.due:.3f})"
 
 
-def _describe(read: Read) -> str:
+def describe(read: Read) -> str:
     what = f"{read.question.kind} {read.question.field}".strip()
-    return f"client {read.client}'s {what} (sent at {read.sent:.3f}; attempt {read.attempt}, step {read.step})"
+    when = f"sent at {read.sent:.3f}; attempt {read.attempt}, step {read.step}"
+    return f"{read.front} client {read.client}'s {what} ({when})"
 
 
 def _mark(entry: Logged) -> float | None:
@@ -42,6 +46,11 @@ def _places(trial: Trial) -> dict[float | None, list[Logged]]:
     return places
 
 
+def _has_excuse(error: str) -> bool:
+    """Abacus has one object that comes and goes."""
+    return "run has ended" in error or "'brief'" in error
+
+
 def logged_once(trial: Trial) -> Iterator[str]:
     """Acked: in the log once, where the ack said. Refused or withdrawn: not there. Nothing else is."""
     places = _places(trial)
@@ -50,13 +59,13 @@ def logged_once(trial: Trial) -> Iterator[str]:
     for sent in trial.sent:
         found = [entry.index for entry in places.pop(sent.order.mark, [])]
         if sent.status == "unknown":
-            yield f"{_name(sent)} was never settled: {sent.error}"
+            yield f"{name_of(sent)} was never settled: {sent.error}"
         elif found != ([] if sent.status == "refused" else [sent.index]):
-            yield f"{_name(sent)} was {sent.status} with index {sent.index}, and the log has it at {found}"
-        if sent.code == "bad_request" and (sent.acked or "run has ended" not in sent.error):
-            yield f"{_name(sent)} is valid and {sent.status}, yet got BadRequest: {sent.error}"
+            yield f"{name_of(sent)} was {sent.status} with index {sent.index}, and the log has it at {found}"
+        if sent.code == "bad_request" and (sent.acked or not _has_excuse(sent.error)):
+            yield f"{name_of(sent)} is valid and {sent.status}, yet got BadRequest: {sent.error}"
         if sent.flaw:
-            yield f"{_name(sent)} is {sent.status}, and {sent.flaw}"
+            yield f"{name_of(sent)} is {sent.status}, and {sent.flaw}"
     for entries in places.values():
         yield f"no client sent entry {entries[0].index}"
 
@@ -73,21 +82,23 @@ def applied_once(trial: Trial) -> Iterator[str]:
         entry = trial.history[sent.index - 1]
         if sent.confirmed is None:
             if sent.code != "bad_request":
-                yield f"{_name(sent)} was acked as {sent.index}, and its outcome never came: {sent.error}"
+                yield f"{name_of(sent)} was acked as {sent.index}, and its outcome never came: {sent.error}"
         elif sent.index in trial.skipped:
             if entry.status != "skipped":
-                yield f"{_name(sent)} was to be skipped, and the log says {entry.status}"
+                yield f"{name_of(sent)} was to be skipped, and the log says {entry.status}"
         elif sent.status == "not_applied":
             ends = [it for it in trial.attempts if it.left and it.left <= sent.index]
-            if not ends or _ran(sent, entry.status) == (ends[-1] is trial.attempts[-1]):
-                yield f"{_name(sent)} was reported as not applied; the log says {entry.status} at {entry.step}"
-        elif (sent.status, sent.step) != (entry.status, entry.step) or not _ran(sent, entry.status):
-            yield f"{_name(sent)} was {sent.status} at {sent.step}; the log says {entry.status} at {entry.step}"
+            if not ends or _ran(trial, sent, entry.status) == (ends[-1] is trial.attempts[-1]):
+                yield f"{name_of(sent)} was reported as not applied; the log says {entry.status} at {entry.step}"
+        elif (sent.status, sent.step) != (entry.status, entry.step) or not _ran(trial, sent, entry.status):
+            yield f"{name_of(sent)} was {sent.status} at {sent.step}; the log says {entry.status} at {entry.step}"
 
 
-def _ran(sent: Sent, status: str) -> bool:
-    """Only the regions of these two are small enough to hold no cell's centre."""
-    return status == "applied" or (status == "missed" and sent.order.kind in ("refine", "reset"))
+def _ran(trial: Trial, sent: Sent, status: str) -> bool:
+    """A box that is as large as a coarsest cell holds some cell's centre, so it can't miss."""
+    (x0, y0, x1, y1), (left, bottom, right, top), (columns, rows) = sent.order.box, trial.grid.domain, trial.grid.cells
+    small = x1 - x0 < (right - left) / columns or y1 - y0 < (top - bottom) / rows
+    return status == "applied" or (status == "missed" and small and sent.order.kind in ("refine", "reset"))
 
 
 def in_order(trial: Trial) -> Iterator[str]:
@@ -95,7 +106,7 @@ def in_order(trial: Trial) -> Iterator[str]:
     acked = sorted((sent for sent in trial.sent if sent.index), key=lambda sent: (sent.client, sent.number))
     for first, second in pairwise(acked):
         if first.client == second.client and first.index >= second.index:
-            yield f"{_name(second)} has index {second.index}, and the one before it {first.index}"
+            yield f"{name_of(second)} has index {second.index}, and the one before it {first.index}"
     for first, second in pairwise(it for it in trial.history if it.status != "skipped"):
         if second.step is not None and (first.step is None or first.step > second.step):
             yield f"entry {second.index} applied at step {second.step}, and the one before it at {first.step}"
@@ -108,7 +119,7 @@ def never_backwards(trial: Trial) -> Iterator[str]:
         if read.step >= 0:
             events[read.client] += [(read.sent, True, read), (read.done, False, read)]
     for sent in trial.sent:
-        if sent.status in ("applied", "missed"):
+        if sent.step is not None and sent.status != "skipped":
             events[sent.client].append((sent.confirmed, False, sent))
     for timeline in events.values():
         seen, confirmed = (0, -1), 0
@@ -117,27 +128,51 @@ def never_backwards(trial: Trial) -> Iterator[str]:
                 confirmed = max(confirmed, event.index or 0)
             elif not sending:
                 seen = max(seen, (event.attempt, event.step))
+            elif event.last_kept and _is_held_up(trial, event):
+                continue
             elif (event.attempt, event.step) < seen:
-                yield f"{_describe(event)} went backwards from {seen}"
+                yield f"{describe(event)} went backwards from {seen}"
             elif event.index < confirmed:
-                yield f"{_describe(event)} shows {event.index} commands, after its client's {confirmed} was confirmed"
+                yield f"{describe(event)} shows {event.index} commands, after its client's {confirmed} was confirmed"
+
+
+def _is_held_up(trial: Trial, read: Read) -> bool:
+    """Whether a rank had a fault before the reply, and the run had not been seen whole since."""
+    return _is_unmended(trial, [it for it in trial.faults if it.role == "rank"], read.sent, read.done)
+
+
+def _is_unmended(trial: Trial, faults: list[Fault], since: float, until: float) -> bool:
+    return any(it.begun < until and not any(it.healed < at < since for at in trial.well_at) for it in faults)
+
+
+def honest_deaths(trial: Trial) -> Iterator[str]:
+    """Nobody is told that a rank has died, unless one has and the run has not resumed."""
+    kills = [it for it in trial.faults if (it.role, it.kind) == ("rank", "kill")]
+    for sent in trial.sent:
+        if not all(_is_unmended(trial, kills, at - TOLD_S, at) for at in sent.told_of_deaths):
+            yield f"{name_of(sent)} was told of a rank's death while all were alive"
+    for read in trial.reads:
+        if read.status == "rank_died" and not _is_unmended(trial, kills, read.sent - TOLD_S, read.done):
+            yield f"{describe(read)} was told of a rank's death while all were alive"
 
 
 def honest_gaps(trial: Trial) -> Iterator[str]:
     """An incomplete reply names real ranks on their real nodes. No fault is blamed on the request."""
     for read in trial.reads:
-        if read.status not in ("ok", "gathered", "streamed", "incomplete", "unavailable", "overloaded"):
-            yield f"{_describe(read)} is valid, yet got {read.status}: {read.error}"
+        if read.status == "bad_request" and _has_excuse(read.error) and read.questions:
+            continue
+        if read.status not in _HONEST:
+            yield f"{describe(read)} is valid, yet got {read.status}: {read.error}"
         elif read.flaw:
-            yield f"{_describe(read)} is {read.status}, and {read.flaw}"
+            yield f"{describe(read)} is {read.status}, and {read.flaw}"
         for gap in read.missing:
             size = trial.attempts[read.attempt - 1].ranks
             nodes = {f"node{rank * trial.nodes // size}" for rank in gap.ranks}
             if not gap.ranks or max(gap.ranks) >= size or (gap.node and nodes != {gap.node}):
-                yield f"{_describe(read)} names the gap {gap}, in a run of {size} ranks"
+                yield f"{describe(read)} names the gap {gap}, in a run of {size} ranks"
 
 
-RECORD_CHECKS = (logged_once, applied_once, in_order, never_backwards, honest_gaps)
+RECORD_CHECKS = (logged_once, applied_once, in_order, never_backwards, honest_gaps, honest_deaths)
 
 
 @dataclasses.dataclass
@@ -163,7 +198,7 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
         elif (closing and read.index < expected) or (not last and read.index > len(script.steps)):
             unsaved.append(read)
         else:
-            verdict.violations.append(f"{_describe(read)} claims {read.index} commands; the log says {expected}")
+            verdict.violations.append(f"{describe(read)} claims {read.index} commands; the log says {expected}")
     usable, unsaved = ([read for read in reads if read.status == "ok"] for reads in (usable, unsaved))
     logged = [
         msgspec.structs.replace(entry, step=step, status="skipped" if entry.index in script.skipped else "applied")
@@ -173,7 +208,7 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
     witnessed = usable + [read for read in unsaved if read.question.field != "inflow"]
     wrong = list(promises.foresee(record, witnessed))
     wrong += oracle.replay(setting.replay(attempt.log), trial.grid, usable, owners=number == 1)
-    verdict.violations += [f"{_describe(read)}: {symptom}" for read, symptom in wrong if symptom]
+    verdict.violations += [f"{describe(read)}: {symptom}" for read, symptom in wrong if symptom]
     verdict.replayed += len(usable)
     verdict.unvouched += len(unsaved)
     if attempt.checksum:

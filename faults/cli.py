@@ -23,6 +23,7 @@ from faults.stage import Setting
 from livesteer.launch.system import ONE_THREAD
 
 VIOLATIONS_SHOWN = 6
+LANES, MEMORIES = ("chosen", "boundary", "both"), ("lent", "in-place", "own")
 
 
 def _spread(values: list[float], scale: float = 1.0, digits: int = 0) -> str:
@@ -60,27 +61,31 @@ def _report(results: list[Result]) -> None:
 @click.command(epilog=f"Trials: {', '.join(TRIALS)}. With none named, a campaign of over 1,000 faults runs.")
 @click.argument("names", nargs=-1, type=click.Choice(list(TRIALS)), metavar="[TRIAL]...")
 @click.option("--seed", type=click.IntRange(0), help="Of the first trial; the others count up. Default: a new one.")
-@click.option("--lanes", type=click.IntRange(1), default=4, show_default=True, help="Clusters side by side.")
-@click.option("--rate", type=click.FloatRange(1), help="Queries a second in each lane. Default: 400, or 2,000 at peak.")
-@click.option("--peak", is_flag=True, help="Peak load, from 200 clients. Use one lane.")
+@click.option("--clusters", type=click.IntRange(1), default=4, show_default=True, help="How many run side by side.")
+@click.option(
+    "--rate", type=click.FloatRange(1), help="Queries a second in each cluster. Default: 400, or 2,000 at peak."
+)
+@click.option("--peak", is_flag=True, help="Peak load, from 200 clients. Use one cluster.")
 @click.option("--shared-cores", is_flag=True, help="Charge agents' time in full, so that faults meet refusals.")
-@click.option("--in-place", is_flag=True, help="Let agents read the arrays that the solver updates, and race it.")
-@click.option("--budget", type=click.FloatRange(0, 1, min_open=True), default=Setting.budget, show_default=True)
+@click.option("--lane", type=click.Choice(LANES), help="Where queries are answered. Default: by each trial's seed.")
+@click.option("--memory", type=click.Choice(MEMORIES), help="What the solver computes in. Default: by the seed.")
+@click.option("--budget", type=click.FloatRange(0, 1, min_open=True), help="Default: 0.05, or mostly 1 for Abacus.")
 @click.option("--out", type=click.Path(path_type=Path), help="A new folder for records and logs. Default: temporary.")
 def main(
     names: tuple[str, ...],
     seed: int | None,
-    lanes: int,
+    clusters: int,
     rate: float | None,
     peak: bool,
     shared_cores: bool,
-    in_place: bool,
-    budget: float,
+    lane: str | None,
+    memory: str | None,
+    budget: float | None,
     out: Path | None,
 ) -> None:
     """Inject seeded faults into local clusters under load, and check every reply and command.
 
-    A lane needs about two cores. The exit status is 1 if any promise was broken; the records are then kept.
+    A cluster needs about two cores. The exit status is 1 if any promise was broken; the records are then kept.
     """
     os.environ.update(ONE_THREAD)
     if out and out.exists():
@@ -89,24 +94,32 @@ def main(
     folder = out.absolute() if out else Path(tempfile.mkdtemp(prefix="faults-"))
     plan = names or [name for name, (_, _, count) in TRIALS.items() for _ in range(count)]
     cores, free = sorted(os.sched_getaffinity(0)), SimpleQueue[int]()
-    for lane in range(lanes):
-        free.put(cores[-1 - lane % len(cores)])
+    for place in range(clusters):
+        free.put(cores[-1 - place % len(cores)])
 
     def play(name: str, seed: int) -> Result:
         gateways, scenario, _ = TRIALS[name]
         crowd = Crowd(seed, rate or 2000.0, 200, processes=6) if peak else Crowd(seed, rate or 400.0)
         crowd = msgspec.structs.replace(crowd, **CROWDS.get(name, {}))
-        setting = Setting(crowd, gateways, core=free.get(), shared_cores=shared_cores, budget=budget, in_place=in_place)
+        ways = {"lane": lane or LANES[seed % 3], "memory": memory or MEMORIES[(seed + seed // 3) % 3]}
+        lifted = name.startswith("abacus") and seed % 5 > 0  # 5% of so small a run pays for few of its commands
+        options = {
+            "shared_cores": shared_cores,
+            "budget": budget or (1.0 if lifted else Setting.budget),
+            "agree": seed % 4 > 0,
+        }
+        setting = Setting(crowd, gateways, core=free.get(), **ways, **options)
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
             result = process.submit(run_trial, name, scenario, setting, folder / f"{name}-{seed}").result()
         free.put(setting.core)
         counts = (
             f"{result.counts.get('faults', 0)} faults in {result.seconds:.0f} s, {len(result.violations)} violations"
         )
-        print(f"{name} --seed {seed}: {counts}", *result.violations[:VIOLATIONS_SHOWN], sep="\n    ", flush=True)
+        words = f"{name} --seed {seed} --lane {setting.lane} --memory {setting.memory}"
+        print(f"{words}: {counts}", *result.violations[:VIOLATIONS_SHOWN], sep="\n    ", flush=True)
         return result
 
-    with ThreadPoolExecutor(lanes) as threads:
+    with ThreadPoolExecutor(clusters) as threads:
         results = list(threads.map(play, plan, range(first, first + len(plan))))
     (folder / "results.json").write_bytes(msgspec.json.encode(results))
     _report(results)

@@ -14,7 +14,7 @@ import gc
 import math
 import sys
 import time
-from collections.abc import Awaitable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import aclosing, suppress
 from pathlib import Path
 from random import Random
@@ -60,6 +60,21 @@ class Crowd(Struct, frozen=True):
     scattered_side: int = 150  # of a square array
 
 
+class Tasks:
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        """A task that raises is kept, so that `finish` raises too."""
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(lambda done: done.exception() or self._tasks.discard(done))
+
+    async def finish(self) -> None:
+        while self._tasks:
+            await asyncio.gather(*self._tasks)
+
+
 class Client:
     _deadlines_s: tuple[float, ...] = WRITER_DEADLINES_S
 
@@ -69,7 +84,7 @@ class Client:
         self._number, self._run, self._writes = number, run, number >= crowd.clients
         self._crowd = crowd
         self._random = Random(f"{crowd.seed} {number}")
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = Tasks()
         load = Load(crowd.seed, ROUND_S, 0.0, crowd.rate, crowd.clients, crowd.command_rate, witness=number % 2 == 1)
         if self._writes:
             load = Load(crowd.seed, ROUND_S, 0.0, 0.0, 1, self._command_rate(), "storm")
@@ -83,12 +98,11 @@ class Client:
             await asyncio.sleep(start - time.time())
             for at, what in self._schedule.requests():
                 await asyncio.sleep(start + at - time.time())
-                self._spawn((self._ask if isinstance(what, Question) else self._order)(what, start + at))
+                self._tasks.spawn((self._ask if isinstance(what, Question) else self._order)(what, start + at))
             start += ROUND_S
 
     async def finish(self) -> None:
-        while self._tasks:
-            await asyncio.gather(*self._tasks)
+        await self._tasks.finish()
         await self._run.close()
 
     def _command_rate(self) -> float:
@@ -96,12 +110,6 @@ class Client:
 
     def _reads_back(self) -> bool:
         return self._writes
-
-    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
-        """A task that raises is kept, so that `finish` raises too."""
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(lambda done: done.exception() or self._tasks.discard(done))
 
     async def _ask(self, question: Question, due: float) -> None:
         await self._record(Read(self._number, question, due, time.time()), ask(self._run["water"], question, QUERY_S))
@@ -132,7 +140,7 @@ class Client:
                 sent.status = "refused"
                 return
             sent.acked, sent.status, sent.index = time.time(), "acked", ticket.index
-            outcome = await _outcome_of(ticket)
+            outcome = await outcome_of(sent, ticket)
         except livesteer.SteeringError as error:
             sent.code, sent.error, sent.flaw = error.code, str(error)[:300], flaw_in_refusal(error)
             if sent.acked is None and error.ticket is None:
@@ -219,9 +227,9 @@ class BulkClient(Client):
     async def _keep_moving(self) -> None:
         while True:
             box = self._grid.box([self._random.uniform(0.1, 0.3), 0.4, 0.5, 0.6])
-            self._spawn(self._order(Order("scatter", box, box[0]), time.time()))
+            self._tasks.spawn(self._order(Order("scatter", box, box[0]), time.time()))
             for field in GATHERED_FIELDS:
-                self._spawn(self._gather(field))
+                self._tasks.spawn(self._gather(field))
                 await asyncio.sleep(ROUND_S / len(GATHERED_FIELDS))
 
     def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
@@ -247,7 +255,7 @@ class BulkClient(Client):
         self.reads.append(msgspec.structs.replace(read, **sampled))
 
 
-async def _outcome_of(ticket: Any) -> Any:
+async def outcome_of(sent: Sent, ticket: Any) -> Any:
     """A rank's death ends a wait early, and the run will be resumed."""
     deadline = time.monotonic() + PATIENT_S
     while True:
@@ -256,6 +264,7 @@ async def _outcome_of(ticket: Any) -> Any:
         except livesteer.Unavailable as error:
             if error.code != "rank_died" or time.monotonic() > deadline:
                 raise
+        sent.told_of_deaths.append(time.time())
         await asyncio.sleep(0.1)
 
 
@@ -285,12 +294,17 @@ def flaw_in_part(question: Question, reply: Any) -> str:
     return ""
 
 
-async def serve(connection: Path, crowd: Crowd, part: int, out: Path) -> None:
+async def make(connection: Path, crowd: Crowd, part: int) -> list[Client]:
     kinds, clients = [Client] * (crowd.clients + crowd.writers) + [Stormer] * crowd.stormers + [BulkClient], []
     for number in range(part, len(kinds), crowd.processes):
         run = await livesteer.aio.connect(connection, timeout=PATIENT_S)
         clients.append(kinds[number](crowd, number, run))
     digest([0.0])  # makes its table now
+    return clients
+
+
+async def _serve(making: Awaitable[list[Any]], out: Path) -> None:
+    clients = await making
     gc.freeze()
     print("ready", flush=True)
     senders = [asyncio.create_task(client.keep_sending()) for client in clients]
@@ -303,6 +317,10 @@ async def serve(connection: Path, crowd: Crowd, part: int, out: Path) -> None:
     out.write_bytes(msgspec.msgpack.encode(got))
 
 
-if __name__ == "__main__":
+def main(make: Callable[[Path, Crowd, int], Awaitable[list[Any]]]) -> None:
     connection, crowd, part, out = sys.argv[1:]
-    uvloop.run(serve(Path(connection), msgspec.json.decode(crowd, type=Crowd), int(part), Path(out)))
+    uvloop.run(_serve(make(Path(connection), msgspec.json.decode(crowd, type=Crowd), int(part)), Path(out)))
+
+
+if __name__ == "__main__":
+    main(make)

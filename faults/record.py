@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from typing import Any
+
 from msgspec import Struct
 
 from bench.record import Asked, Logged, Ordered
@@ -16,6 +18,10 @@ class Read(Asked, tag="read"):
     flaw: str = ""  # what is wrong with a refusal, or with the pieces of a gather or an incomplete reply
     watched: bool = False  # an update of a subscription, which waits for its step
     gathered: bool = False  # never asked: the answer was sampled from a gather
+    last_kept: bool = False
+    front: str = "native"
+    questions: list[Any] = []  # noqa: RUF012  # of Abacus: (object, view, arguments)
+    results: list[bytes] = []  # noqa: RUF012  # for each, its result and the ranks that it lacks, as MessagePack
 
 
 class Sent(Ordered, tag="sent"):
@@ -24,6 +30,10 @@ class Sent(Ordered, tag="sent"):
     code: str = ""  # of the error that ended the wait
     flaw: str = ""  # what is wrong with a refusal
     doubted: bool = False  # its deadline passed with its fate open, and its ticket was asked later
+    told_of_deaths: list[float] = []  # noqa: RUF012  # when a wait for its outcome ended with `rank_died`
+    front: str = "native"
+    call: Any = None  # of Abacus: (object, command, arguments)
+    listing: str = ""  # what is wrong with a schedule's place in the list of schedules
 
 
 class Fault(Struct):
@@ -38,6 +48,7 @@ class Fault(Struct):
 
 class Attempt(Struct):
     ranks: int
+    skipped: list[int] = []  # by it or an earlier one
     log: str = ""  # an export, made after its ranks had gone and before the next began
     steps: int = -1  # these two are known if it was ended, not killed
     checksum: str = ""
@@ -52,7 +63,10 @@ class Trial(Struct):
     reads: list[Read] = []
     sent: list[Sent] = []
     history: list[Logged] = []  # as a gateway gave it at the very end
+    commands: list[dict[str, Any]] = []  # of Abacus: the history's, in full
+    actions: dict[int, tuple[str, int | None]] = {}  # and the status and step of each schedule's action
     skipped: list[int] = []
+    well_at: list[float] = []  # when every gateway said that the run was whole
     violations: list[str] = []  # seen by the scenario itself
     spans: list[tuple[str, float, float]] = []  # (what, begin, end), over which waits are summed up
     timings: dict[str, list[float]] = {}  # seconds, measured by the scenario itself

@@ -41,9 +41,19 @@ def _longest(fault: Fault, requests: list[tuple[float, float, bool]]) -> float:
 
 
 def _queries(trial: Trial, steps: Steps) -> list[tuple[float, float, bool]]:
-    """Gathers, subscriptions and large arrays are checked, but are no part of the standard load, and are not timed."""
+    """Gathers, subscriptions and large arrays are checked, but are no part of the standard load, and are not timed.
+
+    Nor are requests by HTTP and WebSocket, since it is the harness that moves them to another gateway.
+    """
     reads = [it for it in trial.reads if it.question.kind != "gather" and not (it.watched or it.gathered)]
+    reads = [it for it in reads if it.front == "native" and it.status != "bad_request"]
     return [(it.due, it.done, it.status == "ok" and not steps.stale(it.step, it.sent)) for it in reads]
+
+
+def count_stale(trial: Trial, steps: Steps) -> int:
+    """Of one attempt only, since a resumed run repeats its steps."""
+    reads = [it for it in trial.reads if it.status == "ok" and not (it.watched or it.gathered or trial.attempts[1:])]
+    return sum(steps.stale(it.step, it.sent) for it in reads)
 
 
 def spans(trial: Trial, steps: Steps) -> dict[str, list[float]]:
@@ -57,7 +67,7 @@ def spans(trial: Trial, steps: Steps) -> dict[str, list[float]]:
 
 def costs(trial: Trial, steps: Steps, gateways: int) -> Iterator[Cost]:
     queries = _queries(trial, steps)
-    sent = [it for it in trial.sent if it.order.kind != "scatter"]
+    sent = [it for it in trial.sent if it.order.kind != "scatter" and it.front == "native"]
     acks = [(it.due, it.acked, True) for it in sent if it.acked]
     applied = [(it.due, it.confirmed, True) for it in sent if it.confirmed]
     lengths, ends = np.diff(steps.time), steps.time[1:]

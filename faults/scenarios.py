@@ -204,6 +204,26 @@ def paused_node(stage: Stage, rounds: int = 2) -> None:
         time.sleep(1.0)
 
 
+def pauses(stage: Stage, rounds: int = 8) -> None:
+    """A node's ranks freeze for a moment or for seconds, with its agent or without, and so meet changes of lane."""
+    for turn in range(rounds):
+        node, brief = stage.random.randrange(stage.setting.nodes), turn % 4 > 1
+        ranks = list(ranks_of_node(node, stage.trial.attempts[-1].ranks, stage.setting.nodes))
+        with ExitStack() as stack:
+            for role, index in [*(("rank", rank) for rank in ranks), *[("agent", node)] * (turn % 2)]:
+                stack.enter_context(inflicted(stage, "freeze", role, f"{role}{index}"))
+            if not brief:
+                stage.wait(lambda node=node: _unnamed(stage, f"node{node}"))
+                with stage.connect(timeout=10.0) as run:
+                    reply = run[stage.MESH].max("age", last_kept=True, allow_partial=True)
+                gaps = [(gap.node, gap.ranks) for gap in reply.missing]
+                right = gaps in ([], [(f"node{node}", ranks)] * (turn % 2))
+                stage.expect(right, f"with node{node} paused, the last kept step names {gaps}")
+            time.sleep(stage.random.uniform(0.1, 2.0))
+        stage.wait(stage.ailment)
+        time.sleep(stage.random.uniform(0.3, 2.0))
+
+
 def _unnamed(stage: Stage, node: str, gateway: int | None = None) -> str | None:
     with suppress(livesteer.SteeringError):
         if (named := stage.status(gateway).holding_up) != [node]:
@@ -280,7 +300,7 @@ def double_resume(stage: Stage) -> None:
         own = stage.folder / name
         shutil.copytree(cluster.checkpoints, own)
         files = ["--checkpoint-dir", own, "--step-log", own / "steps", "--pid-file", own / "ranks.json"]
-        cluster.start_saltmarsh([*(cluster.saltmarsh or ()), *map(str, files)], resume=True, name=name)
+        cluster.start_saltmarsh([*stage.saltmarsh_options(), *map(str, files)], resume=True, name=name)
 
     start_other_job("duplicate")
     stage.wait(lambda: "a second job runs beside the first" if cluster.simulation_running("duplicate") else None)
@@ -337,7 +357,7 @@ def resume_on_old_log(stage: Stage) -> None:
     with inflicted(stage, "rollback", "gateway", "gateway0"):
         with inflicted(stage, "cut from tree", "gateway", "gateway0"):
             stage.cluster.kill("gateway0")
-            stage.cluster.start_saltmarsh(stage.cluster.saltmarsh or (), resume=True)
+            stage.launch(stage.setting.nodes, resume=True)
             time.sleep(3.0)
         try:
             stage.cluster.wait_simulation(20.0)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import os
 import subprocess
 import sys
 import time
@@ -12,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from typing import Any
+from unittest.mock import patch
 
 import msgspec
 
@@ -24,13 +26,14 @@ from faults.record import Attempt, Read, Sent, Trial
 from livesteer.launch import LocalCluster, Pins
 from livesteer.log import export_run, read_script
 from livesteer.log.etcd_client import connect as connect_etcd
-from livesteer.wire.api import Status
+from livesteer.wire.api import Record, Status
 from saltmarsh import Options
 from saltmarsh.options import flag
 
 ROOT = Path(__file__).parent.parent
 RECOVERY_S = 60.0
 CHECKPOINT_STEPS = 100
+_FRAMES = {"lent": [], "own": ["--frames", "copied"], "in-place": ["--frames", "shared", "--in-place"]}
 
 
 class Stuck(Exception):
@@ -46,7 +49,9 @@ class Setting:
     core: int | None = None  # that all ranks share
     shared_cores: bool = False  # the budget then turns much of the load away from so small a run
     budget: float = LocalCluster.budget
-    in_place: bool = False  # agents read the arrays that the solver updates
+    lane: str = "chosen"  # by the run itself; or "boundary", or "both" in turn
+    memory: str = "lent"  # or "own" or "in-place": what the solver computes in
+    agree: bool = True  # whether Abacus has a reduction for the ballot to ride in
 
     @property
     def problem(self) -> dict[str, Any]:
@@ -59,13 +64,28 @@ class Setting:
 
 
 class Stage:
+    MESH, CLIENTS = "water", "faults.clients"
+
     def __init__(self, folder: Path, setting: Setting, network: Network, cluster: LocalCluster) -> None:
         self.folder, self.setting, self.network, self.cluster = folder, setting, network, cluster
         self.random = Random(setting.crowd.seed)
         self.urls = [f"http://{place.public}" for place in cluster.cluster.gateways]  # with no proxy
+        self.launch(setting.nodes)
+        cluster.wait_ready()
         with self.connect(timeout=RECOVERY_S) as run:
-            spec = run["water"].spec
+            spec = run[self.MESH].spec
         self.trial = Trial(Grid(tuple(spec.domain), tuple(spec.cells)), setting.nodes, [Attempt(setting.nodes)])
+
+    def saltmarsh_options(self) -> list[str]:
+        setting = self.setting
+        options = setting.problem | {"work": setting.work, "step_log": self.folder / "steps"}
+        options["checkpoint_every"] = CHECKPOINT_STEPS
+        named = (word for name, value in options.items() for word in (flag(name), str(value)))
+        return ["--witness", *_FRAMES[setting.memory], *named]
+
+    def launch(self, ranks: int, resume: bool = False, skip: Sequence[int] = ()) -> None:
+        words = [word for index in skip for word in ("--skip-command", str(index))]
+        self.cluster.start_saltmarsh([*self.saltmarsh_options(), *words], ranks=ranks, resume=resume)
 
     def connect(self, gateway: int | None = None, timeout: float = 2.0) -> Any:
         urls = self.urls if gateway is None else self.urls[gateway]
@@ -106,6 +126,7 @@ class Stage:
                 return f"gateway{index} sees attempt {status.attempt} {status.state}"
             if status.ranks_reachable < status.ranks or set(status.stations.values()) != {"ok"}:
                 return f"gateway{index} reaches {status.ranks_reachable} ranks, and stations {status.stations}"
+        self.trial.well_at.append(time.time())
         return None
 
     def leader(self) -> str | None:
@@ -141,10 +162,9 @@ class Stage:
             attempt.left = len(steps) + 1
 
     def resume(self, ranks: int, skip: Sequence[int]) -> None:
-        self.trial.attempts.append(Attempt(ranks))
         self.trial.skipped += skip
-        words = [word for index in skip for word in ("--skip-command", str(index))]
-        self.cluster.start_saltmarsh([*(self.cluster.saltmarsh or ()), *words], ranks=ranks, resume=True)
+        self.trial.attempts.append(Attempt(ranks, list(self.trial.skipped)))
+        self.launch(ranks, True, skip)
 
     def end_run(self) -> None:
         """While the load goes on."""
@@ -154,14 +174,17 @@ class Stage:
             self.note("end of the run", time.monotonic() - began)
             attempt.steps, attempt.checksum = summary["steps"], summary["checksum"]
 
-    def history(self) -> list[Logged]:
+    def records(self) -> list[Record]:
         with self.connect(timeout=RECOVERY_S) as run:
-            records = run.history(after=0, limit=1 << 30)
-        return [
-            Logged(it.index, it.command.key.partition("#")[0], it.command.name, it.command.args, step, status)
-            for it in records
-            for step, status in [(it.outcome.step, it.outcome.status) if it.outcome else (None, None)]
-        ]
+            return run.history(after=0, limit=1 << 30)
+
+    def history(self) -> list[Logged]:
+        return [self.logged(it, it.command.args) for it in self.records()]
+
+    @staticmethod
+    def logged(record: Record, args: dict[str, Any]) -> Logged:
+        step, status = (record.outcome.step, record.outcome.status) if record.outcome else (None, None)
+        return Logged(record.index, record.command.key.partition("#")[0], record.command.name, args, step, status)
 
     @contextmanager
     def loaded(self) -> Iterator[None]:
@@ -170,7 +193,7 @@ class Stage:
             for part in range(crowd.processes):
                 out = self.folder / f"clients{part}.msgpack"
                 words = [self.cluster.connection, msgspec.json.encode(crowd).decode(), str(part), out]
-                argv = [sys.executable, "-m", "faults.clients", *words]
+                argv = [sys.executable, "-m", self.CLIENTS, *words]
                 worker = subprocess.Popen(argv, cwd=ROOT, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
                 workers[out] = stack.enter_context(worker)
                 stack.callback(worker.kill)
@@ -188,12 +211,10 @@ class Stage:
                 out.unlink()
 
 
-def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -> Trial:
+def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None], kind: type[Stage] = Stage) -> Trial:
     """Play a scenario under load. Every trial then recovers, and ends with commands in flight."""
-    options = setting.problem | {"work": setting.work, "step_log": folder / "steps"}
-    options["checkpoint_every"] = CHECKPOINT_STEPS
-    switches = ["--witness", *["--frames", "shared", "--in-place"] * setting.in_place]
     with ExitStack() as stack:
+        stack.enter_context(patch.dict(os.environ, LIVESTEER_LANE="" if setting.lane == "chosen" else setting.lane))
         network = Network()
         stack.callback(network.close)
         cluster = LocalCluster(
@@ -202,13 +223,13 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None]) -
             ranks=setting.nodes,
             cell_size=setting.nodes // 2,
             gateways=setting.gateways,
-            saltmarsh=[*switches, *(word for name, value in options.items() for word in (flag(name), str(value)))],
+            saltmarsh=None,
             pins=Pins(ranks=[] if setting.core is None else [setting.core]),
             budget=setting.budget,
             settings={"shared_cores": setting.shared_cores},
             route=network.route,
         )
-        stage = Stage(folder, setting, network, stack.enter_context(cluster))
+        stage = kind(folder, setting, network, stack.enter_context(cluster))
         with stage.loaded():
             stage.wait(stage.ailment)
             time.sleep(1.0)

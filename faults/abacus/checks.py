@@ -1,0 +1,120 @@
+"""Every reply and outcome of an Abacus trial, against the model and the ranks' own traces."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from faults import checks
+from faults.abacus import shapes
+from faults.abacus.model import Loads, Model, flaw
+from faults.checks import Verdict, describe, name_of
+from faults.record import Read, Sent, Trial
+
+Boundary = tuple[int, int]  # a step, and the last command applied by then
+
+
+def _traces(folder: Path, attempt: int) -> list[list[Boundary]]:
+    """Longest first."""
+    texts = [path.read_text() for path in folder.glob(f"trace-{attempt}-*")]
+    traces = [[tuple(map(int, line.split())) for line in text.split("\n")[:-1]] for text in texts]
+    return sorted(traces, key=len, reverse=True)
+
+
+def _is_as_sent(command: dict[str, Any], name: str, method: str, args: dict[str, Any]) -> bool:
+    parts = [args["action"]] if "action" in args else args.get("commands", [])
+    own = {key: it for key, it in args.items() if key not in ("action", "commands")}
+    return (
+        (command["key"].partition("#")[0], command["name"], len(command["parts"])) == (name, method, len(parts))
+        and all(np.array_equal(np.unique(command["args"][key]), np.unique(it)) for key, it in own.items())
+        and all(_is_as_sent(logged, *part.values()) for logged, part in zip(command["parts"], parts, strict=True))
+    )
+
+
+def _outcome(trial: Trial, sent: Sent, models: list[Model]) -> Iterator[str]:
+    """A command that is skipped changes what becomes of later ones, so each attempt's model may vouch for it."""
+    if not _is_as_sent(trial.commands[sent.index - 1], *sent.call):
+        yield f"{name_of(sent)} was sent as {sent.call}, and logged as {trial.commands[sent.index - 1]}"
+    if sent.listing and not trial.skipped:
+        yield f"{name_of(sent)} {sent.listing}"
+    fates = {model.entries[sent.index] for model in models if sent.index in model.entries}
+    if sent.confirmed is None:
+        yield f"{name_of(sent)} was acked as {sent.index}, and its outcome never came: {sent.error}"
+    elif sent.status == "not_applied":
+        if not any(it.left and it.left <= sent.index for it in trial.attempts):
+            yield f"{name_of(sent)} was reported as not applied, and the run did not end in a fault"
+    elif sent.index not in trial.skipped:
+        last = models[-1].entries.get(sent.index)
+        if (sent.status, sent.step) not in fates or (last and last[1] != sent.step):
+            yield f"{name_of(sent)} was {sent.status} at {sent.step}; the ranks had {fates}, and lastly {last}"
+
+
+def _history(trial: Trial, model: Model) -> Iterator[str]:
+    """What the last attempt did is what the history says."""
+    for entry in trial.history:
+        fate = model.entries.get(entry.index)
+        if fate is None and trial.attempts[-1].left is None:
+            yield f"entry {entry.index} was never applied"
+        elif fate and fate != (entry.status, entry.step) and not fate[0] == entry.status == "skipped":
+            yield f"the history has entry {entry.index} as {entry.status} at {entry.step}, and the ranks had {fate}"
+    for index in sorted(trial.actions.keys() | model.actions.keys()):
+        told, fate = trial.actions.get(index), model.actions.get(index)
+        if told != fate and not (fate is None and (told[0] == "skipped" or index not in model.entries)):
+            yield f"the history has the action of entry {index} as {told}, and the ranks had {fate}"
+    loads = {name: load.tolist() for name, load in model.loads.items()}
+    for name, load in json.loads(trial.attempts[-1].checksum).items():
+        if load != loads[name]:
+            yield f"the run ended with a {name} that its commands don't add up to"
+
+
+def _reply(read: Read, states: dict[Boundary, Loads], ranks: int) -> Iterator[str]:
+    if (loads := states.get((read.step, read.index))) is None:
+        yield f"{describe(read)} claims {read.index} commands, which the ranks did not have at that step"
+        return
+    for question, data in zip(read.questions, read.results, strict=True):
+        result, missing = msgspec.msgpack.decode(data)
+        if question[0] == "brief" and shapes.incarnation(read.step) is None:
+            if not missing:
+                yield f"{describe(read)} is whole, of an object that had been deleted"
+            missing = list(range(ranks))
+        if symptom := flaw(question, result, read.step, loads, ranks, missing):
+            yield f"{describe(read)}, {question} without ranks {missing}: {symptom}"
+
+
+def _denials(trial: Trial) -> Iterator[str]:
+    """A client is told that `brief` doesn't exist only if it was absent at a step that the client could be shown."""
+    for client in {read.client for read in trial.reads}:
+        reads = [read for read in trial.reads if read.client == client]
+        shown = [read for read in reads if read.step >= 0 and not read.last_kept]
+        for read in (read for read in reads if read.status == "bad_request"):
+            first = max(((it.attempt, it.step) for it in shown if it.done < read.sent), default=(0, 0))
+            last = min(((it.attempt, it.step) for it in shown if it.sent > read.done), default=(0, 0))
+            absent = first[0] != last[0] or None in map(shapes.incarnation, range(first[1], last[1] + 1))
+            if "'brief'" not in read.error or not (absent or read.last_kept):
+                yield f"{describe(read)}, between steps {first} and {last}, was told: {read.error}"
+
+
+def check(trial: Trial, folder: Path) -> Verdict:
+    common = (checks.logged_once, checks.in_order, checks.never_backwards, checks.honest_gaps, checks.honest_deaths)
+    verdict = Verdict([*trial.violations, *(line for each in (*common, _denials) for line in each(trial))])
+    boundaries: list[Boundary] = []
+    models = []
+    for number, attempt in enumerate(trial.attempts, 1):
+        trace, *others = _traces(folder, number)
+        if any(other != trace[: len(other)] for other in others):
+            verdict.violations.append(f"the ranks of attempt {number} applied a command at different steps")
+        boundaries = [it for it in boundaries if not trace or it[0] < trace[0][0]] + trace
+        models.append(model := Model(trial.commands, attempt.skipped))
+        states = {boundary: model.reach(*boundary) for boundary in boundaries}
+        for read in (read for read in trial.reads if read.step >= 0 and read.attempt == number):
+            verdict.violations += _reply(read, states, attempt.ranks)
+            verdict.replayed += 1
+    for sent in (sent for sent in trial.sent if sent.index and sent.index <= len(trial.history)):
+        verdict.violations += _outcome(trial, sent, models)
+    verdict.violations += _history(trial, models[-1])
+    return verdict
