@@ -199,3 +199,15 @@ def test_an_action_whose_target_has_gone_says_so(boot):
     run_to(world, step)
     assert actions(user) == [(plan.index, "deleted", step)] and world.job.ranks[0].seen[step + 1] == 0
     assert steer(user, "gate", "widen", by=1).status == "applied"
+
+
+def test_a_schedule_is_listed_once_it_is_confirmed_though_the_gateway_lacks_earlier_receipts(boot):
+    world = boot(toy=Timed)
+    user = world.user("ann").ready()
+    first = widen_at(user, at_step=10**6)
+    done(user, lambda run: run.cancel(first.index))
+    world.kill("gateway0")
+    world.start("gateway0")
+    world.run(2)
+    second = widen_at(user, at_step=10**6)
+    assert listed(user) == [second.index]

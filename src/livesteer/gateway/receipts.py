@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _BATCH_MAX = 2048
+_PLANS = ("scheduled", "cancelled")
 _PATIENCE_S_MIN, _PATIENCE_S_MAX = 0.01, 0.25
 
 
@@ -56,6 +57,8 @@ class ReceiptCollector:
                 ranks, receipt = held[series, number]
                 receipts.append(receipt)
                 outcomes.append(receipt.outcome(whole=ranks == picture.everyone))
+        if receipts and receipts[-1].series == ENTRIES:
+            outcomes += self._plans(receipts[-1].step)
         return receipts, outcomes
 
     def saved(self, attempt: int, receipts: list[Receipt]) -> None:
@@ -80,6 +83,14 @@ class ReceiptCollector:
 
     def _after(self) -> tuple[int, int]:
         return self._log.saved, self._actions_saved
+
+    def _plans(self, step: int) -> list[Outcome]:
+        """Schedules and cancellations can't wait for earlier actions: a client that is told of one may list them."""
+        return [
+            receipt.outcome(whole=ranks == self._picture.everyone)
+            for ranks, receipt in self._sums.held.values()
+            if receipt.series == ACTIONS and receipt.fate in _PLANS and receipt.step <= step
+        ]
 
     def _is_ready(self, series: int, number: int) -> bool:
         ranks, receipt = self._sums.held.get((series, number), (0, None))
