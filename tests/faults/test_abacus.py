@@ -1,0 +1,86 @@
+"""Short trials of the second simulation, and proof that its checks can fail."""
+
+import copy
+from functools import partial
+
+import msgspec
+import pytest
+
+from faults import scenarios
+from faults.abacus.checks import check
+from faults.abacus.stage import AbacusStage
+from faults.clients import Crowd
+from faults.stage import Setting, perform
+
+
+def play(folder, scenario, seed, **ways):
+    trial = perform(folder, Setting(Crowd(seed, 120.0, 6, processes=1), 1, budget=1.0, **ways), scenario, AbacusStage)
+    assert not check(trial, folder).violations, f"in {folder}"
+    assert {sent.front for sent in trial.sent if sent.status == "applied"} == {"native", "http", "websocket"}
+    return trial
+
+
+@pytest.fixture(scope="module")
+def sound(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("abacus")
+    return folder, play(folder, partial(scenarios.storm, faults=15), 1, lane="both", memory="in-place")
+
+
+def test_overlapping_faults_break_no_promise_in_either_lane_by_any_front(sound):
+    assert len(sound[1].faults) >= 15
+
+
+def test_a_solver_with_no_reduction_is_paused_and_resumed(tmp_path):
+    def scenario(stage):
+        scenarios.pauses(stage, rounds=2)
+        scenarios.resumes(stage, rounds=1)
+
+    assert len(play(tmp_path, scenario, 2, lane="boundary", memory="own", agree=False).attempts) == 2
+
+
+def first_read(trial, kind):
+    return next(it for it in trial.reads if it.status == "ok" and it.question.kind == kind and it.step > 30)
+
+
+def first_sent(trial, kind):
+    return next(it for it in trial.sent if it.status == "applied" and it.order.kind == kind)
+
+
+def spoil_a_sum(trial):
+    read = first_read(trial, "nest.sum")
+    result, missing = msgspec.msgpack.decode(read.results[0])
+    read.results[0] = msgspec.msgpack.encode((result | {"count": result["count"] + 1}, missing))
+
+
+def mask_a_sample(trial):
+    read = first_read(trial, "plate.probe")
+    read.results[0] = msgspec.msgpack.encode(({"value": float("nan"), "mask": True}, []))
+
+
+def deny_an_object(trial):
+    read = first_read(trial, "lone.max")
+    read.status, read.step, read.error = "bad_request", -1, "there is no object 'lone'"
+
+
+def shift(record, field):
+    setattr(record, field, getattr(record, field) + 1)
+
+
+PLANTS = {
+    "it is": spoil_a_sum,
+    "masks samples": mask_a_sample,
+    "there is no object": deny_an_object,
+    "did not have at that step": lambda trial: shift(first_read(trial, "dial.values"), "index"),
+    "the ranks had": lambda trial: shift(first_sent(trial, "all"), "step"),
+    "was missed": lambda trial: setattr(first_sent(trial, "add"), "status", "missed"),
+    "the action of entry": lambda trial: trial.actions.update({first_sent(trial, "schedule").index: ("applied", 0)}),
+    "and logged as": lambda trial: trial.commands[first_sent(trial, "fold").index - 1].update(name="add"),
+    "while all were alive": lambda trial: first_sent(trial, "add").told_of_deaths.append(trial.well_at[-1]),
+}
+
+
+@pytest.mark.parametrize("symptom", PLANTS)
+def test_the_checks_catch_a_planted_violation(sound, symptom):
+    folder, trial = sound[0], copy.deepcopy(sound[1])
+    PLANTS[symptom](trial)
+    assert symptom in "\n".join(check(trial, folder).violations)
