@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import time
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from bench.record import Asked, Logged, Ordered
 from bench.workload import Grid
@@ -49,6 +50,7 @@ class Fault(Struct):
 class Attempt(Struct):
     ranks: int
     skipped: list[int] = []  # by it or an earlier one
+    began: float = field(default_factory=time.time)
     log: str = ""  # an export, made after its ranks had gone and before the next began
     steps: int = -1  # these two are known if it was ended, not killed
     checksum: str = ""

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import math
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -86,22 +87,24 @@ def _reply(read: Read, states: dict[Boundary, Loads], ranks: int) -> Iterator[st
             yield f"{describe(read)}, {question} without ranks {missing}: {symptom}"
 
 
-def _denials(trial: Trial) -> Iterator[str]:
-    """A client is told that `brief` doesn't exist only if it was absent at a step that the client could be shown."""
+def _denials(trial: Trial, folder: Path) -> Iterator[str]:
+    """A client is told that `brief` doesn't exist only if it was absent at a step since the last that it was shown."""
+    steps, times = np.loadtxt(folder / "steps", usecols=(0, 1), unpack=True)
+    began = [*(it.began for it in trial.attempts), math.inf]  # so this is of the next attempt, by number
     for client in {read.client for read in trial.reads}:
         reads = [read for read in trial.reads if read.client == client]
         shown = [read for read in reads if read.step >= 0 and not read.last_kept]
         for read in (read for read in reads if read.status == "bad_request"):
-            first = max(((it.attempt, it.step) for it in shown if it.done < read.sent), default=(0, 0))
-            last = min(((it.attempt, it.step) for it in shown if it.sent > read.done), default=(0, 0))
-            absent = first[0] != last[0] or None in map(shapes.incarnation, range(first[1], last[1] + 1))
+            attempt, first = max(((it.attempt, it.step) for it in shown if it.done < read.sent), default=(1, 0))
+            last = int(steps[times <= read.done][-1]) + shapes.MOVE_STEPS  # as far as ranks can be ahead of rank 0
+            absent = began[attempt] < read.done or None in map(shapes.incarnation, range(first, last + 1))
             if "'brief'" not in read.error or not (absent or read.last_kept):
                 yield f"{describe(read)}, between steps {first} and {last}, was told: {read.error}"
 
 
 def check(trial: Trial, folder: Path) -> Verdict:
     common = (checks.logged_once, checks.in_order, checks.never_backwards, checks.honest_gaps, checks.honest_deaths)
-    verdict = Verdict([*trial.violations, *(line for each in (*common, _denials) for line in each(trial))])
+    verdict = Verdict([*trial.violations, *(line for each in common for line in each(trial)), *_denials(trial, folder)])
     boundaries: list[Boundary] = []
     models = []
     for number, attempt in enumerate(trial.attempts, 1):
