@@ -5,7 +5,7 @@ import pytest
 
 import livesteer
 from livesteer import BadRequest, Param
-from livesteer.model.entries import Command, Entry, Script, chain, genesis
+from livesteer.model.entries import Command, Entry, Progress, Script, chain, genesis
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
@@ -17,6 +17,16 @@ def test_steps_may_be_numpy_integers(step):
     steering = livesteer.attach()
     steering.apply(step)
     assert steering.agree(2.0) == 2.0
+
+
+def test_a_solver_may_count_its_steps_in_floats(steered, monkeypatch):  # noqa: F811
+    steering, step_during = steered
+    apply, publish, knobs = steering.apply, steering.publish, steering.parameters("knobs", gain=Param(1.0))
+    monkeypatch.setattr(steering, "apply", lambda step: apply(float(step)))
+    monkeypatch.setattr(steering, "publish", lambda step, time: publish(float(step), time))
+    outcome, reply = step_during(lambda run: (run["knobs"].set(gain=2).wait(), run["knobs"].values()))
+    assert (outcome.status, knobs["gain"], type(outcome.step), type(reply.step)) == ("applied", 2, int, int)
+    assert codec.decoder(Progress).decode(steering.checkpoint()).outcomes[0].step == outcome.step
 
 
 def test_a_handler_may_add_a_reaction_to_its_own_effect():

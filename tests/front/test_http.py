@@ -138,7 +138,9 @@ async def test_a_command_is_the_same_in_any_order_of_its_keys(served, web):
     turned = {"region": {"coordinates": ring, "type": "Polygon"}} | dict(reversed(ONE.items()))
     first = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args)
     assert first[0] == 200 and await ask(web, "POST", f"{ADD}?client=me&seq=1", json=turned) == first
-    assert (await repeat_over_websocket(served, web, turned)).get("index") == 1
+    assert (await repeat_over_websocket(served, web, turned)).items() >= {"type": "Ack", "id": 1, "index": 1}.items()
+    status, body = await ask(web, "POST", f"{ADD}?client=me&seq=1", json=args | {"value": 2})
+    assert status == 400 and body["final"] and "never reuse" in body["message"] and served.gateway.log.head == 1
 
 
 async def test_an_unnumbered_command_in_doubt_says_how_to_repeat_it(served, web):

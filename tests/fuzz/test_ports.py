@@ -91,6 +91,7 @@ class Target:
         self.acked += 1
         done = self.ask(api.Await(1, index, TIMEOUT_S))
         assert done.outcome.status in ("applied", "missed", "rejected"), done
+        assert done.outcome.status != "missed" or done.outcome.pieces == 0, done
 
 
 def receive(stream: socket.socket, kind: Any = api.Response) -> Any:
