@@ -27,8 +27,8 @@ _WORK = {
 _ADVICE = {
     "upkeep": "call the library at fewer steps",
     "commands": "send fewer or smaller commands",
-    "frames": "use stock views in place of gathers and the simulation's own, or compute in steering.empty arrays",
-    "answers": "ask less often or about smaller regions, give the mesh set_bounds, or compute in steering.empty arrays",
+    "frames": "use stock views in place of gathers and the simulation's own, put the arrays in steering.share",
+    "answers": "ask less often or about smaller regions, give the mesh set_bounds, put the arrays in steering.share",
     "agents": "ask less often or about smaller regions, or leave each node a core for its agent",
     "spare": "ask less often or about smaller regions",
 }
@@ -107,7 +107,7 @@ def explain_budget(vitals: tree.Vitals) -> str:
         return "the run's budget is spent"
     parts = ", ".join(f"{share:.1%} on {_WORK[kind]}" for share, kind in shares if share >= 0.001)
     advice = _ADVICE["spare" if shares[0][1] == "agents" and not vitals.shared else shares[0][1]]
-    return f"steering is spending {parts or 'under 0.1%'} of step time; {advice}, or raise the budget"
+    return f"of each step, steering is spending {parts or 'under 0.1%'}; {advice}, or raise the budget"
 
 
 def _state(picture: Picture) -> str:
