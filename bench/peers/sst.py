@@ -2,10 +2,10 @@
 
 The reader is also the server, on a spare core, and evaluates with Livesteer's own kernels. It answers all waiting
 queries from the newest step, with one round of reads for them all, in contiguous runs of rows. The solver's speed
-bounds spare it most of the reading for a maximum. Each rank has a stream of its own, so that the peer runs on the
-same transport as the others. SST carries nothing back, so commands go in band.
+bounds spare it most of the reading for a maximum. Each rank has a stream of its own, so that the peer runs with or
+without MPI. SST carries nothing back, so commands go in band.
 
-Optional: it needs a Python that has `adios2`, such as conda-forge's.
+Optional: it needs a Python that has `adios2`, from PyPI or conda-forge.
 """
 
 from __future__ import annotations
@@ -120,7 +120,7 @@ class Reader(Stream):
 
 
 class SstServer(InbandServer):
-    newest = 0
+    newest = (-1, 0)  # the stream's step and the solver's, which differ since bare turns publish nothing
 
     async def prepare(self, folder: Path) -> None:
         self._thread = ThreadPoolExecutor(1)  # reads block, and clients must be heard meanwhile
@@ -136,21 +136,23 @@ class SstServer(InbandServer):
         self._wake.set()
 
     def reached(self, step: int) -> None:
-        self.newest = step
+        self.newest = (self.newest[0] + 1, step)
         self._wake.set()
 
     async def _serve(self) -> None:
         while await self._wake.wait():
             self._wake.clear()
-            jobs, self._queued, step = self._queued, [], self.newest
-            found = await asyncio.get_running_loop().run_in_executor(self._thread, self._evaluate, jobs, step)
+            jobs, self._queued, (published, step) = self._queued, [], self.newest
+            found = await asyncio.get_running_loop().run_in_executor(
+                self._thread, self._evaluate, jobs, published, step
+            )
             for job in jobs:
                 first = self._readers[0]
                 self.answered(job.id, found.get(job.id), step, float(first.time), first.index)
 
-    def _evaluate(self, jobs: list[Job], step: int) -> dict[int, batch.Answer]:
+    def _evaluate(self, jobs: list[Job], published: int, step: int) -> dict[int, batch.Answer]:
         for reader in self._readers:
-            reader.advance(step)
+            reader.advance(published)
         if not jobs:
             return {}
         parts = [reader.part() for reader in self._readers]
@@ -196,5 +198,5 @@ class Chooser:
 
 def sst_system(setting: Setting, solver: dict[str, Any], folder: Path) -> AbstractContextManager[Served]:
     if importlib.util.find_spec("adios2") is None:
-        raise ValueError("the SST peer needs adios2; install Livesteer in a Python that has it, such as conda-forge's")
+        raise ValueError("the SST peer needs adios2; `pip install adios2` brings it")
     return peer_system("sst", setting, solver, folder)

@@ -29,7 +29,7 @@ from saltmarsh import Options
 ROLES = ("gateway", "station", "agent")
 DEMAND_RATE, DEMAND_S = 400, 5.0  # a faster or longer load repeats these queries at other times
 LINE_NS = 8.0
-RESAMPLES = 400
+RESAMPLES, ROUNDS_MIN = 400, 4
 
 
 @dataclass
@@ -114,13 +114,14 @@ def _ratio(ours: Side, bare: Side, share: float) -> dict[str, Any]:
 
 
 def _figures(ours: Any, bare: Any, pool: Callable[[Any], float]) -> dict[str, Any]:
-    """A ratio is its estimate, and then the ends of its 95% interval."""
+    """A ratio is its estimate, and then the ends of its 95% interval if there were enough rounds for one."""
 
     def ratio(over: Any, under: Any) -> list[float]:
         count = min(len(over), len(under))
         draws = [range(count), *np.random.default_rng(0).integers(count, size=(RESAMPLES, count))]
         whole, *drawn = (pool([over[at] for at in it]) / max(pool([under[at] for at in it]), 1e-9) for it in draws)
-        return np.round([whole, *np.quantile(drawn, [0.025, 0.975], method="inverted_cdf")], 2).tolist()
+        ends = np.quantile(drawn, [0.025, 0.975], method="inverted_cdf") if count >= ROUNDS_MIN else []
+        return np.round([whole, *ends], 2).tolist()
 
     return {"bare": pool(bare), "cost": pool(ours), "ratio": ratio(ours, bare), "control": ratio(bare[::2], bare[1::2])}
 
@@ -132,7 +133,7 @@ def lines(row: dict[str, Any]) -> list[str]:
         return "-" if figure is None else f"{figure:.2f}" if figure < 20 else f"{figure:.0f}"
 
     def spread(ratio: list[float] | None) -> str:
-        return "{:.2f} ({:.2f}-{:.2f})".format(*ratio) if ratio else "-"
+        return ("{:.2f} ({:.2f}-{:.2f})" if ratio[1:] else "{:.2f}").format(*ratio) if ratio else "-"
 
     form = "{:<15} {:>6} {:>6} {:>9} {:>10} {:>18} {:>17}".format
     printed = [

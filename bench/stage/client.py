@@ -21,7 +21,7 @@ from saltmarsh import Options
 
 WARM_UP_CYCLES = 2
 CLOCK_SLACK_S = 0.08
-ROOFLINE_S, ROOFLINE_TURN_S = 24.0, 6.0  # for each side
+ROOFLINE_S, ROOFLINE_TURN_S = 32.0, 4.0  # for each side
 
 
 @dataclass
@@ -97,7 +97,7 @@ class Client:
         script, setting = self.script, self.run.setting
         options, token = Options(patches=setting.patches, patch_size=setting.patch_size), script.bare_token.encode()
         comparison = compare.Comparison(driver, options, len(script.cluster.nodes), script.bare_gateway, token, cpu_s)
-        seconds, limits = step.seconds or ROOFLINE_S, comparison.messages_alone(ROOFLINE_TURN_S / 2)
+        seconds, limits = step.seconds or ROOFLINE_S, comparison.messages_alone(ROOFLINE_TURN_S)
         rounds = max(2, round(seconds / ROOFLINE_TURN_S))
         row = comparison.run(int(load_named(step.load, self.base).rate), rounds, seconds / rounds)
         for name, limit in limits.items():
