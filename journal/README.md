@@ -82,6 +82,9 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [The peers](bench-peers.md)
 - [Measuring a few percent of step time](bench-overhead.md)
 - [Added step time by turns, on one machine or many](bench-turns.md)
+- [A sharper figure for added step time](bench-short-turns.md)
+- [The limit as part of the benchmark](bench-roofline.md)
+- [Many runs and faults from one command on each machine](bench-stage.md)
 - [A load slows a run that it never touches](bench-neighbour.md)
 - [The crowd, and the soak](crowd.md)
 - [A newcomer's review](review.md)

@@ -45,3 +45,13 @@ limit. Non-temporal stores were not tried. For 5 ms steps, use fewer ranks or sm
 - A dam break stood 17% too high at the dam. I blamed friction, made the water ten times deeper, and got 19%. The cause
   was the coarse cells there. The error against Ritter's solution is 0.178, 0.130, 0.092 and 0.068 for patches of 8, 16,
   32 and 64 cells, so the test now asks for convergence.
+
+## Updating in place, and `reset`
+
+Two alternating arrays flatter a reader in place, since a step's state stands for the whole of the next. With `--in-place`
+the step is worked out in scratch arrays and copied over the state, and a quarter of the sweeps follow that write. At
+`--work` 1 there are no sweeps to spare, so only the copy follows it.
+
+`reset` worked out the terrain for every cell, though it needs only the surface, and wrote through masks in NumPy. One
+kernel now finds the coastline once a row. A reset of 75 patches fell from 4.3 ms to 0.77, and of 486 from 25 to 4.4,
+with the same checksum.
