@@ -31,6 +31,7 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "abacus-storm": (3, partial(scenarios.storm, faults=70), 3),
     "abacus-storm-lone": (1, partial(scenarios.storm, faults=70), 3),
     "abacus-pauses": (3, scenarios.pauses, 3),
+    "abacus-lost-nodes": (1, scenarios.lost_nodes, 3),
     "abacus-resumes": (3, partial(scenarios.resumes, faults=8), 1),
     "abacus-resumes-lone": (1, scenarios.resumes, 1),
     "rush": (3, partial(scenarios.storm, faults=40), 1),

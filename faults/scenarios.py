@@ -224,6 +224,17 @@ def pauses(stage: Stage, rounds: int = 8) -> None:
         time.sleep(stage.random.uniform(0.3, 2.0))
 
 
+def lost_nodes(stage: Stage, rounds: int = 5) -> None:
+    """One or two agents stay away while their ranks go on, for long enough that most replies are partial."""
+    for _ in range(rounds):
+        with ExitStack() as stack:
+            for name in stage.random.sample(stage.cluster.names("agent"), stage.random.randint(1, 2)):
+                kind = stage.random.choice(("down", "freeze", "mute", "deaf"))
+                stack.enter_context(inflicted(stage, kind, "agent", name))
+            time.sleep(5.0)
+        stage.wait(stage.ailment)
+
+
 def _unnamed(stage: Stage, node: str, gateway: int | None = None) -> str | None:
     with suppress(livesteer.SteeringError):
         if (named := stage.status(gateway).holding_up) != [node]:
