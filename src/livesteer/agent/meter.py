@@ -20,7 +20,7 @@ from livesteer.grant import constants
 class Meter:
     def __init__(self, ranks: NodeRanks, shared: bool | None) -> None:
         self.shared = shared is not False
-        self.price = 1.0
+        self.price = self._boundary_price = 1.0
         self.free = False  # the step is stuck or the run is over, so there is nothing to slow down
         self._ranks, self._setting = ranks, shared
         self._cores = Cores()
@@ -35,6 +35,7 @@ class Meter:
         affinities = cores.survey([reader.ints[control.PID] for reader in readers])
         self.shared = not cores.spare if self._setting is None else self._setting
         self.price = max(constants.SHARED_PRICE, 1 / cores.count) if self.shared else constants.SPARE_PRICE
+        self._boundary_price = min(max(constants.BOUNDARY_PRICE, 1 / cores.count), self.price)
         sharers = Counter(affinities)
         for reader, affinity in zip(readers, affinities, strict=True):
             group = affinities.index(affinity)
@@ -42,9 +43,9 @@ class Meter:
                 box.ints[outbox.CORES], box.ints[outbox.SHARERS] = len(affinity), sharers[affinity]
                 box.ints[outbox.GROUP] = group + 1 if sharers[affinity] > len(affinity) else 0
 
-    def charge(self, total: int = board.AGENT_S) -> None:
+    def charge(self, total: int = board.AGENT_S, boundary: bool = False) -> None:
         """Add this thread's CPU time since its last charge to one of the board's totals."""
-        self._add(total, self._spent_s() * self.price)
+        self._add(total, self._spent_s() * (self._boundary_price if boundary else self.price))
 
     def charge_bulk(self, least_s: float = 0.0) -> None:
         """From any thread: charge its CPU time since its last charge, or `least_s` if that is more."""

@@ -19,6 +19,11 @@ FRESH_S = 0.05  # frames this far apart are fresh, however short the steps
 SPARE_PRICE = 0.05  # on a core of its own, it still shares caches and memory with the ranks
 SPARE_BULK_PRICE = 0.1  # and a gather uses more of both
 SHARED_PRICE = 0.5  # spread over several of the ranks' cores; on a single core it costs the whole second
+BOUNDARY_PRICE = 0.35  # the same for the ranks' questions and answers, which come at one moment on all nodes
+
+# The least that the busiest core's queries are charged, however much slack it has. A rank that is late holds up its
+# neighbours, so they are charged in full while the slowest rank may well be one of those.
+BUSIEST_SHARE, NEIGHBOURS = 0.4, 16
 
 # How an agent spends. With long steps, savings would pay for most of a gather at once, so bulk data can't use them.
 BULK_SHARE, BULK_AHEAD_S = 0.75, 0.5  # of the income, and how many seconds of that it may have in hand

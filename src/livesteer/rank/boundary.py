@@ -56,7 +56,7 @@ class Boundary:
         self._comm, self._writer, self._publisher, self._commands = comm, writer, publisher, commands
         self._objects, self._ledger, self._attempt = objects, commands.ledger, opening.attempt
         self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
-        self._costs, self._lane = Costs(opening.budget, first=comm.rank == 0), Lane(self._gateways)
+        self._costs, self._lane = Costs(opening.budget, comm.rank, comm.size), Lane(self._gateways)
         self._grant = self._costs.grant
         self._voter = Voter(commands, comm, writer, self._costs, self._lane, objects)
         self._node: Node | None = None

@@ -2,7 +2,8 @@
 
 Costs are CPU time of the calling thread, outside collectives. Ranks that share cores pay in turn, so they add theirs
 up on the board. The ranks then take the greatest of each kind, which is the busiest core's. For queries they do that at
-every step, since the step waits for whichever node was busiest in it.
+every step, since the step waits for whichever node was busiest in it. In a large run that node is seldom the slowest,
+so it is charged only what went beyond its slack, but never less than a fixed share.
 
 Upkeep and fresh frames cost all ranks alike, and their greatest reading among thousands would mostly be some hiccup.
 So each rank pays those off over a few seconds, in full.
@@ -16,6 +17,7 @@ from collections.abc import Sequence
 from time import monotonic
 
 from livesteer.frames import board, outbox
+from livesteer.grant import constants
 from livesteer.grant.grant import Grant, Usage
 from livesteer.rank.node import Node
 
@@ -24,17 +26,18 @@ _SPREAD_S, _LANE_TURN_S = 2.0, 3.0
 
 
 class Costs:
-    """The costs are seconds that have yet to be charged. `queries_s` is the ranks' common figure."""
+    """The costs are seconds that have yet to be charged. The last two are common to all ranks."""
 
     WIDTH = 12
 
-    def __init__(self, budget: float, first: bool) -> None:
+    def __init__(self, budget: float, rank: int, size: int) -> None:
         self.grant = Grant(budget)
-        self.upkeep_s = self.commands_s = self.frames_s = self.queries_s = 0.0
+        self.upkeep_s = self.commands_s = self.frames_s = self.queries_s = self.beyond_slack_s = 0.0
         self.steps = self.ballots = self.commands = self.collectives = 0  # the same on all ranks
         self.cramped = False  # this rank could not keep its last frame
         self.wanted = 0  # the agent's count of requests for a frame, as last seen
-        self._first, self._cast_at = first, monotonic()
+        self._first, self._cast_at = rank == 0, monotonic()
+        self._least_share = min(max(constants.NEIGHBOURS / size, constants.BUSIEST_SHARE), 1.0)
         self._answers_s = self._step_answers_s = 0.0
         self._seen = [0.0] * board.COSTS  # the group's totals
         self._group = self._served = 0
@@ -116,7 +119,9 @@ class Costs:
     def count(self, votes: Sequence[float]) -> None:
         budget, aftermath_s, *rest = votes  # the second is the least of any rank's, since the others' include waits
         elapsed, upkeep, commands, frames, answers, *more = [int(-1e6 * vote) for vote in rest]
-        agents, self.queries_s = max(int(1e6 * self.queries_s) - answers, 0), 0.0
+        share = min(max(self.beyond_slack_s / (self.queries_s or 1.0), self._least_share), 1.0)
+        answers, agents = int(share * answers), int(share * max(1e6 * self.queries_s - answers, 0))
+        self.queries_s = self.beyond_slack_s = 0.0
         if budget < math.inf:
             self.grant.budget = budget
         usage = Usage(elapsed, upkeep, commands + int(1e6 * aftermath_s), frames, answers, agents, *more)

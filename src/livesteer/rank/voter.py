@@ -28,9 +28,9 @@ from livesteer.rank.costs import Costs
 from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 
-# The value, the least and the greatest step, the call, the news, new declarations, the step's queries, the last frame.
-# The lane's votes follow, and how long a rank was blocked.
-_HEAD = 8
+# The value, the least and the greatest step, the call, the news, new declarations, the step's queries, the last frame;
+# then the wait in the reduction before, and that less its step's queries. The lane's votes follow, and time blocked.
+_HEAD = 10
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
 _DRIFT_STEPS_MAX = 64.0
@@ -59,7 +59,7 @@ class Voter:
         self._commands, self._ledger, self._comm, self._writer = commands, commands.ledger, comm, writer
         self._costs, self._lane, self._objects = costs, lane, objects
         self._head = struct.Struct(f"{_HEAD + lane.width + 1}d")
-        self._accounts = struct.Struct(f"{1 + Costs.WIDTH}d")
+        self._accounts = struct.Struct(f"{Costs.WIDTH}d")
         self._ballot = struct.Struct(f"{Ballot.WIDTH}d")
         self._ballot_at = self._head.size + self._accounts.size
         self._votes = np.zeros((self._ballot_at + self._ballot.size) // 8)
@@ -69,7 +69,7 @@ class Voter:
         self._short: Any = self._short_votes.data
         self._called, self._cast = True, (-1, -1)
         self._cast_at = self._call_at = monotonic()
-        self._wait_s = self._drift_steps = self._take_at = self._blocked_most_s = 0.0
+        self._wait_s = self._queries_s = self._drift_steps = self._take_at = self._blocked_most_s = 0.0
         self._reductions = self._relayed = self._calls = self._calls_left = 0
         self._request: Any = None
 
@@ -94,6 +94,7 @@ class Voter:
         if self._called:
             self._cast_accounts(now)
         self._reductions += 1
+        before_s, self._queries_s = self._queries_s, costs.take_queries_s(node) if node else 0.0
         place = step * _HABITS + self._commands.habits
         self._head.pack_into(
             self._words,
@@ -104,8 +105,10 @@ class Voter:
             -(now >= self._call_at or (node is not None and node.board.ints[board.WANTED] != costs.wanted)),
             -news,
             -self._objects.changed,
-            -costs.take_queries_s(node) if node else 0.0,
+            -self._queries_s,
             0 if costs.cramped else self.published,
+            self._wait_s,
+            self._wait_s - before_s,
             *self._lane.cast(node, self._reductions, now, not costs.grant.regular),
             -self.blocked_s,
         )
@@ -114,7 +117,10 @@ class Voter:
 
     def count(self, blocking: bool = True) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
-        value, first, last, call, news, declared, queries_s, kept, *lane = self._head.unpack_from(self._words)
+        value, first, last, call, news, declared, queries_s, kept, wait_s, slack_s, *lane = self._head.unpack_from(
+            self._words
+        )
+        self._wait_s, self.collective_s = monotonic() - self._cast_at if blocking else 0.0, wait_s
         if first != -last:
             first, last = int(first // _HABITS), int(-last // _HABITS)
             raise UsageError(
@@ -124,15 +130,14 @@ class Voter:
             )
         self._blocked_most_s = -lane.pop()
         self._costs.queries_s -= queries_s
+        self._costs.beyond_slack_s += wait_s - slack_s
         self._lane.count(lane, self._cast_at)
         self.voted, self.settled, self._called = True, self._called, call < 0
         self._costs.ballots += 1
         if declared:
             self.compare_due = True
         if self.settled:
-            self.collective_s, *votes = self._accounts.unpack_from(self._words, self._head.size)
-            self._wait_s = monotonic() - self._cast_at if blocking else 0.0
-            self._costs.count(votes)
+            self._costs.count(self._accounts.unpack_from(self._words, self._head.size))
         if news and self.ballot.count(self._ballot.unpack_from(self._words, self._ballot_at)):
             self._relay()
         if writer := self._writer:
@@ -186,9 +191,7 @@ class Voter:
     def _cast_accounts(self, now: float) -> None:
         """A call is for the reduction after its own, which is about a step later."""
         costs, grant = self._costs, self._costs.grant
-        self._accounts.pack_into(
-            self._words, self._head.size, self._wait_s, *costs.cast(self.node, now, self.collective_s)
-        )
+        self._accounts.pack_into(self._words, self._head.size, *costs.cast(self.node, now, self.collective_s))
         self._call_at = now + grant.period_s - 1.5e-6 * grant.step_us * (grant.skipped_steps + 1)
         if self._writer:
             self._writer.floats[control.STEP_S] = grant.step_us / 1e6
