@@ -193,7 +193,7 @@ def versus(sources: list[str], rounds: int, table_options: tuple[str, ...]) -> N
     """Run `table` with the Livesteer and Saltmarsh of each source in turn, and this checkout's load and checks.
 
     Give --work, so that all do the same work, and name the cases: peers fit only this checkout. Commits before
-    36f0328 take no turns, so they need --turns 0, and --whole-runs for their added time.
+    73cc22b take no turns, so they need --turns 0, and --whole-runs for their added time.
     """
     with tempfile.TemporaryDirectory(prefix="versus-") as scratch:
         folders = [Path(it) if Path(it, "src").is_dir() else _check_out(it, Path(scratch)) for it in sources]
