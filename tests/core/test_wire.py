@@ -46,7 +46,7 @@ def test_messages_survive_a_split_at_any_byte():
 
 
 def test_partials_that_are_set_apart_arrive_in_their_places():
-    partials = [bytes([n]) * size for n, size in enumerate([1 << 20, 9, 20_000, 1 << 22, 0])]
+    partials = [bytes([n]) * size for n, size in enumerate([1 << 20, 9, 40_000, 1 << 22, 0])]
 
     async def run():
         got, loop, decoder = asyncio.Queue(), asyncio.get_running_loop(), codec.decoder(list[bytes])

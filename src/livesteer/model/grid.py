@@ -33,6 +33,7 @@ class Grid:
         extent = np.subtract(self.high, self.low)
         self.density = tuple((self.counts / extent).tolist())
         self.spacing = extent / np.outer(self.refinement, cells)  # (levels, dim)
+        self.by_level = list(zip(self.scales.tolist(), self.spacing.tolist(), strict=True))  # for use without NumPy
         self.cells = (0, 0, 0, *self.counts, *(1,) * (3 - dim))  # the whole domain, as a box of finest cells
         self.area = math.prod(self.counts)
         self.areas_fit = self.area < 1 << 62
@@ -52,7 +53,8 @@ class Grid:
             return -1
         if position > self.high[axis]:
             return self.counts[axis]
-        return min(int((position - self.low[axis]) * self.density[axis]), self.counts[axis] - 1)
+        cell = int((position - self.low[axis]) * self.density[axis])
+        return cell if cell < self.counts[axis] else self.counts[axis] - 1
 
     def indices(self, axis: int, positions: np.ndarray) -> np.ndarray:
         """`index` for positions that only rise or only fall."""
@@ -96,7 +98,7 @@ class Grid:
         return self.low[axis] + (cells + 0.5) * self.spacing[level, axis]
 
     def centre(self, level: int, cell: Sequence[int]) -> list[float]:
-        spacing = self.spacing[level].tolist()
+        spacing = self.by_level[level][1]
         return [low + (cell[axis] + 0.5) * spacing[axis] for axis, low in enumerate(self.low)]
 
 

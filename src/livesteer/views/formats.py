@@ -37,6 +37,7 @@ class Kind(IntEnum):
 
 
 DTYPES = [np.dtype(kind.name) for kind in Kind]
+CODES: Any = "dfqQ"  # as `struct` has them
 _KINDS = {kind.name: kind.value for kind in Kind}
 
 

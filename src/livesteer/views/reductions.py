@@ -6,10 +6,9 @@ levels are nested, or a sum finds holes in the mesh, their outlines are compared
 
 from __future__ import annotations
 
+import struct
 from collections.abc import Sequence
 from typing import Any, ClassVar
-
-import numpy as np
 
 from livesteer import _native
 from livesteer.model import outlines
@@ -55,7 +54,7 @@ class _OverCells(Reduction):
         elif flags:
             outlines.checked(spec, boxes)
         elif args["needed"] is not None and tally.area == args["needed"]:
-            if tally.fingerprint != _native.fingerprint(np.array((*reach, 0))):
+            if tally.fingerprint != _native.fingerprint(struct.pack("7q", *reach, 0)):
                 outlines.refuse_overlap(spec)
         elif whole and tally.count and not self.sign:
             return _again(spec, args, 0, None)
@@ -66,7 +65,7 @@ class _OverCells(Reduction):
         if place is None:
             return {"position": None, "level": None}
         grid, (z, y, x, level) = grid_of(spec), place
-        width = 2 * grid.scales.item(level)
+        width = 2 * grid.by_level[level][0]
         return {"position": grid.centre(level, (x // width, y // width, z // width)), "level": level}
 
 

@@ -71,8 +71,8 @@ class Probe(PartsView):
                 level, rank, data = own_level, owner, part[formats.PROBED.size :]
         if level < 0 or (level < spec.levels - 1 and is_nested(spec) and silent & grid.cover(args["reach"])):
             return {"value": math.nan, "mask": True, "level": None, "rank": None, "position": None, "unit": field.unit}
-        value = np.frombuffer(data, formats.DTYPES[formats.kind_of(field)]).item()
-        scale = grid.scales.item(level)
+        value = data.cast(formats.CODES[formats.kind_of(field)])[0]
+        scale = grid.by_level[level][0]
         position = grid.centre(level, [index // scale for index in args["reach"][:3]])
         value = int(value) if formats.is_whole(field) else value
         return {"value": value, "level": level, "rank": rank, "position": position, "unit": field.unit}

@@ -76,23 +76,18 @@ class Window(PartsView):
         return Plan(planned, tiles, None if samples and is_nested(spec) else samples, cost_s, size)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        grid = [
-            spec.domain,
-            spec.cells,
-            spec.levels,
-            spec.ratio,
-        ]  # the client may know only an earlier mesh of this name
-        packed = [args, grid, doubts(spec, silent), partials]
-        result = {"value": None, "extent": args["frame"], "unit": spec.fields[args["field"]].unit, "packed": packed}
+        grid = spec.domain, spec.cells, spec.levels, spec.ratio  # the client may know only an earlier mesh of this name
+        result = {"value": None, "extent": args["frame"], "unit": spec.fields[args["field"]].unit}
+        result["packed"], result["blocks"] = (args, grid, doubts(spec, silent)), partials
         return result if args["packed"] else unpack(spec, result)
 
 
 def unpack(spec: ObjectSpec, packed: dict[str, Any]) -> dict[str, Any]:
     """The usual result of a window, from a packed one."""
     result = dict(packed)
-    args, (domain, cells, levels, ratio), doubted, partials = result.pop("packed")
+    args, (domain, cells, levels, ratio), doubted = result.pop("packed")
     grid = make_grid(tuple(domain), tuple(cells), levels, ratio if isinstance(ratio, int) else tuple(ratio))
-    values, missing = picture(grid, args["question"], partials, doubted, tuple(args["shape"]), args["kind"])
+    values, missing = picture(grid, args["question"], result.pop("blocks"), doubted, tuple(args["shape"]), args["kind"])
     if "polygon" in args and (outside := _outside(args)).any():
         missing = outside if missing is None else missing | outside
     result |= masked(values, missing)

@@ -27,8 +27,8 @@ UNSENT_BYTES_MAX = 96 << 20
 WORKING_S_MAX = 60.0
 STRIPED = 0xFFFF_FFFF  # in place of a length: the message comes by `wire.stripes`
 _STRIPED_BYTES_MIN = 64 << 10
-_READ_BYTES = 16 << 10
-_APART_BYTES_MIN = 4 << 10
+_READ_BYTES = 128 << 10
+_APART_BYTES_MIN = 32 << 10
 _GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
 _GAP = msgspec.Raw(_GAP_BYTES)
 _BUFFERS = frozenset((np.ndarray, memoryview, bytes))
@@ -132,7 +132,7 @@ class Link(asyncio.BufferedProtocol):
         self._chunks: list[bytes | memoryview] = []
         self._held = 0
         self._wanted = 4
-        self._scratch = _blank(_READ_BYTES)
+        self._scratch = memoryview(b"")  # until `get_buffer` is used
         self._large: memoryview | None = None  # filled up to `_held`
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -144,10 +144,15 @@ class Link(asyncio.BufferedProtocol):
         self.close()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if self._large is None and self._wanted - self._held > _READ_BYTES:
-            self._large = _blank(self._wanted)
-            self._large[: self._held], self._chunks = b"".join(self._chunks), []
-        return self._scratch if self._large is None else self._large[self._held :]
+        if self._large is None and self._wanted > _READ_BYTES:
+            self._large, at = _blank(self._wanted), 0
+            for chunk in self._chunks:
+                self._large[at : (at := at + len(chunk))] = chunk
+            self._chunks = []
+        if self._large is not None:
+            return self._large[self._held :]
+        self._scratch = self._scratch or _blank(_READ_BYTES)
+        return self._scratch
 
     def buffer_updated(self, nbytes: int) -> None:
         self.heard_at = self._clock()
