@@ -138,11 +138,12 @@ class Flights:
     ) -> None:
         batch, first = tree.Batch(self._picture.attempt, mark.serial, questions), flights[0]
         if mark.serial > 0:
-            batch.covers = {key: b"" if it == cover.ALL else bits.pack(it) for key, it in covers.items()}
-            batch.cost_s = sum([flight.work_s for flight in flights])
-            batch.pin = batch.cost_s > _PIN_S or any(
-                [it.losses for flight in flights for it in (flight, *flight.followers)]
-            )
+            for key, tiles in covers.items():
+                batch.covers[key] = b"" if tiles == cover.ALL else bits.pack(tiles)
+            for flight in flights:
+                batch.cost_s += flight.work_s
+                for it in (flight, *flight.followers):
+                    batch.pin |= it.losses > 0 or batch.cost_s > _PIN_S
         if not first.stock:
             item, timeout_s = first.items[0], first.deadline - self._clock()
             args = Raw(codec.encode(item.plan.args))
@@ -261,17 +262,19 @@ class Flights:
         picture, mark = self._picture, tally.mark
         assert mark
         ended = picture.ends_with(mark)
-        gaps = [picture.gaps(lacking, item.spec, mark.serial) if lacking else [] for item in asked.items]
+        gaps = [picture.gaps(lacking, item.spec, mark.serial) for item in asked.items] if lacking else None
         for flight in to:
             request = flight.request
             if not (flight.accepts(tally.attempt, mark, ended) or (request.last_kept and picture.stuck)):
                 self._owner.readmit(flight)
                 continue
             self._counters["queries_incomplete" if lacking else "queries_answered"] += 1
-            replies = [
-                api.Reply(request.id, tally.attempt, mark.step, mark.time, mark.index, result, missing, ended)
-                for result, missing in zip(results, gaps, strict=True)
-            ]
+            replies: list[api.Reply] = []
+            for result in results:
+                missing = gaps[len(replies)] if gaps else []
+                replies.append(
+                    api.Reply(request.id, tally.attempt, mark.step, mark.time, mark.index, result, missing, ended)
+                )
             self._owner.respond(flight, replies[0] if type(request) is api.Query else api.Replies(request.id, replies))
 
     def _next_round(self, flight: Flight, tally: Tally, results: list[Any]) -> None:
@@ -307,7 +310,9 @@ class Flights:
     def _start_again(self, flight: Flight) -> None:
         self._counters["queries_retried"] += 1
         flight.tries += 1
-        for it in (flight, *self._land(flight)):
+        for it in (flight, *self._land(flight)):  # or followers would each have to learn the same, one at a time
+            it.needs_frame, it.losses = it.needs_frame or flight.needs_frame, max(it.losses, flight.losses)
+            it.lost_serial = max(it.lost_serial, flight.lost_serial)
             self._owner.readmit(it)
 
     def _results(self, flight: Flight, tally: Tally, whole: bool) -> list[Any]:
