@@ -22,7 +22,7 @@ from bench.phases import Driver, Phase
 from bench.promises import describe
 from bench.record import Header, Record
 from bench.setting import Served, Setting, flags, run_bare
-from bench.usage import Usage, folder_mb, private_mb
+from bench.usage import Usage, folder_mb, private_mb, unlink_mpi_memory
 from bench.waits import Steps
 from bench.workload import Load
 from livesteer.launch import LocalCluster, Pins
@@ -46,6 +46,7 @@ def serving(cluster: LocalCluster) -> Iterator[Served]:
     with cluster:
         roles = ("rank", "agent", "station", "gateway", "log")
         pids = {role: [pid for name in cluster.names(role) if (pid := cluster.pid(name))] for role in roles}
+        unlink_mpi_memory(pids["rank"])
         served = Served(cluster.connection, pids, shared_folder=Path(cluster.cluster.shm_dir))
         try:
             yield served

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -42,6 +43,13 @@ def private_mb(pid: int) -> float:
 
 def folder_mb(folder: Path) -> float:
     return sum(path.stat().st_blocks for path in folder.rglob("*") if path.is_file()) * 512 / 1e6
+
+
+def unlink_mpi_memory(ranks: list[int]) -> None:
+    """MPICH leaves a file behind if its ranks are killed. Those that run have mapped it, and need its name no more."""
+    for pid in ranks[:1]:
+        for path in set(re.findall(r"(?m)/dev/shm/mpich_\w+$", Path(f"/proc/{pid}/maps").read_text())):
+            Path(path).unlink(missing_ok=True)
 
 
 def pids_by_role(cluster: LocalCluster) -> dict[str, list[int]]:

@@ -24,6 +24,7 @@ from typing import Any
 from bench.peers.marsh import Marsh, declare, repeat_commands
 from bench.peers.server import Job, Server, Steer, running
 from bench.setting import Served, Setting
+from bench.usage import unlink_mpi_memory
 from livesteer.launch.simulation import under_mpi
 from livesteer.model.pieces import make_pieces
 from livesteer.views import batch
@@ -169,6 +170,7 @@ def peer_system(name: str, setting: Setting, solver: dict[str, Any], folder: Pat
     ranks = under_mpi(ranks, setting.ranks, ["node0"]) if setting.mpi else ranks
     with running([ranks, [*start, "server", json.dumps(spare)]], folder) as (_, server):
         pids = {"rank": [rank["pid"] for rank in json.loads((folder / "pids").read_text())], "gateway": [server]}
+        unlink_mpi_memory(pids["rank"])
         yield Served(folder / "connection.json", pids, {"steering": False}, repeat_commands)
 
 
