@@ -8,14 +8,16 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 
 from livesteer import aio
 from livesteer.client.pipeline import Pipeline
 from livesteer.frames.board import Board
+from livesteer.frames.control import SLOTS
 from livesteer.frames.mailbox import STAGED
-from livesteer.frames.reader import Reads
+from livesteer.frames.reader import RankReader
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.flights import Flights
 from livesteer.log.rules import Draft
@@ -102,7 +104,10 @@ async def _one_by_one(run, questions, **options):
 
 
 PLANTED = {
-    "overwritten frames are not noticed": ((Reads, "reused", lambda *_: False), {"wrong answer", "exception"}),
+    "overwritten frames are not noticed": (
+        _then(RankReader, "__init__", lambda it, *_: setattr(it, "generations", [ANY] * SLOTS)),
+        {"wrong answer", "exception"},
+    ),
     "a gap is not named": ((Flights, "_finish_in_part", _finish_as_whole), {"wrong answer"}),
     "ranks apply what they hold": (
         _then(Ballot, "count", lambda it, _: setattr(it, "frontier", it._ledger.have)),

@@ -1,0 +1,322 @@
+"""The ways in which answers from the ranks' live arrays could be late, wrong or harmful."""
+
+from __future__ import annotations
+
+import errno
+from collections import Counter, defaultdict
+from functools import partial
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer.frames.board import Board
+from livesteer.frames.outbox import Outbox
+from livesteer.views import batch as batches
+from tests.races.support import answered, outcome
+from tests.simulator.seams import watch
+from tests.simulator.toy import PATCHES, InPlace, Lazy, Toy
+
+
+@pytest.fixture
+def start(boot):
+    """A world in the boundary lane, and a user that has had an answer."""
+
+    def start(lane="boundary", **shape):
+        world = boot(lane=lane, **shape)
+        user = world.user("ann").ready()
+        answered(world, user.ask("sum"))
+        world.run(1)
+        return world, user
+
+    return start
+
+
+def steps_waited(world, asked):
+    assert answered(world, asked).reply.complete, asked
+    return (asked.finished - asked.began) / world.shape.step_s
+
+
+def patch_of(world, node):
+    """One that is on this node, in a world where none moves."""
+    return next(patch for patch, rank in enumerate(world.job.owners(0)) if world.job.nodes[rank] == node)
+
+
+def counted(world, name):
+    return sum(role.counters[name] for key, role in world.roles.items() if key.startswith("gateway"))
+
+
+@pytest.mark.parametrize("step_s", [0.15, 1.0])
+@pytest.mark.parametrize("hurt", ["freeze", "kill"])
+def test_a_lost_agent_delays_the_other_nodes_queries_by_one_step_and_only_once(start, hurt, step_s):
+    world, user = start(step_s=step_s, unevenness=0, move_every=10**6, stations=1)
+    patch, thaw = patch_of(world, "node0"), getattr(world, hurt)("agent1")
+    assert steps_waited(world, user.ask("probe", patch)) < 2.2
+    assert max(steps_waited(world, user.ask("probe", patch)) for _ in range(8)) < 1.2
+    thaw() if thaw else world.start("agent1")
+    assert answered(world, user.ask("sum")).reply.complete
+
+
+def test_a_batch_that_reaches_a_node_late_is_never_answered_there_and_its_query_is_asked_again_whole(start):
+    world, user = start()
+    steps = defaultdict(set)  # at which each question was answered
+
+    def note(board, found):
+        for number in batches.numbers(found[2]):
+            steps[number].add(next(it.step for it in world.job.ranks if it.process is world.scheduler.running))
+
+    with watch(Board, "questions", after=note):
+        thaw, asked = world.freeze("agent1"), user.ask("sum")
+        world.run(0.4)
+        assert not asked.finished and len(steps) == 1
+        thaw()
+        assert answered(world, asked).reply.complete
+        world.run(0.3)
+    assert "batch missed" in world.marks and [len(it) for it in steps.values()] == [1, 1]
+
+
+@pytest.mark.parametrize("lasting", [False, True])
+def test_a_rank_with_no_room_for_its_answers_says_so(start, monkeypatch, lasting):
+    world, user = start(move_every=10**6)
+    box, put = world.job.ranks[1].steering._boundary._node.outbox, Outbox.put
+    monkeypatch.setattr(
+        Outbox, "put", lambda it, label, answers: (it is not box or not answers) and put(it, label, answers)
+    )
+    asked = user.ask("sum", timeout_s=2)
+    world.run(0.12)
+    if not lasting:
+        monkeypatch.undo()
+    reply = answered(world, asked).reply
+    assert counted(world, "queries_retried") and asked.finished - asked.began < 1.5
+    assert [gap.ranks for gap in reply.missing] in ([], [[1]] * lasting)
+
+
+def test_ranks_stop_answering_into_an_outbox_that_nobody_empties_and_go_on_when_somebody_does(start):
+    world, user = start(step_s=0.02, move_every=10**6)
+    world.kill("agent1")
+    for _ in range(100):
+        assert steps_waited(world, user.ask("probe", patch_of(world, "node0"))) < 10
+    world.start("agent1")
+    assert answered(world, user.ask("sum")).reply.complete
+
+
+def test_a_node_that_is_always_late_for_the_boundary_still_gives_whole_answers(start):
+    world, user = start(stations=1)
+    world.network.slow["node1"] = 0.12
+    assert all(answered(world, user.ask("sum")).reply.complete for _ in range(8))
+
+
+@pytest.mark.parametrize("put_back_s", [0, 3600])
+def test_a_gateway_that_restarts_takes_no_answer_to_its_earlier_life_and_is_served_at_once(start, put_back_s):
+    world, user = start(step_s=0.3, unevenness=0)
+    before = user.ask("sum", 0, 3)
+    world.until(lambda: world.roles["gateway0"].tallies._at_boundary, "nothing is sent")
+    world.run(0.005)
+    world.kill("gateway0")
+    world.epoch_s -= put_back_s
+    world.start("gateway0")
+    after = world.user("bo").ready().ask("sum", 5, 9)
+    assert steps_waited(world, after) < 2.5 and steps_waited(world, before) < 5
+
+
+def test_a_gateway_whose_numbers_repeat_exactly_takes_no_answer_to_its_earlier_life(start, monkeypatch):
+    monkeypatch.setattr("livesteer.gateway.tallies.Tallies.follow", lambda *_: None)
+    world, _ = start(step_s=1.0, unevenness=0)
+
+    def restart_and_ask(name, first, end):
+        world.kill("gateway0")
+        world.start("gateway0")
+        user, tallies = world.user(name).ready(), world.roles["gateway0"].tallies
+        tallies._boundary_number, asked = 1 << 52, user.ask("sum", first, end)
+        world.until(lambda: tallies._at_boundary, "nothing is sent")
+        world.run(0.005)
+        return asked
+
+    step = world.job.step
+    world.until(lambda: world.job.step > step, "no step ends")
+    world.run(0.01)
+    both = restart_and_ask("bo", 0, 6), restart_and_ask("cy", 6, 12)
+    assert all(answered(world, asked).reply.complete for asked in both)
+
+
+def test_a_batch_that_no_node_has_staged_is_sent_again(start, monkeypatch):
+    world, user = start()
+    monkeypatch.setattr(Board, "stage", lambda *_: None)
+    asked = user.ask("sum", timeout_s=10)
+    world.run(0.2)
+    monkeypatch.undo()
+    assert answered(world, asked).reply.complete and asked.finished - asked.began < 4
+
+
+def test_each_of_several_gateways_is_answered_within_a_step_though_one_reaches_only_some_nodes(start):
+    world, _ = start(gateways=3, unevenness=0, step_s=0.2)
+    users = [world.user(f"user{number}", (number,)).ready() for number in range(3)]
+    mend, held = world.cut("gateway2", "station0"), users[2].ask("sum")
+    for turn in range(6):
+        both = [user.ask("sum", turn, 7 + number) for number, user in enumerate(users[:2])]
+        assert max(steps_waited(world, asked) for asked in both) < 1.2
+        assert both[0].reply.step == both[1].reply.step
+    mend()
+    assert answered(world, held).reply
+
+
+@pytest.mark.parametrize(("overlaps", "like_mpi"), [(False, False), (True, False), (True, True)])
+def test_ranks_with_no_reduction_drift_and_skip_step_numbers_and_still_answer_at_one_step(start, overlaps, like_mpi):
+    class Skipping(Toy):
+        def _advance(self):
+            self.step += self.step % 3 * (self.job.last_step > 1 << 50)
+            super()._advance()
+
+    world, user = start(toy=Skipping, reduces=False, overlaps=overlaps, like_mpi=like_mpi, unevenness=0.9)
+    for turn in range(12):
+        user.send()
+        assert steps_waited(world, user.ask("sum", turn % 4)) < (2 * 65 if like_mpi else 40)  # two ballots
+    assert counted(world, "batches_for_ranks") >= 12 and not counted(world, "queries_retried")
+
+
+@pytest.mark.parametrize("step_s", [0.001, 0.05])
+def test_a_solver_that_binds_only_when_the_library_is_looking_is_asked_to_on_all_ranks(start, step_s):
+    looks = defaultdict(set)
+
+    class Watched(Lazy):
+        def between_steps(self):
+            super().between_steps()
+            looks[self.step].add(self.looking)
+
+    world, user = start(toy=Watched, step_s=step_s, cpu_s=2e-5, checkpoint_every=10**6)
+    for _ in range(5):
+        assert looks[answered(world, user.ask("sum")).reply.step] == {True}
+        world.run(6 * step_s)
+    kinds = Counter(map(frozenset, looks.values()))
+    assert kinds.keys() == {frozenset([True]), frozenset([False])} and kinds[frozenset([False])] > len(looks) / 2
+
+
+class Nested(Toy):
+    """Rank 0 has the coarse level, with poison under a fine patch that rank 1 moves about."""
+
+    def declare(self):
+        super().declare()
+        shape = {"domain": (0, 0, 4, 4), "cells": (4, 4), "levels": 2, "nested": True}
+        self.nest = self.steering.mesh("nest", fields={"heat": "K"}, **shape)
+
+    def between_steps(self):
+        x = self.step // self.shape.move_every % 4
+        if self.rank == 0:
+            self.nest.set_layout(0, (0, 0), (4, 4))
+            self.nest["heat"] = self.heat = np.ones((4, 4))
+            self.heat[0, x] = 1e30
+        elif self.rank == 1:
+            self.nest.set_layout(1, (2 * x, 0), (2 * x + 2, 2))
+            self.nest["heat"] = self.heat = np.full((2, 2), 2.0 + self.step)
+
+
+@pytest.mark.parametrize("move_every", [1, 3, 1000])
+def test_a_second_round_on_a_nested_mesh_is_right_though_the_levels_move_between_rounds(start, move_every):
+    world, user = start(toy=Nested, move_every=move_every)
+    replies = []
+
+    async def ask():
+        hottest, total = await user.run.query_all([("nest", view, {"field": "heat"}) for view in ("max", "sum")])
+        replies.append((hottest.value - hottest.step, total.value - hottest.step))
+
+    for _ in range(60):  # equal queries, so that some share a first round and some meet a second
+        user.process.create_task(ask())
+        world.run(0.013)
+    world.until(lambda: len(replies) == 60, "a query has been forgotten", 2)
+    assert set(replies) == {(2.0, 17.0)}
+    assert bool(counted(world, "batches_for_agents")) == (move_every == 1) or move_every == 3
+
+
+def refuse(level):
+    raise ZeroDivisionError("dry")
+
+
+def leave(level):
+    raise SystemExit(3)
+
+
+def scribble(level):
+    level[...] = -1
+    return level
+
+
+def overflow(level):
+    return np.exp(level + 1e4) * 0
+
+
+class Deriving(Toy):
+    def declare(self):
+        super().declare()
+        derived = partial(livesteer.Field, inputs=("level",))
+        fields = {
+            it.__name__: derived(derive=f"{__name__}:{it.__name__}") for it in (refuse, leave, scribble, overflow)
+        }
+        self.cell = self.steering.mesh("cell", domain=(0, 0, 1, 1), cells=(2, 2), fields={"level": "m", **fields})
+        self.level = np.full((2, 2), 5.0)
+        if self.rank == 0:
+            self.cell.set_layout(0, (0, 0), (2, 2))
+            self.cell["level"] = self.level
+
+
+@pytest.mark.parametrize("view", ["max", "sum", "window"])
+def test_a_derived_field_that_raises_exits_writes_or_overflows_harms_no_rank_and_no_other_query(start, view):
+    world, user = start(toy=Deriving)
+    with np.errstate(all="raise"):
+        for field, text in (("refuse", "ZeroDivisionError: dry"), ("leave", "SystemExit")):
+            beside = user.ask("sum")
+            with pytest.raises(livesteer.BadRequest, match=text):
+                user.call(lambda run, field=field: run["cell"].query(view, field))
+            assert answered(world, beside).reply.complete
+        for field in ("scribble", "overflow"):
+            assert user.call(lambda run, field=field: run["cell"].query(view, field)).complete
+    assert (world.job.ranks[0].level == 5).all() and not counted(world, "batches_for_agents")
+
+
+def test_a_query_dearer_than_a_steps_grant_is_answered_at_one_boundary_and_paid_off(start):
+    def toil(board, found):
+        world.scheduler.running.cpu_s += 0.03 * bool(found[2])
+
+    world, user = start(unevenness=0)
+    world.answer_s, began = 0.03, world.now
+    with watch(Board, "questions", after=toil):
+        waits = [steps_waited(world, user.ask("sum", turn % 5, timeout_s=20)) for turn in range(10)]
+    assert waits[0] < 1.2 and not counted(world, "queries_retried")
+    assert 8 * 0.03 / (world.now - began) < 0.05
+
+
+@pytest.mark.parametrize("toy", [Toy, Lazy, InPlace])
+def test_no_client_goes_back_or_waits_long_when_the_lane_changes(start, toy):
+    world, user = start("both", toy=toy)
+    for turn in range(80):
+        if not turn % 5:
+            outcome(world, user.send())
+        assert steps_waited(world, user.ask_all(("sum", "probe"), turn % 6, PATCHES)) < 4
+        assert user.asked[-1].reply.step >= world.job.step - 2
+        world.run(0.02)
+    assert min(counted(world, f"batches_for_{it}") for it in ("agents", "ranks")) > 15
+
+
+@pytest.mark.parametrize("lane", ["boundary", "both"])
+@pytest.mark.parametrize("every", [1, 4])
+def test_a_subscription_gets_each_step_that_it_wants_up_to_the_last(start, lane, every):
+    world, user = start(lane, unevenness=0.1)
+    world.scheduler.later(3, world.job.end)
+
+    async def follow(run):
+        return [(it.step, it.skipped) async for it in run["row"].subscribe("sum", "level", every=every)]
+
+    steps, skipped = zip(*user.call(follow), strict=True)
+    gaps = np.diff(steps)[:-1]
+    assert steps[-1] == world.job.last_step and min(gaps) == every
+    assert sum(gaps == every) >= 0.85 * len(gaps) and sum(skipped) <= 3
+
+
+def test_ranks_that_have_had_no_shared_memory_join_in_once_there_is_room(boot, monkeypatch):
+    def full(*_, **__):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Outbox, "_map", full)
+        world = boot(lane="boundary")
+        world.run(0.3)
+    assert answered(world, world.user("ann").ready().ask("sum")).reply.complete
