@@ -109,7 +109,7 @@ class Grant:
         elapsed_us = usage.elapsed_us
         if self.step_us:
             elapsed_us = min(elapsed_us, max((steps + _PAUSE_STEPS) * self.step_us * 5 // 4, _PAUSE_US_MIN))
-        self._stepless_us += elapsed_us
+        self._stepless_us = elapsed_us + self._stepless_us * bool(self.step_us)  # setting up is part of no step
         if steps:
             self.step_us, self._stepless_us = _follow(self.step_us, self._stepless_us // steps + 1, 3), 0
         if commands:
@@ -132,7 +132,10 @@ class Grant:
 
     def _earn(self, elapsed_us: int, upkeep_us: int) -> None:
         share = self.budget * constants.EARNED_SHARE
-        full_us = self.full_us = int(share * max(constants.SAVED_S * 1e6, constants.SAVED_STEPS * self.step_us))
+        full_us = int(share * max(constants.SAVED_S * 1e6, constants.SAVED_STEPS * self.step_us))
+        grown_us, self.full_us = max(full_us - self.full_us, 0), full_us
+        if self.ballots <= _FIRST_PERIODS:  # a run starts with full savings, however long its steps prove to be
+            self.queries_us, self.commands_us = self.queries_us + grown_us, self.commands_us + grown_us
         earned_us = int(elapsed_us * share)
         income_us = earned_us - min(upkeep_us, int(earned_us * constants.UPKEEP_SHARE))
         repaid_us = min(int(income_us * constants.LOAN_SHARE), self.loan_us)

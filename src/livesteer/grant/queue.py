@@ -20,6 +20,7 @@ from livesteer.grant import constants
 
 QUEUED_MAX, CALLER_QUEUED_MAX = 8192, 1024
 _CROWD = 64  # callers; fewer, with one query each, wait for as long as they have said that they would
+_HEAVY_S_MIN = 2e-3  # of recent work: a few queries make nobody heavy, even on a run that nobody else is watching
 _GROWTH_MIN = 3  # queries
 _TREND_S = constants.BACKLOG_S / 2  # growth is judged over this long, and it is the wait in an overload that lasts
 _Item = TypeVar("_Item")
@@ -79,7 +80,7 @@ class FairQueue(Generic[_Item]):
         return self._take(self._longest(), last=True) if self.size > QUEUED_MAX else None
 
     def is_heavy(self, account: Account[_Item]) -> bool:
-        return self._used(account) > constants.HEAVY_SHARE * self._total
+        return self._used(account) > max(constants.HEAVY_SHARE * self._total, _HEAVY_S_MIN)
 
     def charge(self, account: Account[_Item], cost_s: float) -> None:
         account.used = self._used(account) + cost_s

@@ -1,0 +1,119 @@
+"""The ranks' grant, settled by hand."""
+
+from __future__ import annotations
+
+import pytest
+
+from livesteer.grant.grant import Funds, Grant, Usage
+
+BUDGET, STEP_US, STEPS = 0.05, 25_000, 8
+
+
+def settle(grant: Grant, periods: int = 1, step_us: int = STEP_US, steps: int = STEPS, commands: int = 0, **usage: int):
+    for _ in range(periods):
+        grant.settle(Usage(steps * step_us, **usage), steps, steps, commands)
+    return grant
+
+
+@pytest.fixture
+def grant() -> Grant:
+    return settle(Grant(BUDGET), 10)
+
+
+@pytest.mark.parametrize("upkeep", [0.0, 0.005, 0.02])
+@pytest.mark.parametrize("kinds", [["answers_us"], ["agents_us"], ["commands_us"], ["answers_us", "commands_us"]])
+def test_those_who_spend_all_that_they_may_get_most_of_the_budget_and_never_more(grant, kinds, upkeep):
+    spent_us, upkeep_us = dict.fromkeys(kinds, 0), int(upkeep * STEPS * STEP_US)
+    for _ in range(500):
+        usage = {it: max(grant.commands_us if it == "commands_us" else grant.queries_us, 0) for it in kinds}
+        settle(grant, upkeep_us=upkeep_us, **usage)
+        spent_us = {it: spent_us[it] + usage[it] for it in kinds}
+    assert 0.8 * BUDGET < upkeep + sum(spent_us.values()) / (500 * STEPS * STEP_US) < BUDGET
+    assert min(spent_us.values()) > 0.3 * sum(spent_us.values())
+    assert sum(grant.shares) == pytest.approx(0.85 * BUDGET, rel=0.05)
+
+
+def test_it_counts_in_whole_numbers_so_that_all_ranks_agree(grant):
+    settle(grant, 7, step_us=33_333, commands=3, upkeep_us=77, commands_us=1001, answers_us=90_001, lasting_us=9999)
+    amounts = (grant.queries_us, grant.commands_us, grant.loan_us, grant.step_us, grant.commands_affordable)
+    assert {type(it) for it in amounts} == {int}
+
+
+@pytest.mark.parametrize("step_s", [0.001, 0.025, 60])
+def test_a_run_starts_with_full_savings_and_a_calm_adds_nothing_to_them(step_s):
+    grant = settle(Grant(BUDGET), 1, int(1e6 * step_s), steps=1)
+    for _ in range(2):
+        funds = Funds(*grant.funds())
+        assert (
+            funds.queries_s == funds.commands_s == funds.full_s == pytest.approx(0.0425 * max(1, 4 * step_s), rel=0.01)
+        )
+        settle(grant, 1000, int(1e6 * step_s), steps=1)
+
+
+def test_setting_up_is_no_part_of_a_step_and_rejected_trials_are():
+    grant = Grant(BUDGET)
+    grant.settle(Usage(60_000_000), 0, 1, 0)
+    assert settle(grant).step_us == pytest.approx(STEP_US, abs=2)
+    for _ in range(50):
+        grant.settle(Usage(100_000), 0, 4, 0)
+        grant.settle(Usage(100_000), 1, 4, 0)
+    assert grant.step_us == pytest.approx(200_000, rel=0.01)
+
+
+def test_a_pause_earns_next_to_nothing(grant):
+    settle(grant, answers_us=grant.full_us)
+    settle(grant, answers_us=grant.full_us)
+    grant.settle(Usage(3_600_000_000), 1, 1, 0)
+    assert grant.queries_us < 0 and grant.step_us < 4 * STEP_US
+
+
+@pytest.mark.parametrize("kind", ["answers_us", "commands_us", "lasting_us"])
+def test_a_charge_beyond_all_savings_stops_nobody_and_is_repaid_in_full(grant, kind):
+    settle(grant, **{kind: 1_000_000})
+    assert grant.loan_us == 1_000_000 and min(grant.queries_us, grant.commands_us) > 0 and not grant.rich
+    periods = 0
+    while grant.loan_us:
+        settle(grant)
+        periods += 1
+    assert 0.8 * BUDGET < 1_000_000 / (periods * STEPS * STEP_US) < BUDGET
+
+
+def test_commands_are_let_through_by_what_they_have_cost_and_one_always_is(grant):
+    settle(grant, 30, commands=2, commands_us=2000)
+    assert grant.commands_affordable == pytest.approx(grant.commands_us / 1000, abs=1.5)
+    grant.note_commands(10_000)
+    assert grant.commands_affordable == 1
+
+
+def test_the_lane_follows_what_a_frame_costs_and_does_not_flap_at_the_limit(grant):
+    def regular(frame_us: float, **usage: int) -> bool:
+        return settle(grant, frame_us=int(frame_us), **{"watched": 1} | usage).regular
+
+    limit_us = next(cost_us for cost_us in range(100, 10_000, 10) if not regular(cost_us))
+    assert limit_us < BUDGET * 50_000 / 2
+    assert [regular(part * limit_us) for part in (0.95, 0.9, 0.7, 0.9, 0.95)] == [False, False, True, True, True]
+    assert not regular(1, cramped=1) and regular(1) and not regular(0.7 * limit_us, watched=0)
+
+
+@pytest.mark.parametrize(("wanted", "least", "most"), [(0, 0.02, 0.05), (1, 0.1, 1.0)])
+def test_copies_that_are_too_dear_to_keep_fresh_are_still_made_now_and_then(grant, wanted, least, most):
+    spent_us = 0
+    for _ in range(2000):
+        if copy_us := 20_000 * grant.lasting_due:
+            grant.note_lasting_frame()
+        settle(grant, frame_us=20_000, lasting_us=copy_us, watched=1, wanted=wanted)
+        spent_us += copy_us
+    assert not grant.regular and least < spent_us / (2000 * STEPS * STEP_US * BUDGET) < most
+
+
+def test_boundaries_are_skipped_only_while_steps_are_too_short_to_pay_for_a_ballot_each(grant):
+    def skipped(step_us: int, periods: int = 60) -> int:
+        steps = max(200_000 // step_us, 1)
+        for _ in range(periods):
+            ballots = steps // (grant.skipped_steps + 1) + 1
+            grant.settle(Usage(steps * step_us, upkeep_us=50 * ballots), steps, ballots, 0)
+        return grant.skipped_steps
+
+    assert skipped(STEP_US) == 0
+    assert 50 / (500 * (skipped(500) + 1)) < 0.15 * BUDGET and 500 * grant.skipped_steps <= 20_000
+    assert skipped(1_000_000, periods=1) == 0
