@@ -58,8 +58,8 @@ class Spending:
         funds, costly = self._funds, self.is_costly(cost_s)
         if costly and funds.loan_s:
             return False
-        left_s = saved_s - self._landed_s - (funds.full_s / 2 if heavy or costly else 0.0)
-        return left_s > 0 and (not self.in_flight_s or self.in_flight_s + cost_s <= left_s / self._gateways)
+        left_s = (saved_s - (funds.full_s / 2 if heavy or costly else 0.0)) / self._gateways - self._landed_s
+        return left_s > 0 and (not self.in_flight_s or self.in_flight_s + cost_s <= left_s)
 
     def retry_s(self, saved_s: float) -> float:
         funds = self._funds
