@@ -320,3 +320,18 @@ def test_ranks_that_have_had_no_shared_memory_join_in_once_there_is_room(boot, m
         world = boot(lane="boundary")
         world.run(0.3)
     assert answered(world, world.user("ann").ready().ask("sum")).reply.complete
+
+
+def test_more_questions_than_the_board_holds_are_spread_over_several_boundaries(start):
+    world, user = start()
+    turns, replies = np.linspace(0, 2 * np.pi, 3000, endpoint=False), []
+
+    async def ask(number):
+        outline = np.column_stack([6 + (5 + number / 100) * np.cos(turns), 0.5 + 0.45 * np.sin(turns)])
+        region = {"type": "Polygon", "coordinates": [[*outline.tolist(), outline[0].tolist()]]}
+        replies.append(await user.run["row"].max("level", region=region))
+
+    for number in range(30):
+        user.process.create_task(ask(number))
+    world.until(lambda: len(replies) == 30, "some queries have no answer", 1)
+    assert not counted(world, "queries_retried") and not counted(world, "batches_for_agents")

@@ -1,0 +1,36 @@
+"""A million points that keep moving, and a view that takes seconds."""
+
+import time
+
+import numpy as np
+
+import livesteer
+
+POINTS = 1_000_000
+
+
+class Slow(livesteer.View):
+    def evaluate(self, pieces, args):
+        until = time.monotonic() + 2
+        while time.monotonic() < until:
+            greatest = pieces["h"].max()
+        return [float(greatest), pieces.step]
+
+    def merge(self, partials, args):
+        return partials[0]
+
+
+if __name__ == "__main__":
+    steering, random = livesteer.attach(), np.random.default_rng(1)
+    cells = steering.points("cells", domain=(0, 0, 1, 1), fields={"h": "m"})
+    cells.view("slow", "costly:Slow")
+    cells["h"] = heights = np.zeros(POINTS)
+    for step in range(10**6):
+        if not step % 10:
+            cells.set_rows(random.permutation(POINTS), random.random((POINTS, 2)))
+        time.sleep(0.1)
+        heights[...] = 0
+        heights[random.integers(POINTS)] = step
+        steering.agree(1.0)
+        steering.apply(step)
+        steering.publish(step, step)
