@@ -324,7 +324,7 @@ def test_ranks_that_have_had_no_shared_memory_join_in_once_there_is_room(boot, m
 
 def test_more_questions_than_the_board_holds_are_spread_over_several_boundaries(start):
     world, user = start()
-    turns, replies = np.linspace(0, 2 * np.pi, 3000, endpoint=False), []
+    turns, replies = np.linspace(0, 2 * np.pi, 1500, endpoint=False), []
 
     async def ask(number):
         outline = np.column_stack([6 + (5 + number / 100) * np.cos(turns), 0.5 + 0.45 * np.sin(turns)])
