@@ -22,4 +22,4 @@ def test_a_large_point_set_is_answered_fresh_all_the_while_that_a_slow_view_runs
         assert slow.result().value == [slow.result().step] * 2
         assert max(later - step for step, later in itertools.pairwise(steps)) < 10
         status = lead.status(nodes=True)
-        assert status.nodes[0].figures["dials"] == 1 and not status.counters.get("queries_retried")
+        assert status.nodes[0].detail["dials"] == 1 and not status.counters.get("queries_retried")
