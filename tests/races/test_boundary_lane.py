@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import errno
 from collections import Counter, defaultdict
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -335,3 +336,25 @@ def test_more_questions_than_the_board_holds_are_spread_over_several_boundaries(
         user.process.create_task(ask(number))
     world.until(lambda: len(replies) == 30, "some queries have no answer", 1)
     assert not counted(world, "queries_retried") and not counted(world, "batches_for_agents")
+
+
+def test_a_steady_trickle_through_a_very_long_step_is_all_answered_at_its_end(boot):
+    world = boot(lane="boundary", step_s=5.0, unevenness=0, nodes=1, ranks=1, stations=1)
+    world.job.ranks[0].shape = replace(world.shape, step_s=80.0)
+    user = world.user("ann").ready()
+    world.run(85 * 6)
+    step = world.job.step
+    world.until(lambda: world.job.step > step, "no step ends", 81)
+    replies = []
+
+    async def ask(user, x):
+        replies.append(await user.run["row"].probe("level", at=(x, 0.5), timeout=200))
+
+    world.run(40)
+    users = [user, world.user("bo").ready()]
+    for number in range(1200):
+        user = users[number % 2]
+        user.process.create_task(ask(user, number / 100))
+        world.run(0.032)
+    world.run(2)
+    assert len(replies) == 1200 and not counted(world, "queries_retried")

@@ -17,7 +17,7 @@ from livesteer.frames.fence import fence, full_fence
 
 RANKS_MAX = 1024  # on one node; any further ranks ring for themselves
 QUESTIONS_BYTES = 512 << 10  # for each gateway
-_BATCHES = 1024
+BATCHES = 1024
 
 # Integer words. The agent says how many ranks have a place, and counts requests for a frame. A rank whose list of
 # objects has changed writes a number that has never been there before.
@@ -31,7 +31,7 @@ COSTS = 2  # running totals for each group of ranks that share cores
 
 _WORDS = 64
 _FIRST, _LAST, _RESERVED, _ENDS = range(4)
-_RING_WORDS = _ENDS + _BATCHES
+_RING_WORDS = _ENDS + BATCHES
 
 
 class Board:
@@ -75,18 +75,18 @@ class Board:
         if number <= ring[_LAST] or size > QUESTIONS_BYTES:
             return
         start = ring[_RESERVED]
-        if number != ring[_LAST] + 1 or start != ring[_ENDS + (number - 1) % _BATCHES]:
+        if number != ring[_LAST] + 1 or start != ring[_ENDS + (number - 1) % BATCHES]:
             ring[_LAST] = 0
             fence()
             ring[_FIRST] = number
             fence()
-            ring[_ENDS + (number - 1) % _BATCHES] = start
+            ring[_ENDS + (number - 1) % BATCHES] = start
         ring[_RESERVED] = start + size
         fence()
         at = start % QUESTIONS_BYTES
         fits = min(size, QUESTIONS_BYTES - at)
         data[at : at + fits], data[: size - fits] = questions[:fits], questions[fits:]
-        ring[_ENDS + number % _BATCHES] = start + size
+        ring[_ENDS + number % BATCHES] = start + size
         fence()
         ring[_LAST] = number
 
@@ -97,7 +97,7 @@ class Board:
         fence()
         first, last = max(first, run), min(last, ring[_LAST])
         fence()
-        start, end = ring[_ENDS + (first - 1) % _BATCHES], ring[_ENDS + last % _BATCHES]
+        start, end = ring[_ENDS + (first - 1) % BATCHES], ring[_ENDS + last % BATCHES]
         if first > last or not 0 <= end - start <= QUESTIONS_BYTES:
             return 1, 0, b""
         at, size = start % QUESTIONS_BYTES, end - start
@@ -105,5 +105,5 @@ class Board:
         if len(questions) < size:
             questions += data[: size - len(questions)]
         fence()
-        overwritten = ring[_RESERVED] - start > QUESTIONS_BYTES or ring[_LAST] - first >= _BATCHES - 2
+        overwritten = ring[_RESERVED] - start > QUESTIONS_BYTES or ring[_LAST] - first >= BATCHES - 2
         return (1, 0, b"") if overwritten or ring[_FIRST] != run else (first, last, questions)

@@ -81,6 +81,7 @@ class Flights:
         """Send these in one batch. One that isn't `stock` must be alone, since it may be slow."""
         questions, numbers, sent, leaders = [], [], [], self._leaders
         covers: dict[str, int] = {}
+        room = self._tallies.room_on_boards() if mark.serial < 0 else 0
         for flight in flights:
             leader = None if flight.rounds else leaders.get(flight.name)
             if leader and not leader.tally and len(leader.followers) < FOLLOWERS_MAX:  # it is in this batch
@@ -90,12 +91,16 @@ class Flights:
             for item in flight.items:
                 item.number = next(self._tallies.question_numbers)
                 packed.append(batches.pack(item.number, item.key, item.path, item.plan))
+            if mark.serial < 0:
+                size = sum(map(len, packed))
+                if size > min(room, _QUESTIONS_BYTES_MAX):
+                    flight.needs_frame = size > _QUESTIONS_BYTES_MAX
+                    self._owner.readmit(flight, next_round=not flight.needs_frame)
+                    continue
+                room -= size
+            for item in flight.items:
                 numbers.append(item.number)
                 covers[item.key] = covers.get(item.key, 0) | (item.plan.cover or cover.ALL)
-            if mark.serial < 0 and sum(map(len, packed)) > _QUESTIONS_BYTES_MAX:
-                flight.needs_frame = True
-                self._owner.readmit(flight)
-                continue
             questions += packed
             sent.append(flight)
             if flight.name and not flight.rounds:

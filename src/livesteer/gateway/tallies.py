@@ -16,6 +16,7 @@ from typing import Any
 
 from msgspec import Raw, Struct
 
+from livesteer.frames import board
 from livesteer.model import bits
 from livesteer.model.view import Plan, load_view
 from livesteer.tree import fanout
@@ -34,6 +35,7 @@ class Tally(Struct, eq=False):
     on_news: Callable[[Tally], None]
     answers: dict[int, batches.Answer | None]  # by question
     sent_at: float
+    size: int  # of its questions
     heard_at: float = 0.0
     answered: int = 0
     skipped: int = 0
@@ -66,10 +68,16 @@ class Tallies:
             batch.number = self._boundary_number = self._boundary_number + 1
         else:
             batch.number = self._number = self._number + 1
-        tally = Tally(batch.number, batch.attempt, batch.serial, mark, on_news, dict.fromkeys(questions), self._clock())
+        answers, size = dict.fromkeys(questions), len(batch.questions)
+        tally = Tally(batch.number, batch.attempt, batch.serial, mark, on_news, answers, self._clock(), size)
         (self._at_boundary if batch.serial == tree.BOUNDARY else self._open)[batch.number] = tally
         _, tally.skipped, tally.found = fanout.send(self._children, batch)
         return tally
+
+    def room_on_boards(self) -> int:
+        """For more questions to the ranks, in bytes. A node's ring also holds some that have just been answered."""
+        sizes = [it.size for it in self._at_boundary.values() if not it.mark]
+        return board.QUESTIONS_BYTES // 2 - sum(sizes) if len(sizes) < board.BATCHES // 2 else 0
 
     def follow(self, staged: int) -> None:
         """Go on from the newest of this gateway's batches that the ranks know, in case its clock has been put back."""

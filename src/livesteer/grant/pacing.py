@@ -15,6 +15,7 @@ _KINDS_MAX, _SAVED_TURNS = 1024, 3
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.05
 _FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 4, 0.012  # in a step, and the least gap, where cores are shared
 _BOUNDARY_GAP_S_MAX, _SHORT_GAP_S = 0.03, 0.08  # the second is added when no savings are left
+_BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
 _EARLY = 0.55  # of the shortest recent step: no boundary is expected so soon after the last, so nothing is sent
 
 
@@ -99,6 +100,7 @@ def frame_turn(last_turn: float, gap_s: float, now: float) -> float:
 def boundary_due_at(sent_at: float, answered_at: float, step_s: float, shortest_s: float, shortage: float) -> float:
     """When the next batch for the ranks may go. Any time before the boundary is as good, so it waits for company."""
     gap_s = _SHARED_GAP_S if step_s < _SHARED_GAP_S else min(step_s / _BOUNDARY_BATCHES, _BOUNDARY_GAP_S_MAX)
+    gap_s = max(gap_s, step_s / _BOUNDARY_BATCHES_MAX)
     return max(
         sent_at + gap_s + shortage * max(_SHORT_GAP_S, step_s / 2), answered_at + _EARLY * min(shortest_s, step_s)
     )
