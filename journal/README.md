@@ -33,6 +33,8 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 ## Views and regions
 
 - [A layout in one round](views-layout.md)
+- [Stock views on inputs that nobody had tuned to](views-untuned.md)
+- [The path of a query in the frame lane](query-path.md)
 - [Nested levels, silent nodes and overlapping patches](views-nested.md)
 - [Regions as a GIS saves them](regions-gis.md)
 
