@@ -27,7 +27,7 @@ UNSENT_BYTES_MAX = 96 << 20
 WORKING_S_MAX = 60.0
 STRIPED = 0xFFFF_FFFF  # in place of a length: the message comes by `wire.stripes`
 _STRIPED_BYTES_MIN = 64 << 10
-_READ_BYTES = 128 << 10
+_READ_BYTES, _LARGE_BYTES = 128 << 10, 16 << 10
 _APART_BYTES_MIN = 32 << 10
 _GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
 _GAP = msgspec.Raw(_GAP_BYTES)
@@ -144,7 +144,7 @@ class Link(asyncio.BufferedProtocol):
         self.close()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if self._large is None and self._wanted > _READ_BYTES:
+        if self._large is None and self._wanted - self._held > _LARGE_BYTES:
             self._large, at = _blank(self._wanted), 0
             for chunk in self._chunks:
                 self._large[at : (at := at + len(chunk))] = chunk
