@@ -46,6 +46,6 @@ def test_the_wakes_of_a_trickle_do_not_hold_its_commands_up(boot):
 def test_a_storms_entries_are_charged_to_commands(boot):
     world, totals = boot(nodes=1, stations=1, shared_cores=True), set()
     user = world.user("ann").ready()
-    with watch(Meter, "charge", before=lambda _, *total: totals.update(total)):
+    with watch(Meter, "charge", before=lambda _, *total, **__: totals.update(total)):
         outcome(world, [user.send() for _ in range(50)][-1])
     assert board.AGENT_COMMANDS_S in totals

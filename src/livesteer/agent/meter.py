@@ -34,8 +34,10 @@ class Meter:
         cores = self._cores
         affinities = cores.survey([reader.ints[control.PID] for reader in readers])
         self.shared = not cores.spare if self._setting is None else self._setting
-        self.price = max(constants.SHARED_PRICE, 1 / cores.count) if self.shared else constants.SPARE_PRICE
-        self._boundary_price = min(max(constants.BOUNDARY_PRICE, 1 / cores.count), self.price)
+        self.price = constants.SPARE_PRICE
+        if self.shared:
+            self.price = constants.ONE_CORE_PRICE if cores.count == 1 and not cores.spare else constants.SHARED_PRICE
+        self._boundary_price = constants.BOUNDARY_PRICE if self.shared and cores.count > 2 else self.price
         sharers = Counter(affinities)
         for reader, affinity in zip(readers, affinities, strict=True):
             group = affinities.index(affinity)

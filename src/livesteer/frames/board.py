@@ -26,7 +26,7 @@ PLACES, WANTED, CATALOGUE = range(3)
 WATCHED_UNTIL, BUDGET, AGENT_S, AGENT_COMMANDS_S = range(4, 8)
 # The ranks' state at their last ballot: the step, the time, the step's length, when the ballot was counted, and the
 # serial from which all frames are fresh (or 0). Then come the fields of Funds, and the shares of the grant's KINDS.
-STATE, _STATE_AT = struct.Struct("qdddqq6d5d"), 64
+STATE, _STATE_AT = struct.Struct("qdddqq7d5d"), 64
 COSTS = 2  # running totals for each group of ranks that share cores
 
 _WORDS = 64

@@ -27,7 +27,7 @@ from livesteer.wire import api, codec, tree
 CUT_OFF = "this gateway can reach none of the run's nodes"
 FOLLOWERS_MAX = 1024
 _TRIES_MAX, _SEARCHES_MAX, _ROUNDS_MAX, _BOUNDARY_ROUNDS_MAX = 4, 3, 4, 2
-_QUIET_S = 0.05
+_QUIET_S, _SLOW_S = 0.05, 0.6
 _STALE_S = 0.1  # an answer from a frame that took longer, and longer than a step, is asked for again, once
 _UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is taken to have been dropped on its way
 _UNANSWERED_STEPS = 4
@@ -67,6 +67,7 @@ class Flights:
         self._counters, self._owner = counters, owner
         self._clock = asyncio.get_running_loop().time
         self._leaders: dict[bytes, Flight] = {}
+        self._slow_until = 0.0
         self._finished_sent_at = 0.0  # of the latest batch that has given a whole answer
 
     def leader(self, flight: Flight, mark: tree.Mark) -> Flight | None:
@@ -134,7 +135,7 @@ class Flights:
     def _is_stranded(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Then it waits for a node that is frozen or cut off, and must hold nobody else up."""
         since = tally.sent_at if tally.serial > 0 else tally.heard_at
-        if not tally.mark or now < since + _QUIET_S + 3 * flight.work_s:
+        if not tally.mark or now < max(since + _QUIET_S + 3 * flight.work_s, self._slow_until):
             return False
         return self._tallies.is_stranded(tally, now - _QUIET_S) and (flight.stock or self._owner.is_timed(flight))
 
@@ -228,6 +229,8 @@ class Flights:
                 flight.lost_serial = tally.serial
                 return self._start_again(flight)
         self._finished_sent_at = max(self._finished_sent_at, tally.sent_at)
+        if not flight.cost_s and not flight.rounds:  # it seemed stranded, but was only behind on a node's own link
+            self._slow_until = tally.heard_at + _SLOW_S
         self._learn(flight, tally)
         results = self._results(flight, tally, whole=True)
         if Again in map(type, results):

@@ -39,7 +39,7 @@ class Queries:
     def __init__(self, cluster: Cluster, picture: Picture, tallies: Tallies, counters: Counter[str]) -> None:
         self._nodes, self._picture, self._counters = len(cluster.nodes), picture, counters
         self._loop = asyncio.get_running_loop()
-        self._lanes, self._spending = Lanes(picture), pacing.Spending(len(cluster.gateways))
+        self._lanes, self._spending = Lanes(picture), pacing.Spending(len(cluster.gateways), self._nodes)
         self._flights = Flights(picture, tallies, self._lanes, counters, self)
         self._queue: FairQueue[Flight] = FairQueue()
         self._parked: list[Flight] = []

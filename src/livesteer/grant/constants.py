@@ -1,12 +1,12 @@
 """The budget's shares and prices. Shares are of the budget, which is itself a share of step time."""
 
 # What the ranks earn.
-PERIOD_S = 0.2
+PERIOD_S, ACCOUNTS_SHARE = 0.2, 0.03  # the accounts are settled this often, or less if that would cost over this share
 EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
 UPKEEP_SHARE = 0.6  # of the income, at most, with fresh frames: they must never shut everybody out
 COMMANDS_SHARE = 1 / 3  # of what is left after upkeep and the loan; queries get the remainder
 LOAN_SHARE = 0.1  # of what is left after upkeep, while there is a loan to repay; and whatever the balances can't hold
-SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of whichever is longer
+SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of a second, or of four steps or periods
 
 # What the ranks spend unasked.
 BALLOTS_SHARE = 0.1  # if steps are too short for a ballot each, some boundaries are skipped
@@ -18,7 +18,8 @@ FRESH_S = 0.05  # frames this far apart are fresh, however short the steps
 # What a second of an agent's CPU time costs the step.
 SPARE_PRICE = 0.05  # on a core of its own, it still shares caches and memory with the ranks
 SPARE_BULK_PRICE = 0.1  # and a gather uses more of both
-SHARED_PRICE = 0.5  # spread over several of the ranks' cores; on a single core it costs the whole second
+SHARED_PRICE = 0.5  # spread over several of the ranks' cores
+ONE_CORE_PRICE = 2.0  # on a single one it costs the whole second, and the kernel's work on its traffic as much again
 BOUNDARY_PRICE = 0.35  # the same for the ranks' questions and answers, which come at one moment on all nodes
 
 # The least that the busiest core's queries are charged, however much slack it has. A rank that is late holds up its

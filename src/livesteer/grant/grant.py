@@ -23,7 +23,7 @@ _PAUSE_STEPS, _PAUSE_US_MIN = 3, 200_000  # a period that is longer than usual b
 _BALLOT_GAP_US_MAX, _SKIPPED_MAX = 20_000, 200
 _FRAME_GAP_US = 15_000  # frames that came faster would be gone before a query reached them
 _SPARE_FRAME_GAP_US, _WANTED_US = 500_000, 1_000_000
-_HYSTERESIS = 1.25
+_HYSTERESIS, _PERIOD_S_MAX = 1.25, 0.7
 _FIRST_COMMAND_US, _FIRST_PERIODS = 200, 4
 
 
@@ -53,6 +53,7 @@ class Funds(Struct, frozen=True, array_like=True, gc=False):
     commands_s: float = 0.0
     loan_s: float = 0.0
     command_s: float = 0.0  # what one command has cost lately
+    spent_s: float = 0.0  # on queries, since the attempt began
 
 
 class Grant:
@@ -67,14 +68,16 @@ class Grant:
         self.skipped_steps = 0  # after each that has a ballot
         self._ballot_us, self._unwanted_us = 0, _WANTED_US
         self._stepless_us = 0  # periods in which the solver only tried steps belong to the next that it accepts
+        self._spent_us = 0
         self._promised_us = 0  # to commands, in this period
         self._unlasting_us = 0  # since the last lasting frame
         self._recent_us = [0] * (1 + len(KINDS))  # time passed and time spent, both fading
 
     @property
     def period_s(self) -> float:
-        """The accounts are settled this often, or at every step if steps are longer."""
-        return constants.PERIOD_S if self.ballots >= _FIRST_PERIODS else 0.0
+        """The accounts are settled this often, or less where ballots are dear, and at most once a step."""
+        period_s = self._ballot_us / (self.budget * constants.ACCOUNTS_SHARE * 1e6)
+        return min(max(period_s, constants.PERIOD_S), _PERIOD_S_MAX) if self.ballots >= _FIRST_PERIODS else 0.0
 
     @property
     def rich(self) -> bool:
@@ -101,6 +104,7 @@ class Grant:
             self.commands_us / 1e6,
             self.loan_us / 1e6,
             self.command_us / 1e6,
+            self._spent_us / 1e6,
         )
 
     def settle(self, usage: Usage, steps: int, ballots: int, commands: int) -> None:
@@ -132,7 +136,9 @@ class Grant:
 
     def _earn(self, elapsed_us: int, upkeep_us: int) -> None:
         share = self.budget * constants.EARNED_SHARE
-        full_us = int(share * max(constants.SAVED_S * 1e6, constants.SAVED_STEPS * self.step_us))
+        full_us = int(
+            share * max(constants.SAVED_S * 1e6, constants.SAVED_STEPS * max(self.step_us, 1e6 * self.period_s))
+        )
         grown_us, self.full_us = max(full_us - self.full_us, 0), full_us
         if self.ballots <= _FIRST_PERIODS:  # a run starts with full savings, however long its steps prove to be
             self.queries_us, self.commands_us = self.queries_us + grown_us, self.commands_us + grown_us
@@ -156,6 +162,7 @@ class Grant:
             self.loan_us += lasting_us
         else:
             self.queries_us -= lasting_us
+        self._spent_us += queries_us
         if queries_us > self.full_us:
             self.loan_us += queries_us
         else:

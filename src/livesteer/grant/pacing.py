@@ -12,25 +12,34 @@ from livesteer.grant.grant import Funds
 from livesteer.model.view import Plan
 
 _KINDS_MAX, _SAVED_TURNS = 1024, 3
+_SCALE_FIRST, _SCALE_MIN = 0.1, 0.03
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.05
 _FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 4, 0.012  # in a step, and the least gap, where cores are shared
-_BOUNDARY_GAP_S_MAX, _SHORT_GAP_S = 0.03, 0.08  # the second is added when no savings are left
+_BOUNDARY_GAP_S_MAX, _SHORT_GAP_S = 0.125, 0.08  # the second is added when no savings are left
 _BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
 _EARLY = 0.55  # of the shortest recent step: no boundary is expected so soon after the last, so nothing is sent
 
 
 class Spending:
-    """Amounts are seconds of step time. Between reports the savings are taken to grow with the income."""
+    """Amounts are seconds of step time. Between reports the savings are taken to grow with the income.
 
-    def __init__(self, gateways: int) -> None:
+    Queries' estimates add up to more than the ranks are charged, since different queries keep different cores busy,
+    and to less if other gateways spend too. `_scale` is the charge for each second that this gateway estimates.
+    """
+
+    def __init__(self, gateways: int, nodes: int = 1) -> None:
         self.in_flight_s = 0.0
         self._landed_s = 0.0  # since the last report, which can't have counted it
-        self._gateways = gateways
+        self._gateways, self._scale = gateways, gateways * max(1 / nodes, _SCALE_FIRST)
         self._funds, self._heard_at = Funds(), 0.0
         self._ratios: dict[object, tuple[float, float]] = {}  # of measured times and sizes to their plans' guesses
 
     def hear(self, funds: Funds, now: float) -> None:
         if funds.ballot != self._funds.ballot:
+            spent_s = funds.spent_s - self._funds.spent_s
+            if spent_s > 0 and self._landed_s * self._gateways > funds.full_s / 8:  # or fixed costs would be most of it
+                scale = min(max(spent_s / self._landed_s, _SCALE_MIN), self._gateways)
+                self._scale += (scale - self._scale) / 2
             self._funds, self._heard_at, self._landed_s = funds, now, 0.0
 
     def saved_s(self, now: float, step_s: float) -> float:
@@ -59,7 +68,7 @@ class Spending:
         funds, costly = self._funds, self.is_costly(cost_s)
         if costly and funds.loan_s:
             return False
-        left_s = (saved_s - (funds.full_s / 2 if heavy or costly else 0.0)) / self._gateways - self._landed_s
+        left_s = (saved_s - (funds.full_s / 2 if heavy or costly else 0.0)) / self._scale - self._landed_s
         return left_s > 0 and (not self.in_flight_s or self.in_flight_s + cost_s <= left_s)
 
     def retry_s(self, saved_s: float) -> float:
