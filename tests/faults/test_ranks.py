@@ -73,7 +73,7 @@ def test_a_handler_that_raises_behind_a_dead_agent_is_not_reported_as_applied(st
 
 
 @pytest.mark.parametrize("from_the_start", [False, True])
-def test_full_shared_memory_costs_a_rank_its_visibility_and_nothing_else(start, tmp_path, from_the_start):
+def test_full_shared_memory_costs_a_rank_its_visibility_at_most(start, tmp_path, from_the_start):
     full = tmp_path / "full"
     if from_the_start:
         full.touch()
@@ -81,7 +81,12 @@ def test_full_shared_memory_costs_a_rank_its_visibility_and_nothing_else(start, 
     full.touch()
     with cluster.connect(timeout=TIMEOUT_S) as run:
         grid = run["grid"]
-        assert [gap.ranks for gap in wait_for(grid, complete=False).missing] == [[1]]
+        if from_the_start:
+            assert [gap.ranks for gap in wait_for(grid, complete=False).missing] == [[1]]
+        else:  # it has an outbox already, so it answers from its live arrays
+            status = wait_until(lambda: (it := run.status()).problems and it)
+            assert "node1: shared memory has no room" in status.problems[0]
+            wait_until(lambda: wait_for(grid, complete=True).step > status.step + 20)
         assert grid.bump().wait().status == "applied"
         assert grid.probe("count", at=(0.5, 0.5)).value == 1
         if not from_the_start:

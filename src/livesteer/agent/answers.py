@@ -65,6 +65,12 @@ class Answerer:
                 return records, frame.ranks
         raise Abort
 
+    def own_errors(self, records: bytes) -> bytes:
+        """For the records of one query, which any error ends: say that it was on this node."""
+        errors = {number: it.error for number, it in batches.split([records]).items() if it.error}
+        named = [batches.record(number, None, error=f"on {self._node}, {text}") for number, text in errors.items()]
+        return b"".join(named) or records
+
     def messages(self, batch: tree.Batch, answer: tuple[bytes, bytes] | None) -> list[tree.Answers]:
         """One for the ranks that have answered, and one for any whose frames were gone."""
         self.answered += 1

@@ -82,7 +82,8 @@ class OwnViews:
         answer = None
         self._meter.charge()
         try:
-            answer = self._answerer.read(batch, frame)
+            records, ranks = self._answerer.read(batch, frame)
+            answer = self._answerer.own_errors(records), ranks
         except Abort:
             pass
         finally:
