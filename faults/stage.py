@@ -175,8 +175,17 @@ class Stage:
             attempt.steps, attempt.checksum = summary["steps"], summary["checksum"]
 
     def records(self) -> list[Record]:
-        with self.connect(timeout=RECOVERY_S) as run:
-            return run.history(after=0, limit=1 << 30)
+        """The load may have filled the gateway, which then refuses the harness as it would anybody."""
+        deadline = time.monotonic() + RECOVERY_S
+        while True:
+            try:
+                with self.connect(timeout=RECOVERY_S) as run:
+                    return run.history(after=0, limit=1 << 30)
+            except livesteer.Overloaded as error:
+                if time.monotonic() > deadline:
+                    raise
+                self.note("wait after the history was refused", error.retry_after)
+                time.sleep(error.retry_after)
 
     def history(self) -> list[Logged]:
         return [self.logged(it, it.command.args) for it in self.records()]
