@@ -51,6 +51,7 @@ class Model:
         self.waits: dict[Caller, list[float]] = defaultdict(list)
         self.refusals: dict[Caller, list[float]] = defaultdict(list)  # how long each took
         self.spent_s = self.trip_s = self.free_at = 0.0
+        self.charged = 1.0  # what the ranks are charged for each second that queries are seen to take
         self.counters: dict[str, int] = defaultdict(int)
         self._scheduler, self._random = Scheduler(), Random(1)
         self._process = Process(self._scheduler, None, "gateway", "gateway")
@@ -113,7 +114,10 @@ class Model:
         costs_s = {it.number: it.plan.cost_s for flight in tally.flights for it in flight.items}
         records = [memoryview(batches.record(number, 1, cost_s=cost_s)) for number, cost_s in costs_s.items()]
         cost_s, numbers = sum(costs_s.values()), (batch.number, batch.number)
-        self.spent_s, self._unsettled_s = self.spent_s + cost_s, self._unsettled_s + cost_s
+        self.spent_s, self._unsettled_s = (
+            self.spent_s + cost_s * self.charged,
+            self._unsettled_s + cost_s * self.charged,
+        )
         return cost_s, tree.Answers(0, 1, batch.serial, numbers, numbers, bits.pack(1), records, mark)
 
     def _land(self, answers: tree.Answers) -> None:

@@ -253,3 +253,25 @@ def test_callers_that_each_ask_once_do_not_all_count_as_modest():
         model.run(TICK_S, runaway)
         waits += of(model.waits, list(model.waits))
     assert len(waits) > 0.9 * 4 / COST_S and max(waits) < 1
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_queries_that_keep_different_cores_busy_are_served_up_to_what_the_ranks_are_charged(lane):
+    model, crowd = Model(lane), callers(40)
+    model.charged, load = 0.1, (crowd, 7 * CHEAP_RATE, CHEAP_S)
+    model.run(3, load)
+    model.run(3, load)
+    assert not model.refusals and max(of(model.waits, crowd)) < 0.15
+
+
+@pytest.mark.parametrize("lane", PAID)
+@pytest.mark.parametrize("charged", [1, 3])
+def test_an_overload_that_costs_far_more_than_was_learnt_does_not_escape_through_loans(lane, charged):
+    model, crowd = Model(lane), callers(40)
+    model.charged, load = 0.03, (crowd, 20 * CHEAP_RATE, CHEAP_S)
+    model.run(2, load)
+    model.charged = charged
+    model.run(2, load)
+    loan_us = model.grant.loan_us
+    model.run(6, load)
+    assert model.spent_s < 1.1 * 6 * SHARE and model.grant.loan_us <= loan_us

@@ -54,7 +54,7 @@ def test_what_waited_for_a_lost_agent_holds_no_new_query_up_when_it_returns(boot
     held.run(0.15)
     assert len(held.waits) < 3500
     new.run(1.0)
-    world.run(0.1)
+    world.run(0.15)
     assert not held.errors and len(held.waits) == 4625
     assert not new.errors and len(new.waits) == 2500
     assert max(new.waits) < 0.15

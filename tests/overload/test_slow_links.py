@@ -1,4 +1,4 @@
-"""A flood of queries with large answers, where the limit is the gateway's link."""
+"""An overload of queries with large answers, where the limit is the gateway's link."""
 
 from __future__ import annotations
 
@@ -34,7 +34,7 @@ class WithBulky(Toy):
         self.mesh.view("bulky", f"{__name__}:Bulky")
 
 
-class Flood(Load):
+class Overload(Load):
     def __init__(self, world: World, rate: float) -> None:
         super().__init__(world, rate, users=8)
         self.ages: list[int] = []  # of the replies, in steps
@@ -57,72 +57,81 @@ class Flood(Load):
             self.errors.append(error)
 
 
-def flood_over(boot, stations: int, bytes_per_s: float) -> Flood:  # noqa: F811
+def overload_over(boot, stations: int, bytes_per_s: float) -> Overload:  # noqa: F811
     world = boot(stations=stations, nodes=2, step_s=STEP_S, move_every=1000, splitting=0, toy=WithBulky)
     world.network.rates = {(f"station{number}", "gateway0"): bytes_per_s / stations for number in range(stations)}
-    flood = Flood(world, 50)
-    flood.run(1.0)
-    flood.rate = 3000
-    return flood
+    load = Overload(world, 50)
+    load.run(1.0)
+    load.rate = 3000
+    return load
 
 
-def test_each_flood_over_a_slow_link_is_served_fresh_or_refused(boot):  # noqa: F811
-    flood = flood_over(boot, 1, 50e6)
+def test_each_overload_over_a_slow_link_is_served_fresh_or_refused(boot):  # noqa: F811
+    load = overload_over(boot, 1, 50e6)
     for _ in range(2):
-        flood.run(1.0)
-        flood.world.run(2.5)
-    assert flood.unsent_bytes < 8e6
-    assert len(flood.ages) > 800 and max(flood.ages) <= 2
-    assert max(flood.refusals) < 0.5 and not flood.errors
+        load.run(1.0)
+        load.world.run(2.5)
+    assert load.unsent_bytes < 8e6
+    assert len(load.ages) > 800 and max(load.ages) <= 2
+    assert max(load.refusals) < 0.5 and not load.errors
 
 
 def test_a_link_that_stalls_does_not_open_the_window(boot):  # noqa: F811
-    flood = flood_over(boot, 2, 50e6)
+    load = overload_over(boot, 2, 50e6)
     for _ in range(2):
-        flood.run(0.8)
+        load.run(0.8)
         for station in ("station0", "station1"):
-            flood.world.scheduler.later(0.15, flood.world.cut(station, "gateway0", one_way=True))
-    flood.run(0.8)
-    flood.world.run(5)
-    assert len(flood.waits) > 500 and max(flood.waits) < 1.0
-    assert not flood.errors
+            load.world.scheduler.later(0.15, load.world.cut(station, "gateway0", one_way=True))
+    load.run(0.8)
+    load.world.run(5)
+    assert len(load.waits) > 500 and max(load.waits) < 1.0
+    assert not load.errors
 
 
-def test_a_fast_link_serves_all_of_the_same_flood(boot):  # noqa: F811
-    flood = flood_over(boot, 1, 2e9)
-    flood.run(0.5)
-    flood.world.run(0.1)
-    assert len(flood.waits) == 1550 and max(flood.waits) < 0.05
+def test_a_fast_link_serves_all_of_the_same_load(boot):  # noqa: F811
+    load = overload_over(boot, 1, 2e9)
+    load.run(0.5)
+    load.world.run(0.1)
+    assert len(load.waits) == 1550 and max(load.waits) < 0.05
 
 
-def test_a_stall_as_the_flood_begins_does_not_open_it_either(boot):  # noqa: F811
-    flood = flood_over(boot, 1, 50e6)
-    flood.world.scheduler.later(0.3, flood.world.cut("gateway0", "station0", one_way=True))
-    flood.run(1.0)
-    flood.world.run(5)
-    assert flood.unsent_bytes < 8e6
-    assert len(flood.waits) > 200 and max(flood.waits) < 1.0
+def test_a_stall_as_the_overload_begins_does_not_open_it_either(boot):  # noqa: F811
+    load = overload_over(boot, 1, 50e6)
+    load.world.scheduler.later(0.3, load.world.cut("gateway0", "station0", one_way=True))
+    load.run(1.0)
+    load.world.run(5)
+    assert load.unsent_bytes < 8e6
+    assert len(load.waits) > 200 and max(load.waits) < 1.0
 
 
 @pytest.mark.parametrize("ends", [("gateway0", "station0"), ("station0", "gateway0")])
 def test_a_stall_so_long_that_no_station_is_heard_does_not_turn_the_queue_into_second_tries(boot, ends):  # noqa: F811
-    flood = flood_over(boot, 1, 50e6)
-    flood.world.scheduler.later(1.0, flood.world.cut(*ends, one_way=True))
-    flood.run(1.5)
-    flood.world.run(5)
-    assert flood.world.roles["gateway0"].counters["queries_retried"] < 150
-    assert len(flood.waits) > 150 and max(flood.waits) < 1.7 and not flood.errors
+    load = overload_over(boot, 1, 50e6)
+    load.world.scheduler.later(1.0, load.world.cut(*ends, one_way=True))
+    load.run(1.5)
+    load.world.run(5)
+    assert load.world.roles["gateway0"].counters["queries_retried"] < 150
+    assert len(load.waits) > 150 and max(load.waits) < 1.7 and not load.errors
 
 
 def test_refused_clients_come_back_in_time_to_keep_the_link_busy(boot):  # noqa: F811
-    flood = flood_over(boot, 1, 50e6)
-    flood.run(1.0)
-    assert len(flood.waits) > 50 + 0.9 * 50e6 / (2 * PART_BYTES)
+    load = overload_over(boot, 1, 50e6)
+    load.run(1.0)
+    assert len(load.waits) > 50 + 0.9 * 50e6 / (2 * PART_BYTES)
 
 
 def test_a_backlog_that_a_stall_hid_is_cut_once_the_link_is_found_slow(boot):  # noqa: F811
-    flood = flood_over(boot, 1, 20e6)
-    flood.world.scheduler.later(0.2, flood.world.cut("gateway0", "station0", one_way=True))
-    flood.run(1.0)
-    flood.world.run(5)
-    assert len(flood.waits) > 150 and max(flood.waits) < 2.0
+    load = overload_over(boot, 1, 20e6)
+    load.world.scheduler.later(0.2, load.world.cut("gateway0", "station0", one_way=True))
+    load.run(1.0)
+    load.world.run(5)
+    assert len(load.waits) > 150 and max(load.waits) < 2.0
+
+
+def test_a_node_whose_own_link_is_slow_is_not_taken_for_frozen_and_asked_for_ever_more(boot):  # noqa: F811
+    load = overload_over(boot, 2, 2e9)
+    load.world.network.rates["node1", "station1"] = 20e6
+    load.run(2.5)
+    load.world.run(5)
+    assert load.unsent_bytes < 8e6
+    assert len(load.waits) > 800 and max(load.waits) < 1.0 and not load.errors

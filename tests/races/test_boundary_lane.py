@@ -358,3 +358,17 @@ def test_a_steady_trickle_through_a_very_long_step_is_all_answered_at_its_end(bo
         world.run(0.032)
     world.run(2)
     assert len(replies) == 1200 and not counted(world, "queries_retried")
+
+
+def test_replies_that_are_waited_for_leave_room_for_requests_on_every_connection(start):
+    world, _ = start()
+    users, thaw = [world.user(f"user{number}").ready() for number in range(12)], world.freeze("rank1")
+    for number in range(600):
+        user = users[number % len(users)]
+        user.process.create_task(user.run["row"].layout(limit=4000 - number))
+        world.run(0.0005)
+    world.run(0.05)
+    assert world.roles["gateway0"].queries.any_waiting
+    assert world.user("newcomer").call(lambda run: run.history()) == []
+    assert all(user.call(lambda run: run.status()) for user in users)
+    thaw()

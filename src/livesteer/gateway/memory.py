@@ -9,7 +9,7 @@ from __future__ import annotations
 
 BYTES_MAX = 48 << 20
 COMMAND_BYTES = 2 << 20  # beside that, for small commands and waits for their outcomes, so that queries crowd none out
-_LEFT_BYTES = 1 << 20
+_LEFT_BYTES, _REQUESTS_PART = 1 << 20, 32
 
 
 class Memory:
@@ -49,6 +49,10 @@ class Allowance:
         self.held += size
         self._memory.free -= size
         return True
+
+    def reserve_reply(self, size: int) -> bool:
+        """As `reserve`, but it leaves room for requests: a query can wait for its turn, and a request can't."""
+        return self.has_room(size + self._memory.bytes_max // _REQUESTS_PART) and self.reserve(size)
 
     def can_keep(self, size: int) -> bool:
         """For a reply that exists already. It had its share when it was admitted, so now it need only fit."""

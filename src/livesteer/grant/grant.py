@@ -154,7 +154,8 @@ class Grant:
 
     def _charge(self, commands_us: int, queries_us: int, lasting_us: int) -> None:
         """Gateways send no costly query during a loan. They can't tell a costly command, so it gets no second one."""
-        if commands_us > self.full_us and not self.loan_us:
+        owing = self.loan_us > 0
+        if commands_us > self.full_us and not owing:
             self.loan_us = commands_us
         else:
             self.commands_us -= commands_us
@@ -164,7 +165,8 @@ class Grant:
             self.queries_us -= lasting_us
         self._spent_us += queries_us
         if queries_us > self.full_us:
-            self.loan_us += queries_us
+            paid_us = self.full_us if owing else 0  # or queries that keep being underestimated would never run short
+            self.queries_us, self.loan_us = self.queries_us - paid_us, self.loan_us + queries_us - paid_us
         else:
             self.queries_us -= queries_us
 

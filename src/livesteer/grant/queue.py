@@ -173,5 +173,5 @@ class FairQueue(Generic[_Item]):
 
 
 def _cut_before(now: float, cut_at: float, since: float, slack_s: float) -> float:
-    before = now - slack_s - (_TREND_S if now < cut_at + constants.BACKLOG_S + slack_s else constants.BACKLOG_S)
+    before = now - slack_s - (_TREND_S if now < cut_at + constants.QUEUED_S else constants.BACKLOG_S)
     return before if before > since else -math.inf
