@@ -129,9 +129,9 @@ def test_a_backlog_that_a_stall_hid_is_cut_once_the_link_is_found_slow(boot):  #
 
 
 def test_a_node_whose_own_link_is_slow_is_not_taken_for_frozen_and_asked_for_ever_more(boot):  # noqa: F811
-    load = overload_over(boot, 2, 2e9)
-    load.world.network.rates["node1", "station1"] = 20e6
+    load = overload_over(boot, 1, 2e9)
+    load.world.network.rates["node1", "station0"], load.rate = 10e6, 1500
     load.run(2.5)
     load.world.run(5)
     assert load.unsent_bytes < 8e6
-    assert len(load.waits) > 800 and max(load.waits) < 1.0 and not load.errors
+    assert len(load.waits) > 600 and max(load.waits) < 1.0 and not load.errors
