@@ -123,7 +123,7 @@ def test_an_overload_spends_the_grant_and_no_more_with_short_waits_from_its_star
     assert model.spent_s < 1.02 * SHARE * (5 + 1)
     assert len(waits) > 5 * SHARE / 2.3e-4
     assert max(waits) < 0.45 and sorted(waits)[len(waits) // 2] < 0.25
-    assert max(refusals) < 0.45
+    assert max(refusals) < 0.4
 
 
 @pytest.mark.parametrize("lane", PAID)
@@ -142,7 +142,7 @@ def test_a_runaway_that_begins_with_dear_queries_leaves_the_others_no_debt_to_wa
     model.run(3, modest)
     model.run(5, modest, (runaway, 1500, 1e-3), (runaway, 500, SHARE * 0.5))
     assert not of(model.refusals, light)
-    assert max(of(model.waits, light)) < 0.1
+    assert max(of(model.waits, light)) < 0.05
     assert model.waits[runaway[0]]
 
 
@@ -155,7 +155,7 @@ def test_one_callers_burst_beyond_the_credit_is_delayed_and_holds_nobody_up(lane
         model.ask(heavy, CHEAP_S)
     model.run(4, modest)
     assert not model.refusals and not model.queries.any_waiting
-    assert max(model.waits[heavy]) > 0.3 and max(of(model.waits, light)) < 0.1
+    assert max(model.waits[heavy]) > 0.3 and max(of(model.waits, light)) < 0.05
 
 
 @pytest.mark.parametrize("lane", PAID)
@@ -200,7 +200,7 @@ def test_a_newcomer_is_not_refused_for_the_debt_of_a_runaway(lane):
     assert len(model.waits[newcomer]) == 1 and model.refusals[runaway]
 
 
-@pytest.mark.parametrize("number", [40, 2000])
+@pytest.mark.parametrize("number", [40, 4000])
 @pytest.mark.parametrize("times", [1.3, 3])
 @pytest.mark.parametrize("lane", ["spare", "shared"])
 def test_a_crowd_that_joins_a_runaway_is_told_from_a_burst_before_it_waits_a_second(lane, times, number):

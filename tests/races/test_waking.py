@@ -77,7 +77,7 @@ def test_a_stall_that_a_lost_agent_last_reported_does_not_count(boot, monkeypatc
     thaw()
     world.run(11)
     step = world.job.step
-    assert answered(world, user.ask("probe")).reply.step >= step
+    assert answered(world, user.ask("probe")).reply.step > step
     world.start("agent2")
 
 
@@ -105,4 +105,4 @@ def test_a_run_resumed_on_new_machines_is_woken_though_the_last_one_was_just_ask
     world.until(lambda: picture.attempt == 2 and picture.mark, "the run has not resumed")
     until_calm(world)
     step, asked = world.job.step, user.ask()
-    assert answered(world, asked).reply.step >= step and asked.finished - asked.began < 0.15
+    assert answered(world, asked).reply.step > step and asked.finished - asked.began < 0.15
