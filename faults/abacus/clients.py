@@ -19,7 +19,7 @@ from faults.clients import Crowd, Tasks, main
 from faults.record import Read, Sent
 from livesteer.wire.api import Gap
 
-COMMANDS_PER_QUERY = 0.1
+COMMANDS_PER_QUERY, GATHERS_PER_QUERY = 0.1, 0.02
 NEVER = 10**9  # a step
 _RESULTS = ("value", "mask", "ids", "count", "plain")
 
@@ -48,8 +48,10 @@ class Client:
 
     async def _look(self) -> None:
         questions = [self._question() for _ in range(self._random.choice((1, 1, 1, 1, 1, 2, 4)))]
+        if gathers := self.front.name == "native" and self._random.random() < GATHERS_PER_QUERY:
+            questions = [(self._name(*NAMES), "gather", {"field": self._random.choice(("age", "load"))})]
         read = self._read(questions, time.time())
-        read.last_kept = self._random.random() < 0.1
+        read.last_kept, read.gathered = self._random.random() < 0.1 and not gathers, gathers
         try:
             self._note(read, await self.front.look(questions, read.last_kept))
         except Refusal as refusal:

@@ -69,6 +69,10 @@ class Native:
         options = {"timeout": QUERY_S, "allow_partial": True, "last_kept": last_kept}
         (name, view, args), *more = questions
         try:
+            if view == "gather":
+                got = await self._run[name].gather(args["field"], timeout=QUERY_S, progress=False)
+                moment = {field: getattr(got, field) for field in ("attempt", "step", "time", "index")}
+                return [moment | {"result": {"value": np.sort(got.value, None).tolist()}, "missing": []}]
             if more:
                 replies = await self._run.query_all(questions, **options)
             else:

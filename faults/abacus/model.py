@@ -116,6 +116,8 @@ def flaw(question: Any, got: dict[str, Any], step: int, loads: Loads, ranks: int
         wanted = {} if missing and not got["value"] else {"value": loads[name][0]}
         return "" if got["value"] == wanted else f"it is {got['value']}, not {wanted}"
     values = loads[name] if args["field"] == "load" else shapes.age(step, np.arange(len(loads[name])))
+    if view == "gather":
+        return "" if got["value"] == sorted(values) else "its cells, in order of value, are not those of its step"
     heard = ~np.isin(shapes.owners(name, step, ranks), missing)
     doubted = name == "nest" and bool(missing)  # coarse cells may be left out too
     finest = _finest(name, 0 if name != "nest" else step - step % shapes.MOVE_STEPS) if name in MESHES else None
