@@ -8,9 +8,12 @@ from unittest.mock import patch
 
 import pytest
 
+from livesteer.gateway import Caller
+from livesteer.gateway.picture import Picture
 from livesteer.log import CommandLog
 from livesteer.model.errors import Unavailable
 from livesteer.rank.log_client import CLOSE_S
+from livesteer.wire import api
 from tests.races.support import acked, answered, outcome, restart_ranks
 from tests.simulator.checks import history
 from tests.simulator.scripts import split_history
@@ -111,6 +114,24 @@ def test_a_gateway_behind_the_tree_takes_no_commands_until_it_has_the_newest_log
     world.disk.records[:] = newest
     world.start("gateway0")
     assert outcome(world, stranger.send()).status == "applied"
+
+
+def test_a_gateway_on_an_empty_disk_never_denies_a_command_while_it_finds_that_out(boot):
+    world, errors = boot(), []
+    outcome(world, world.user("ann").ready().send())
+    world.kill("gateway0")
+    world.roll_back(0)
+    world.start("gateway0")
+
+    def ask(gateway):
+        request = api.Await(1, 1)  # as over HTTP, with no proof
+        gateway.handle(Caller("bob", False), request, lambda failure: errors.append(failure.code))
+
+    with watch(Picture, "take_rosters", after=lambda *_: ask(world.roles["gateway0"])):
+        world.run(3)
+    assert set(errors) == {"unavailable"}
+    with pytest.raises(Unavailable, match="rolled back"):
+        world.user("bob").ready().call(lambda run: run.history(timeout=1))
 
 
 def test_a_lost_commands_ticket_does_not_get_the_outcome_of_the_one_that_took_its_index(boot):

@@ -185,6 +185,8 @@ class Gateway:
                 await self.recorder.until(lambda: picture.published)
                 return api.Catalogue(request.id, list(picture.specs.values()))
             case api.History():
+                if self.recorder.broken:  # a command that it lacks would seem safe to send again
+                    raise Unavailable(self.recorder.broken)
                 async with self._histories:
                     return await read_history(self.log, request)
             case api.Inspect():

@@ -53,9 +53,15 @@ class Tickets:
         if index > log.head:
             await log.refresh()
         if not 1 <= index <= log.head:
-            if recorder.broken or not (recorder.picture.heard or log.sealed):
+            if recorder.broken or not (log.sealed or self._is_vouched_for()):
                 raise Unavailable(recorder.broken or f"command {index} is not in the log, which may be behind")
             raise BadRequest(f"there is no command {index}; the log has {log.head}")
+
+    def _is_vouched_for(self) -> bool:
+        """Whether the nodes have said what they hold, and the log has all of that."""
+        picture, log = self._recorder.picture, self._log
+        reported = picture.heard and picture.published
+        return bool(reported and picture.vitals.held <= log.head and picture.attempt <= log.attempt)
 
     async def _holds(self, index: int, client: str, seq: int) -> bool:
         log = self._log
