@@ -15,6 +15,7 @@ from faults import checks
 from faults.abacus import shapes
 from faults.abacus.model import Loads, Model, flaw
 from faults.checks import Verdict, describe, name_of
+from faults.injuries import LOSSES
 from faults.record import Read, Sent, Trial
 
 Boundary = tuple[int, int]  # a step, and the last command applied by then
@@ -41,7 +42,8 @@ def _outcome(trial: Trial, sent: Sent, models: list[Model]) -> Iterator[str]:
     """A command that is skipped changes what becomes of later ones, so each attempt's model may vouch for it."""
     if not _is_as_sent(trial.commands[sent.index - 1], *sent.call):
         yield f"{name_of(sent)} was sent as {sent.call}, and logged as {trial.commands[sent.index - 1]}"
-    if sent.listing and not trial.skipped:
+    old_disks = [it for it in trial.faults if it.role == "gateway" and it.kind in LOSSES]  # until the nodes show it up
+    if sent.listing and not (trial.skipped or any(it.begun < sent.listed_at < it.healed + 0.1 for it in old_disks)):
         yield f"{name_of(sent)} {sent.listing}"
     fates = {model.entries[sent.index] for model in models if sent.index in model.entries}
     if sent.confirmed is None:
