@@ -7,7 +7,7 @@ the whole, many greedy ones get equal shares, and some is always left for a smal
 
 from __future__ import annotations
 
-BYTES_MAX = 48 << 20
+BYTES_MAX = 64 << 20
 COMMAND_BYTES = 2 << 20  # beside that, for small commands and waits for their outcomes, so that queries crowd none out
 _LEFT_BYTES, _REQUESTS_PART = 1 << 20, 32
 

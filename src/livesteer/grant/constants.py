@@ -4,7 +4,7 @@
 PERIOD_S, ACCOUNTS_SHARE = 0.2, 0.03  # the accounts are settled this often, or less if that would cost over this share
 EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
 UPKEEP_SHARE = 0.6  # of the income, at most, with fresh frames: they must never shut everybody out
-COMMANDS_SHARE = 1 / 3  # of what is left after upkeep and the loan; queries get the remainder
+COMMANDS_SHARE = 0.5  # of what is left after upkeep and the loan; queries get the remainder
 LOAN_SHARE = 0.1  # of what is left after upkeep, while there is a loan to repay; and whatever the balances can't hold
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of a second, or of four steps or periods
 
@@ -22,9 +22,9 @@ SHARED_PRICE = 0.5  # spread over several of the ranks' cores
 ONE_CORE_PRICE = 2.0  # on a single one it costs the whole second, and the kernel's work on its traffic as much again
 BOUNDARY_PRICE = 0.35  # the same for the ranks' questions and answers, which come at one moment on all nodes
 
-# The least that the busiest core's queries are charged, however much slack it has. A rank that is late holds up its
-# neighbours, so they are charged in full while the slowest rank may well be one of those.
-BUSIEST_SHARE, NEIGHBOURS = 0.4, 16
+# The least that the busiest core's work is charged, however much slack it has. A rank that is late holds up its
+# neighbours, so it is charged in full while the slowest rank may well be one of those.
+BUSIEST_SHARE, NEIGHBOURS = 0.3, 16
 
 # How an agent spends. With long steps, savings would pay for most of a gather at once, so bulk data can't use them.
 BULK_SHARE, BULK_AHEAD_S = 0.75, 0.5  # of the income, and how many seconds of that it may have in hand

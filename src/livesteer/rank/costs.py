@@ -1,9 +1,9 @@
 """What steering costs one rank, and its node, as votes for the grant.
 
-Costs are CPU time of the calling thread, outside collectives. Ranks that share cores pay in turn, so they add theirs
-up on the board. The ranks then take the greatest of each kind, which is the busiest core's. For queries they do that at
-every step, since the step waits for whichever node was busiest in it. In a large run that node is seldom the slowest,
-so it is charged only what went beyond its slack, but never less than a fixed share.
+Costs are CPU time of the calling thread, outside collectives. Ranks that share cores pay in turn, so they add theirs up
+on the board. The ranks then take the greatest of each kind, which is the busiest core's. For queries and commands they
+do that at every step, since the step waits for whichever node was busiest in it. In a large run that node is seldom the
+slowest, so it is charged only what went beyond its slack, but never less than a fixed share.
 
 Upkeep and fresh frames cost all ranks alike, and their greatest reading among thousands would mostly be some hiccup.
 So each rank pays those off over a few seconds, in full.
@@ -28,17 +28,17 @@ _SPREAD_S, _LANE_TURN_S = 2.0, 3.0
 class Costs:
     """The costs are seconds that have yet to be charged. The last two are common to all ranks."""
 
-    WIDTH = 12
+    WIDTH = 13
 
     def __init__(self, budget: float, rank: int, size: int) -> None:
         self.grant = Grant(budget)
-        self.upkeep_s = self.commands_s = self.frames_s = self.queries_s = self.beyond_slack_s = 0.0
+        self.upkeep_s = self.commands_s = self.frames_s = self.work_s = self.beyond_slack_s = 0.0
         self.steps = self.ballots = self.commands = self.collectives = 0  # the same on all ranks
         self.cramped = False  # this rank could not keep its last frame
         self.wanted = 0  # the agent's count of requests for a frame, as last seen
         self._first, self._cast_at = rank == 0, monotonic()
         self._least_share = min(max(constants.NEIGHBOURS / size, constants.BUSIEST_SHARE), 1.0)
-        self._answers_s = self._step_answers_s = 0.0
+        self._answers_s = self._step_answers_s = self._step_commands_s = 0.0
         self._seen = [0.0] * board.COSTS  # the group's totals
         self._group = self._served = 0
         self._agent_s: float | None = None
@@ -62,7 +62,7 @@ class Costs:
             self._plain_s += (seconds - self._plain_s) / 4
 
     def add_commands(self, node: Node | None, seconds: float) -> None:
-        self.commands_s += seconds
+        self._step_commands_s += seconds
         if self._group and node:  # an addition that is lost in a race does no harm
             node.board.costs[self._group - board.COSTS + _COMMANDS] += seconds
 
@@ -71,27 +71,29 @@ class Costs:
         if self._group and node:
             node.board.costs[self._group - board.COSTS + _ANSWERS] += seconds
 
-    def take_queries_s(self, node: Node) -> float:
-        """What queries have cost this rank's core since the last call, with the agent's work."""
+    def take_work_s(self, node: Node) -> float:
+        """What queries and commands have cost this rank's core since the last call, with the agent's work."""
         answers_s, self._step_answers_s = self._step_answers_s, 0.0
+        commands_s, self._step_commands_s = self._step_commands_s, 0.0
         if self._group:
             answers_s = max(answers_s, self._take_shared_s(node, _ANSWERS))
+            commands_s = max(commands_s, self._take_shared_s(node, _COMMANDS))
         self._answers_s += answers_s
+        self.commands_s += commands_s
         before, self._agent_s = self._agent_s, node.board.floats[board.AGENT_S]
-        return answers_s + (0.0 if before is None else self._agent_s - before)
+        return answers_s + commands_s + (0.0 if before is None else self._agent_s - before)
 
     def cast(self, node: Node | None, now: float, wait_s: float) -> tuple[float, ...]:
         """Votes, to be combined by minimum. `wait_s` is what a collective takes."""
-        budget, watched, crowding, commands_s = math.inf, False, 1.0, self.commands_s
+        budget, watched, crowding, staging_s = math.inf, False, 1.0, 0.0
         if node:
             floats, words = node.board.floats, node.outbox.ints
             if (group := words[outbox.GROUP] * board.COSTS) != self._group:
                 self._group, self._seen = group, list(node.board.costs[group - board.COSTS : group])
             if group:
                 crowding = words[outbox.SHARERS] / words[outbox.CORES]
-                commands_s = max(commands_s, self._take_shared_s(node, _COMMANDS))
             before, self._agent_commands_s = self._agent_commands_s, floats[board.AGENT_COMMANDS_S]
-            commands_s += 0.0 if before is None else self._agent_commands_s - before
+            staging_s = 0.0 if before is None else self._agent_commands_s - before
             budget, watched = floats[board.BUDGET] or math.inf, floats[board.WATCHED_UNTIL] > now
             self.wanted = node.board.ints[board.WANTED]
         due = min((now - self._cast_at) / _SPREAD_S, 0.25)
@@ -99,9 +101,10 @@ class Costs:
         votes = (
             budget,
             self._aftermath_s + self.collectives * wait_s,
+            -staging_s,
             (self._cast_at - now) * self._first,  # one rank's times add up to the clock; the longest would not
             -upkeep_s * crowding,
-            -commands_s,
+            -self.commands_s,
             -frames_s * crowding,
             -self._answers_s,
             -self._frame_s * crowding,
@@ -118,10 +121,11 @@ class Costs:
 
     def count(self, votes: Sequence[float]) -> None:
         budget, aftermath_s, *rest = votes  # the second is the least of any rank's, since the others' include waits
-        elapsed, upkeep, commands, frames, answers, *more = [int(-1e6 * vote) for vote in rest]
-        share = min(max(self.beyond_slack_s / (self.queries_s or 1.0), self._least_share), 1.0)
-        answers, agents = int(share * answers), int(share * max(1e6 * self.queries_s - answers, 0))
-        self.queries_s = self.beyond_slack_s = 0.0
+        staging, elapsed, upkeep, commands, frames, answers, *more = [int(-1e6 * vote) for vote in rest]
+        share = min(max(self.beyond_slack_s / (self.work_s or 1.0), self._least_share), 1.0)
+        agents = max(1e6 * self.work_s - answers - commands, 0)
+        commands, answers, agents = (int(share * it) for it in (commands + staging, answers, agents))
+        self.work_s = self.beyond_slack_s = 0.0
         if budget < math.inf:
             self.grant.budget = budget
         usage = Usage(elapsed, upkeep, commands + int(1e6 * aftermath_s), frames, answers, agents, *more)

@@ -28,8 +28,8 @@ from livesteer.rank.costs import Costs
 from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 
-# The value, the least and the greatest step, the call, the news, new declarations, the step's queries, the last frame;
-# then the wait in the reduction before, and that less its step's queries. The lane's votes follow, and time blocked.
+# The value, the least and the greatest step, the call, the news, new declarations, the step's work, the last frame;
+# then the wait in the reduction before, and that less its step's work. The lane's votes follow, and time blocked.
 _HEAD = 10
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
@@ -69,7 +69,7 @@ class Voter:
         self._short: Any = self._short_votes.data
         self._called, self._cast = True, (-1, -1)
         self._cast_at = self._call_at = monotonic()
-        self._wait_s = self._queries_s = self._drift_steps = self._take_at = self._blocked_most_s = 0.0
+        self._wait_s = self._work_s = self._drift_steps = self._take_at = self._blocked_most_s = 0.0
         self._reductions = self._relayed = self._calls = self._calls_left = 0
         self._request: Any = None
 
@@ -91,10 +91,10 @@ class Voter:
             self._cast = ledger.have, ledger.batches
             self._ballot.pack_into(self._copy, self._ballot_at, *self.ballot.cast())
         self._words[:] = self._copy
+        before_s, self._work_s = self._work_s, costs.take_work_s(node) if node else 0.0
         if self._called:
             self._cast_accounts(now)
         self._reductions += 1
-        before_s, self._queries_s = self._queries_s, costs.take_queries_s(node) if node else 0.0
         place = step * _HABITS + self._commands.habits
         self._head.pack_into(
             self._words,
@@ -105,7 +105,7 @@ class Voter:
             -(now >= self._call_at or (node is not None and node.board.ints[board.WANTED] != costs.wanted)),
             -news,
             -self._objects.changed,
-            -self._queries_s,
+            -self._work_s,
             0 if costs.cramped else self.published,
             self._wait_s,
             self._wait_s - before_s,
@@ -117,7 +117,7 @@ class Voter:
 
     def count(self, blocking: bool = True) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
-        value, first, last, call, news, declared, queries_s, kept, wait_s, slack_s, *lane = self._head.unpack_from(
+        value, first, last, call, news, declared, work_s, kept, wait_s, slack_s, *lane = self._head.unpack_from(
             self._words
         )
         self._wait_s, self.collective_s = monotonic() - self._cast_at if blocking else 0.0, wait_s
@@ -129,7 +129,7 @@ class Voter:
                 else f"ranks gave apply steps from {first} to {last} at one boundary"
             )
         self._blocked_most_s = -lane.pop()
-        self._costs.queries_s -= queries_s
+        self._costs.work_s -= work_s
         self._costs.beyond_slack_s += wait_s - slack_s
         self._lane.count(lane, self._cast_at)
         self.voted, self.settled, self._called = True, self._called, call < 0
