@@ -67,7 +67,9 @@ def _history(trial: Trial, model: Model) -> Iterator[str]:
             yield f"the history has entry {entry.index} as {entry.status} at {entry.step}, and the ranks had {fate}"
     for index in sorted(trial.actions.keys() | model.actions.keys()):
         told, fate = trial.actions.get(index), model.actions.get(index)
-        if told != fate and not (fate is None and (told[0] == "skipped" or index not in model.entries)):
+        if told != fate and not (
+            fate is None and (index not in model.entries or told[0] == model.entries[index][0] != "applied")
+        ):
             yield f"the history has the action of entry {index} as {told}, and the ranks had {fate}"
     loads = {name: load.tolist() for name, load in model.loads.items()}
     for name, load in json.loads(trial.attempts[-1].checksum).items():

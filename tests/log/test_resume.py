@@ -75,3 +75,11 @@ async def test_what_closing_applied_after_the_last_checkpoint_moves_to_the_next_
     await export(log, tmp_path / "copy")
     assert read_script(tmp_path / "copy").steps == [50, 51, 51]
     assert await log.begin_attempt("c", await checkpoint(log, 60, [50, 51, 51]), []) == 4
+
+
+async def test_a_plan_that_only_a_dead_attempt_accepted_is_not_listed_for_ever(log):
+    await fill(log, 2)
+    await log.save_outcomes(1, [Outcome(2, None, "scheduled", action=True)])  # the first entry's receipt was lost
+    await log.begin_attempt("n", None, [])
+    await log.save_outcomes(2, [Outcome(1, 30), Outcome(2, 30, "rejected", error="that moment has passed")])
+    assert not log.scheduled and log.action_of(2).status == "rejected"

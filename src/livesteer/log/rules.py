@@ -149,6 +149,8 @@ class Draft:
                     break
                 self._outcomes.append(outcome)
                 self.saved += 1
+                if outcome.status != "applied" and outcome.index in self.state.scheduled:  # by an attempt that died
+                    self._save_action(replace(outcome, action=True))
         return self.saved
 
     def _save_action(self, action: Outcome) -> None:
