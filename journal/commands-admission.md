@@ -27,5 +27,17 @@ A reserve only for callers with several commands open was not enough either: man
 three gateways a modest client's ack took 43 ms in the simulator. A caller that has lately had to wait now leaves the reserve too.
 
 Giving each turn to the caller that had gone longest without was unfair once there were bursts: one that missed a burst never made it up, and six
-callers got 65 to 110 commands each. The turn now goes to the one that has had fewest, and they get 66 to 82. Gateways don't divide the balance
-between them, so across three the spread is 58 to 142.
+callers got 65 to 110 commands each. Giving it to the one that has had fewest gave 66 to 82, but that seed was lucky. A refused client comes back with
+one command in flight, and by the time that is acked the others have spent the burst. We first blamed the wait before a refusal, and then the client's window.
+The table has the most that one of six callers got in about two seconds over the least, in six to eight seeds of the simulator.
+
+| | One gateway | Three |
+|---|---|---|
+| The turn to the caller with fewest | 1.3 to 2.8 | 1.8 to 5.1 |
+| And a wait of 0.5 s | 1.4 to 1.9 | 2.8 to 4.9 |
+| Or a window of 16 after a refusal | 1.3 to 2.7 | 2.9 to 6.5 |
+| A burst spends only 40% of the spare credit | 1.2 to 1.6 | 1.8 to 2.7 |
+| A caller leaves credit for its lead over the gateway's others | 1.0 to 1.1 | 1.6 to 2.9 |
+| A caller leaves what its recent commands cost (chosen) | 1.1 | 1.2 to 1.7 |
+
+All gateways see one balance, so the last rule evens callers out across them with no message. They get about 500 commands in all under each of the last three rules.

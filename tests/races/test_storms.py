@@ -8,6 +8,7 @@ from collections import Counter
 
 import pytest
 
+from livesteer.front import tokens
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded
 from tests.races.support import acked, outcome
@@ -56,6 +57,19 @@ def test_a_storm_delays_a_modest_client_by_only_a_few_steps(boot, gateways):
         world.run(0.2)
     served = [ends["acked"] - count for (ends, _), count in zip(storms, before, strict=True)]
     assert min(served) > max(served) / (1.5 if gateways == 1 else 3) > 10
+    for _, stop in storms:
+        stop()
+
+
+def test_a_user_gets_no_more_commands_by_opening_more_connections(boot):
+    world = boot(toy=Heavy)
+    lone = storm(world.user("ann", token=tokens.issue(world.folder, "ann", can_steer=True)), depth=30)
+    storms = [lone, *(storm(world.user(f"stormer{n}"), depth=30) for n in range(5))]
+    world.run(2)
+    before = [ends["acked"] for ends, _ in storms]
+    world.run(3)
+    alone, *others = [ends["acked"] - count for (ends, _), count in zip(storms, before, strict=True)]
+    assert 1 / 1.5 < alone / sum(others) < 1.5, (alone, others)
     for _, stop in storms:
         stop()
 

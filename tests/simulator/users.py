@@ -53,8 +53,8 @@ class Sent:
 class User:
     """`ask` and `send` return at once, with a record that fills in as time passes."""
 
-    def __init__(self, world: World, name: str, gateways: tuple[int, ...]) -> None:
-        self.world, self.name = world, name
+    def __init__(self, world: World, name: str, gateways: tuple[int, ...], token: str) -> None:
+        self.world, self.name, self._token = world, name, token
         self.process = world.new_process(name, name)
         self.run: aio.Run | None = None
         self.asked: list[Asked] = []
@@ -107,7 +107,7 @@ class User:
         """Try until there is a connection that knows the objects."""
         while True:
             with contextlib.suppress(SteeringError):
-                run = await aio.connect(self._urls, self.world.token, timeout=2, describe=False, random=self._random)
+                run = await aio.connect(self._urls, self._token, timeout=2, describe=False, random=self._random)
                 break
         while not run.known:
             with contextlib.suppress(SteeringError):

@@ -173,9 +173,9 @@ class World(contextlib.ExitStack):
         pictures = [gateway and gateway.picture for gateway in gateways]
         return all(it and it.mark and it.heard == it.everyone and it.attempt == self.job.attempt for it in pictures)
 
-    def user(self, name: str, gateways: tuple[int, ...] = ()) -> User:
+    def user(self, name: str, gateways: tuple[int, ...] = (), token: str = "") -> User:
         """A new client, which knows the given gateways or else all."""
-        self.users.append(User(self, name, gateways or tuple(range(self.shape.gateways))))
+        self.users.append(User(self, name, gateways or tuple(range(self.shape.gateways)), token or self.token))
         return self.users[-1]
 
     def kill(self, name: str, quietly: bool = False) -> None:

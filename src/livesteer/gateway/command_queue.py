@@ -3,7 +3,8 @@
 A command is open from when it is let in until its outcome is saved. A new one is let in if the commands' balance is
 more than the open ones will cost. A caller that has several open, or has lately sent more than
 were let in, must leave half of the savings to the others. Those of the second kind are also let in by bursts, since a
-command that comes alone costs the nodes many times what one of a batch does.
+command that comes alone costs the nodes many times what one of a batch does. The more of the recent commands such
+a caller has had, the more it leaves. So credit is kept for one that missed a burst, at this gateway or at another.
 
 Other commands wait here for a moment, and users take turns, as do each user's callers. One that has waited too long is
 refused, with those behind it, and nothing is logged: the client may send them again.
@@ -13,7 +14,7 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, NamedTuple
@@ -29,7 +30,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _FEW_OPEN = 4  # of one caller
-_OWED_MAX = 64  # turns that a caller can make up, as after it has missed a burst
+_RECENT_S, _LEFT_MAX = 1.0, 3 / 8  # how fast commands are forgotten, and how much more of the savings is left for them
 _OPEN_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
 _OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
@@ -45,11 +46,24 @@ class Request(NamedTuple):
     size: int
 
 
+class _Recent:
+    """A count that fades."""
+
+    def __init__(self) -> None:
+        self._count, self._at = 0.0, -math.inf
+
+    def read(self, now: float) -> float:
+        return self._count * math.exp((self._at - now) / _RECENT_S)
+
+    def add(self, count: float, now: float) -> None:
+        self._count, self._at = self.read(now) + count, now
+
+
 class _Share:
     def __init__(self) -> None:
         self.waiting: deque[tuple[float, Request]] = deque()  # with when each is refused
         self.open = 0
-        self.turns = 0  # that it has had, or has let pass
+        self.recent = _Recent()  # its commands, which count for more if its user presses with more callers than others
         self.pressing_until = self.refused_until = -math.inf
 
 
@@ -61,7 +75,8 @@ class CommandQueue:
         self._queued: dict[Caller, _Share] = {}
         self._user_turns: dict[str, int] = {}  # the last of each, since the queue was empty
         self._unsaved: deque[tuple[int, _Share]] = deque()  # by index
-        self._committing = self._turns = self._turns_most = self._waiting = self._waiting_bytes = 0
+        self._committing = self._turns = self._waiting = self._waiting_bytes = 0
+        self._recent, self._head = _Recent(), log.head  # the commands of all gateways, counted up to this index
         self._burst_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 
@@ -69,7 +84,6 @@ class CommandQueue:
         share, now = self._shares.get(caller) or self._shares.setdefault(caller, _Share()), self._loop.time()
         if now < share.refused_until:  # it was on its way, and the log would find that its predecessor is missing
             return request.refuse(Overloaded(_TOO_FAST, _RETRY_AFTER_S))
-        share.turns = max(share.turns, self._turns_most - _OWED_MAX)
         share.waiting.append((now + WAIT_FOR_TURN_S, request))
         self._queued[caller] = share
         self._waiting += 1
@@ -82,6 +96,8 @@ class CommandQueue:
             share.pressing_until = now + _PRESSING_S
 
     def log_changed(self) -> None:
+        self._recent.add(min(max(self._log.head - self._head, 0), BACKLOG_MAX), self._loop.time())
+        self._head = self._log.head
         while self._unsaved and self._unsaved[0][0] <= self._log.saved:
             self._unsaved.popleft()[1].open -= 1
         if self._queued:
@@ -97,13 +113,17 @@ class CommandQueue:
             return False
         balance_s = funds.commands_s + (now - picture.funds_at) * funds.income * constants.COMMANDS_SHARE
         reserve_s = funds.full_s / 2 if share.open >= _FEW_OPEN or now < share.pressing_until else 0.0
+        if now < share.pressing_until:
+            own = share.recent.read(now)
+            others = max(self._recent.read(now) - own, 0.0)  # a caller that is alone leaves no more
+            reserve_s += min(min(own, others) * funds.command_s, funds.full_s * _LEFT_MAX)
         return count < _OPEN_MAX and count * funds.command_s + reserve_s < min(balance_s, funds.full_s)
 
     def _serve(self) -> None:
         """One command at a time, from the user who has gone longest without, and their caller that has had fewest."""
-        callers, turns = list(self._queued), self._user_turns
+        callers, turns, now = list(self._queued), self._user_turns, self._loop.time()
         while callers := [it for it in callers if it in self._queued and self._has_room(self._queued[it])]:
-            caller = min(callers, key=lambda it: (turns.get(it.user, 0), self._queued[it].turns))
+            caller = min(callers, key=lambda it: (turns.get(it.user, 0), self._queued[it].recent.read(now)))
             if caller.gone:
                 self._turn_away(caller)
             else:
@@ -119,11 +139,15 @@ class CommandQueue:
         if (now := self._loop.time()) < share.pressing_until and now - self._burst_at >= _BURST_GAP_S:
             self._burst_at = now
         share.open += 1
-        share.turns += 1
-        self._turns_most = max(self._turns_most, share.turns)
+        share.recent.add(self._weight(caller.user, now) if now < share.pressing_until else 1.0, now)
         self._user_turns[caller.user] = self._turns = self._turns + 1
         self._committing += 1
         logged.add_done_callback(partial(self._answered, share))
+
+    def _weight(self, user: str, now: float) -> float:
+        """How many callers the user presses with, over the mean of the users who press."""
+        callers = Counter(caller.user for caller, share in self._shares.items() if now < share.pressing_until)
+        return callers[user] * len(callers) / callers.total()
 
     def _answered(self, share: _Share, logged: asyncio.Future[int]) -> None:
         self._committing -= 1
