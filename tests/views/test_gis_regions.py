@@ -141,6 +141,7 @@ def test_the_models_own_coordinates_are_left_exactly_as_they_are(own, named):
         ("EPSG:27700", polygon(ring(0, 0, 4000, 3000), crs="my grid"), "'my grid' is not a coordinate reference"),
         ("EPSG:27700", polygon(ring(1, 51, 2, 52)), "both as longitudes"),
         ("EPSG:27700", polygon(ring(1, 51, 2, 52)) | {"crs": {"type": "link"}}, "must name a system"),
+        ("EPSG:27700", polygon(ring(1, 51, 2, 52)) | {"crs": np.zeros(2)}, "must name a system"),
         ("EPSG:27700", layer(*(polygon(ring(1, 2, 3, 4), crs=it) for it in ("EPSG:4326", "EPSG:3857"))), "mixes"),
     ],
 )

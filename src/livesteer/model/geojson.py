@@ -85,8 +85,8 @@ class _Reader:
         kind = item.get("type") if isinstance(item, dict) else None
         if depth > _NESTING_MAX or not isinstance(kind, str):
             raise BadRequest(f'GeoJSON must be an object with a "type", such as "Polygon", not {brief(item)}')
-        if item.get("crs"):
-            self.systems.add(_system(item["crs"]))
+        if isinstance(crs := item.get("crs"), np.ndarray) or crs:
+            self.systems.add(_system(crs))
         if kind == "Polygon":
             self._polygon(item.get("coordinates"))
         elif kind == "MultiPolygon":
