@@ -171,7 +171,9 @@ async def test_pipelined_commands_are_logged_once_and_in_order_through_faults(th
         acks, faults = [], 0
         for n in range(900):
             acks.append(run["water"].add("level" if n % 50 else "nothing", float(n)))
-            if n % 60 == 30 and run.session.gateways.link:
+            if n % 60 == 30:
+                while not run.session.gateways.link:
+                    await asyncio.sleep(0.005)
                 cable, faults = three.cables[in_use(three, run)], faults + 1
                 random.choice([cable.down.clear, cable.up.clear, cable.thaw])()
                 await asyncio.sleep(random.uniform(0, 0.01))
@@ -180,7 +182,7 @@ async def test_pipelined_commands_are_logged_once_and_in_order_through_faults(th
                 await asyncio.sleep(0.03)
         answers = await asyncio.gather(*acks, return_exceptions=True)
     good = [n for n in range(900) if n % 50]
-    assert faults > 3
+    assert faults == 15
     assert await logged(three) == good
     assert [answers[n].index for n in good] == list(range(1, len(good) + 1))
     assert all(isinstance(answers[n], BadRequest) for n in range(0, 900, 50))

@@ -75,6 +75,7 @@ def test_the_checks_catch_planted_violations(tmp_path):
         trial = copy.deepcopy(sound)
         writes = [sent for sent in trial.sent if sent.client == 4 and sent.status == "applied"]
         reads = [read for read in trial.reads if read.client == 4 and read.status == "ok"]
+        reads = [read for read in reads if read.step < trial.attempts[0].steps]  # closing shows the last step twice
         plant(trial, writes, reads)
         return "\n".join(check(trial))
 
