@@ -7,6 +7,10 @@ TESTS ?=
 WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? 2 : cores < 36 ? cores / 3 : 12)))
 
 export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
+# Modules are compiled when first imported, and cached. Most that pip would compile are never used, and without the
+# cache every process of a test would compile its own.
+export PIP_COMPILE := 0
+unexport PYTHONDONTWRITEBYTECODE
 
 .PHONY: demo test test-install lint native tools warm clean
 
