@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import livesteer
+from livesteer.rank.boundary import Frame
 from tests.races.support import answered, outcome, restart_ranks, steer
 from tests.races.test_objects import Gauged
 from tests.simulator.toy import PATCHES, InPlace, Lazy, Toy
@@ -100,6 +101,25 @@ def test_a_paused_node_is_named_and_the_other_nodes_can_still_be_read(start):
     assert [(gap.node, gap.ranks) for gap in reply.missing] == [("node1", [1])]
     for thaw in thaws:
         thaw()
+
+
+def test_a_node_that_is_lost_while_the_others_copy_their_state_leaves_the_last_copy_readable(start):
+    class Halting(InPlace):
+        halts = halted = False
+
+        def _show(self):
+            if self.halts and self.steering._boundary._keeping is Frame.LASTING:
+                self.halted = True
+                self.process.sleep(1000)
+            super()._show()
+
+    world, _ = start(toy=Halting, move_every=10**6)
+    world.job.ranks[1].halts = True
+    world.until(lambda: world.job.ranks[1].halted, "no lasting frame is kept")
+    world.kill("agent1")
+    world.run(4)
+    reply = world.user("newcomer").call(lambda run: run["row"].sum("level", allow_partial=True))
+    assert [(gap.node, gap.ranks) for gap in reply.missing] == [("node1", [1])]
 
 
 @pytest.mark.parametrize("stations", [1, 2])

@@ -149,6 +149,8 @@ class Picture:
                 break
         mark, lasting = self.mark, vitals.lasting
         if mark and lasting:
+            if lasting.serial > mark.serial:  # a silent node may never finish it, and `mark` may be read in place
+                lasting = vitals.lasting_before or mark
             lasting = mark if lasting.serial >= mark.serial else lasting
             if not self.lasting or lasting.serial > self.lasting.serial:
                 self.lasting, self.lasting_at = (

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol
 
@@ -118,7 +119,7 @@ class Children:
         heard = [child.vitals for child in self.current if child.heard]
         if len(all_) == 1 or not heard:
             return heard[0] if heard else tree.Vitals()
-        lastings = [it.lasting for it in heard if it.lasting]
+        behind = min(heard, key=lambda it: it.lasting.serial if it.lasting else math.inf)
         return replace(
             max(heard, key=lambda it: it.funds.ballot),
             proved=max([it.proved for it in all_]),
@@ -128,7 +129,8 @@ class Children:
             forked=any([it.forked for it in all_]),
             shared=any([it.shared for it in heard]),
             price=max([it.price for it in heard]),
-            lasting=min(lastings, key=lambda it: it.serial, default=None),
+            lasting=behind.lasting,
+            lasting_before=behind.lasting_before,
             staged=list(map(max, zip(*[it.staged for it in all_ if it.staged], strict=True))),
         )
 

@@ -90,6 +90,7 @@ class Vitals(Struct, frozen=True, array_like=True):
     step_s: float = 0.0
     regular_from: int = 0  # frames are fresh from this serial on; 0 while the ranks answer queries themselves
     lasting: Mark | None = None  # the newest frame that the solver's writes don't spoil
+    lasting_before: Mark | None = None  # which ranks keep until all of them have finished that one
     funds: Funds = Funds()
     shares: tuple[float, ...] = ()  # of step time, for each of the grant's KINDS
     staged: list[int] = []  # each gateway's newest batch for the ranks
