@@ -187,8 +187,8 @@ class HeldBack:
         self.reserves = Reserves(folder, frames, SimpleNamespace(shared=True, allocated=lambda _: self.go.wait()))
         self.single_frame = SingleFrame(frames, self.answerer)
         self.holds = Holds("node", frames, meter, self.reserves, self.single_frame)
-        picture = SimpleNamespace(spec=lambda _: spec, vitals=meter, regular=True, mark=1, lasting=1, step=1)
-        self.picture, self.gathers = picture, Gathers(None, picture, self, None, self.counters)
+        run_state = SimpleNamespace(spec=lambda _: spec, vitals=meter, regular=True, mark=1, lasting=1, step=1)
+        self.run_state, self.gathers = run_state, Gathers(None, run_state, self, None, self.counters)
         self.gathers.keep = self.keep
         self.control = frames.readers[0].control
 
@@ -241,20 +241,20 @@ async def test_a_gather_of_a_fifth_field_is_told_to_wait(tmp_path):
 
 async def test_a_gather_waits_for_a_copy_while_the_run_steps_and_needs_only_one(tmp_path):
     node, late = HeldBack(tmp_path), api.Failure.of(0, livesteer.Unavailable("no step"))
-    vars(node.picture).update(regular=False, attempt=1, applied=0, problems=list)
+    vars(node.run_state).update(regular=False, attempt=1, applied=0, problems=list)
     submit, steps = node.submit, iter([2, 3, 3, 4, 5, None])
 
     def submit_when_paid(caller, query, answer, view):
         if (step := next(steps)) is None:
             return submit(caller, query, answer, view)
-        node.picture.step = step
+        node.run_state.step = step
         answer(late)
 
     node.submit = submit_when_paid
     try:
         with pytest.raises(livesteer.Unavailable, match="no step"):
             await node.gathers.pin(None, bulk.Pin("water", ["age"]))
-        assert node.picture.step == 3
+        assert node.run_state.step == 3
         assert (await node.gathers.pin(None, bulk.Pin("water", ["age"]))).cells == 1024 * 1024
         node.holds._tick()
         assert node.asks.qsize() == 1 and not node.reserves.filling

@@ -10,8 +10,8 @@ from typing import Any
 
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.memory import Allowance, Memory
-from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
+from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
 from livesteer.grant import constants
 from livesteer.grant.grant import Funds, Grant, Usage
@@ -63,13 +63,13 @@ class Model:
         children: Any = SimpleNamespace(attempt=1, current=[self._child], asked=0, skipped=0, members=list)
         cluster = Cluster("run", "", [GatewayPlace("", "")], ["station"], ["node"])
         with self._process.current():
-            self.picture = picture = Picture(children, cluster)
+            self.run_state = run_state = RunState(children, cluster)
             self._tallies = Tallies(children, 0)
-            self.queries = Queries(cluster, picture, self._tallies, self.counters)
-            picture.attempt = picture.everyone = picture.heard = picture.published = 1
-            picture.specs = {"it": ObjectSpec("it", "mesh", views={"view": ViewSpec(PATH)})}
-            picture.keys, picture.regular = {"it": "it"}, lane != "boundary"
-            picture.vitals = tree.Vitals(shared=lane != "spare", step_s=STEP_S)
+            self.queries = Queries(cluster, run_state, self._tallies, self.counters)
+            run_state.attempt = run_state.everyone = run_state.heard = run_state.published = 1
+            run_state.specs = {"it": ObjectSpec("it", "mesh", views={"view": ViewSpec(PATH)})}
+            run_state.keys, run_state.regular = {"it": "it"}, lane != "boundary"
+            run_state.vitals = tree.Vitals(shared=lane != "spare", step_s=STEP_S)
             self._end_step()
 
     @property
@@ -125,16 +125,16 @@ class Model:
         self._tallies.take(self._child, answers)
 
     def _end_step(self) -> None:
-        picture, self._step = self.picture, self._step + 1
+        run_state, self._step = self.run_state, self._step + 1
         if self.lane != "spare" and self._step % 3 == 1:
             self.grant.settle(Usage(int(3e6 * STEP_S), answers_us=int(1e6 * self._unsettled_s)), 3, 3, 0)
-            picture.funds, self._unsettled_s = Funds(*self.grant.funds()), 0.0
-        picture.mark = picture.lasting = tree.Mark(self._step, self._step, 0.0, 0)
-        picture.step, picture.stepped_at, picture.answered_at = self._step, self.now, self.now
+            run_state.funds, self._unsettled_s = Funds(*self.grant.funds()), 0.0
+        run_state.mark = run_state.lasting = tree.Mark(self._step, self._step, 0.0, 0)
+        run_state.step, run_state.stepped_at, run_state.answered_at = self._step, self.now, self.now
         staged, self._staged = self._staged, []
         for _, answers in [self._answer(it, tree.Mark(tree.BOUNDARY, self._step, 0.0, 0)) for it in staged]:
             self._land(answers)
-        self.queries.picture_changed()
+        self.queries.run_state_changed()
         self._process.call_later(STEP_S, self._end_step)
 
 

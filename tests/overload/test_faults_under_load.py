@@ -74,8 +74,8 @@ def test_what_waited_for_a_lost_agent_is_answered_in_an_overload(boot):  # noqa:
 
 def test_a_gateway_that_is_cut_from_the_tree_does_not_repeat_an_old_answer(boot):  # noqa: F811
     world = boot()
-    user, mark = world.user("ann").ready(), world.roles["gateway0"].picture.mark
-    world.until(lambda: world.roles["gateway0"].picture.mark != mark, "no frame is published")
+    user, mark = world.user("ann").ready(), world.roles["gateway0"].run_state.mark
+    world.until(lambda: world.roles["gateway0"].run_state.mark != mark, "no frame is published")
     first = answered(world, user.ask()).reply
     assert answered(world, user.ask()).reply.step == first.step
     mends = world.cut("station0", "gateway0"), world.cut("station1", "gateway0")

@@ -9,7 +9,7 @@ from unittest.mock import patch
 import pytest
 
 from livesteer.gateway import Caller
-from livesteer.gateway.picture import Picture
+from livesteer.gateway.run_state import RunState
 from livesteer.log import CommandLog
 from livesteer.model.errors import Unavailable
 from livesteer.rank.log_client import CLOSE_S
@@ -127,7 +127,7 @@ def test_a_gateway_on_an_empty_disk_never_denies_a_command_while_it_finds_that_o
         request = api.Await(1, 1)  # as over HTTP, with no proof
         gateway.handle(Caller("bob", False), request, lambda failure: errors.append(failure.code))
 
-    with watch(Picture, "take_rosters", after=lambda *_: ask(world.roles["gateway0"])):
+    with watch(RunState, "take_rosters", after=lambda *_: ask(world.roles["gateway0"])):
         world.run(3)
     assert set(errors) == {"unavailable"}
     with pytest.raises(Unavailable, match="rolled back"):
@@ -219,7 +219,7 @@ def test_a_gateway_that_lags_does_not_say_that_a_resumed_run_has_ended(boot):
     world.launch()
     world.until(lambda: world.job.step > 5, "the run has not resumed")
     thaw()
-    world.until(lambda: gateway.picture.attempt == 2 and gateway.picture.mark, "the new attempt is not visible")
+    world.until(lambda: gateway.run_state.attempt == 2 and gateway.run_state.mark, "the new attempt is not visible")
     assert gateway.log.sealed
     assert outcome(world, user.send()).status == "applied"
 

@@ -57,7 +57,7 @@ def test_with_an_agent_dead_replies_are_not_a_frame_behind(boot):
     for _ in range(300):
         user.ask()
         world.run(0.003)
-        behind.append(voter.published - gateway.picture.mark.serial)
+        behind.append(voter.published - gateway.run_state.mark.serial)
     assert sum(behind) < len(behind) / 2
 
 
@@ -67,7 +67,7 @@ def test_an_answer_that_was_held_up_stands_while_queries_are_in_debt(boot):
     heal, asked = held_up(world, user)
     for rank in world.job.ranks:
         rank.steering._boundary._grant.queries_us -= 100_000
-    world.until(lambda: gateway.picture.funds.queries_s < 0, "the gateway has not heard of the debt")
+    world.until(lambda: gateway.run_state.funds.queries_s < 0, "the gateway has not heard of the debt")
     heal()
     assert answered(world, asked).reply.complete
     assert asked.finished - asked.began < 1 and not gateway.counters["queries_retried"]
@@ -134,12 +134,12 @@ def test_a_gap_holds_what_its_node_had_at_the_step_before_its_last(boot):
     world.run(1)
 
     def has_shrunk() -> bool:
-        step = world.roles["gateway0"].picture.mark.step
+        step = world.roles["gateway0"].run_state.mark.step
         before, now = (np.flatnonzero(np.equal(world.job.owners(at), 1)) for at in (step - 1, step))
         return len(before) and len(now) and before[-1] > now[-1]
 
     world.until(has_shrunk, "node1 keeps its right end")
-    last = world.roles["gateway0"].picture.mark.step
+    last = world.roles["gateway0"].run_state.mark.step
     thaws = [world.freeze(name) for name in ("rank1", "agent1")]
     world.run(5)
     world.kill("gateway0")
@@ -154,7 +154,7 @@ def test_a_gap_holds_what_its_node_had_at_the_step_before_its_last(boot):
 
 def test_a_gap_holds_what_its_node_had_at_the_replys_step_though_a_later_one_is_known(boot):
     world = boot(nodes=4, stations=1, unevenness=0)
-    user, picture = world.user("ann").ready(), world.roles["gateway0"].picture
+    user, run_state = world.user("ann").ready(), world.roles["gateway0"].run_state
     answered(world, user.ask("sum"))
     world.run(1)
 
@@ -162,14 +162,14 @@ def test_a_gap_holds_what_its_node_had_at_the_replys_step_though_a_later_one_is_
         return np.flatnonzero(np.equal(world.job.owners(step), 1))
 
     def will_shrink() -> bool:
-        now, after = held(picture.mark.step), held(picture.mark.step + 1)
+        now, after = held(run_state.mark.step), held(run_state.mark.step + 1)
         return len(now) and len(after) and now[-1] > after[-1]
 
     world.until(lambda: not will_shrink(), "node1 always shrinks")
     world.until(will_shrink, "node1 keeps its right end")
-    step, heal = picture.mark.step, world.cut("station0", "node1", one_way=True)
+    step, heal = run_state.mark.step, world.cut("station0", "node1", one_way=True)
     asked = user.ask("sum")
-    world.until(lambda: picture.mark.step > step, "no later step came")
+    world.until(lambda: run_state.mark.step > step, "no later step came")
     thaws = [world.freeze(name) for name in ("rank1", "agent1")]
     reply = answered(world, asked).reply
     [gap] = reply.missing

@@ -33,11 +33,11 @@ def test_a_query_that_needs_a_pin_gets_one_though_others_keep_asking_the_same(bo
 def test_a_query_waits_for_a_slow_rank_when_a_quick_one_has_written_over_the_last_step(boot, view):
     """As when ranks keep a single frame, if they end a long step at different times."""
     world = boot(step_s=1.0, unevenness=0.0)
-    user, picture = timed(world), world.roles["gateway0"].picture
+    user, run_state = timed(world), world.roles["gateway0"].run_state
     world.run(2)
-    before = picture.mark
-    world.until(lambda: picture.mark != before, "no frame is published")
-    gone = picture.mark
+    before = run_state.mark
+    world.until(lambda: run_state.mark != before, "no frame is published")
+    gone = run_state.mark
     world.run(0.5)
     with losing(world, lambda batch: batch.serial == gone.serial):
         reply = answered(world, user.ask(view)).reply
@@ -48,7 +48,7 @@ def test_a_query_waits_for_no_later_step_once_the_run_has_ended(boot):
     world = boot()
     user = timed(world)
     world.job.end()
-    world.until(lambda: world.roles["gateway0"].picture.vitals.ended, "the run has not ended")
+    world.until(lambda: world.roles["gateway0"].run_state.vitals.ended, "the run has not ended")
     with losing(world, lambda batch: True):
         asked = answered(world, user.ask())
     assert asked.reply.missing and asked.finished - asked.began < 0.5

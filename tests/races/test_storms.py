@@ -102,7 +102,7 @@ def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot):
     thaw = world.freeze("rank0")
     flood = [pressing.send(timeout_s=1.5) for _ in range(200)]
     world.run(2)
-    funds, count = world.roles["gateway0"].picture.funds, sum(bool(it.index) for it in flood)
+    funds, count = world.roles["gateway0"].run_state.funds, sum(bool(it.index) for it in flood)
     assert count == math.ceil(funds.full_s / 2 / funds.command_s) < 180 and all(it.index for it in flood[:count])
     assert all(isinstance(it.error, Overloaded) for it in flood[count:])
     sent = acked(world, modest.send())

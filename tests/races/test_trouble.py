@@ -33,8 +33,8 @@ def status(user):
 
 def halt(world, user, how):
     """Stop the run at node1, just after the user has seen a step that no lasting frame holds."""
-    picture = world.roles["gateway0"].picture
-    while answered(world, user.ask("sum")).reply.step < picture.lasting.step + 2 and not picture.regular:
+    run_state = world.roles["gateway0"].run_state
+    while answered(world, user.ask("sum")).reply.step < run_state.lasting.step + 2 and not run_state.regular:
         pass
     undo = world.kill("rank1") if how == "dead" else world.freeze("rank1")
     world.run(3)

@@ -13,8 +13,8 @@ from tests.races.support import answered
 
 def until_calm(world):
     """Until the gateway's newest frame is at least a second old."""
-    picture = world.roles["gateway0"].picture
-    world.until(lambda: 1 < world.now - picture.lasting_at < 2 and not picture.regular, "the ranks keep every step")
+    run_state = world.roles["gateway0"].run_state
+    world.until(lambda: 1 < world.now - run_state.lasting_at < 2 and not run_state.regular, "the ranks keep every step")
 
 
 def after_a_calm(boot, monkeypatch, step_s, **shape):
@@ -92,7 +92,7 @@ def test_a_run_resumed_on_new_machines_is_woken_though_the_last_one_was_just_ask
     """That ranks are being watched is kept in their node's memory, and the new nodes have none of it."""
     monkeypatch.setattr(constants, "SPARE_FRAMES_SHARE", 1e-9)
     world = boot()
-    user, picture = world.user("ann").ready(), world.roles["gateway0"].picture
+    user, run_state = world.user("ann").ready(), world.roles["gateway0"].run_state
     world.run(1)
     answered(world, user.ask())
     agents, checkpoint = [name for name in world.names if name.startswith("agent")], world.job.checkpoints[-1]
@@ -102,7 +102,7 @@ def test_a_run_resumed_on_new_machines_is_woken_though_the_last_one_was_just_ask
         shutil.rmtree(world.cluster.node_dir(node))
         world.start(name)
     world.launch(checkpoint)
-    world.until(lambda: picture.attempt == 2 and picture.mark, "the run has not resumed")
+    world.until(lambda: run_state.attempt == 2 and run_state.mark, "the run has not resumed")
     until_calm(world)
     step, asked = world.job.step, user.ask()
     assert answered(world, asked).reply.step > step and asked.finished - asked.began < 0.15

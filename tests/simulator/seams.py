@@ -31,8 +31,8 @@ from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.gateway.flights import Flights
-from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.run_state import RunState
 from livesteer.log.rules import Draft
 from livesteer.model.cluster import split_address
 from livesteer.rank.ballot import Ballot
@@ -222,19 +222,21 @@ def _marks(world: World) -> list[Any]:
     def answered(answerer: Answerer, messages: list[Any]) -> None:
         mark("frame lost", any(it.answered != it.asked for it in messages))
 
-    def reported(picture: Picture, _: None) -> None:
-        mark("change of lane", picture.regular and lanes.get(picture) is False)
-        if picture.regular or picture in lanes:
-            lanes[picture] = picture.regular
+    def reported(run_state: RunState, _: None) -> None:
+        mark("change of lane", run_state.regular and lanes.get(run_state) is False)
+        if run_state.regular or run_state in lanes:
+            lanes[run_state] = run_state.regular
 
     def replying(flights: Flights, tally: Any, to: Any, results: Any, lacking: int, asked: Any) -> None:
         mark("answered by ranks", tally.serial < 0)
         mark("partial reply by ranks", tally.serial < 0 and lacking)
-        mark("answered while stuck", flights._picture.stuck and not flights._picture.regular)
-        mark("answered in place", world.shape.toy.__name__ == "InPlace" and tally.mark is not flights._picture.lasting)
+        mark("answered while stuck", flights._run_state.stuck and not flights._run_state.regular)
+        mark(
+            "answered in place", world.shape.toy.__name__ == "InPlace" and tally.mark is not flights._run_state.lasting
+        )
 
     return [
-        watch(Picture, "take_reports", after=reported),
+        watch(RunState, "take_reports", after=reported),
         watch(Flights, "_reply", before=replying),
         watch(Board, "questions", after=lambda _, found: mark("batch missed", found[0] > found[1])),
         watch(Ballot, "relay", before=lambda ballot: mark("relay")),

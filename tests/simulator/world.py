@@ -170,8 +170,8 @@ class World(contextlib.ExitStack):
 
     def is_whole(self) -> bool:
         gateways = [self.roles.get(f"gateway{number}") for number in range(self.shape.gateways)]
-        pictures = [gateway and gateway.picture for gateway in gateways]
-        return all(it and it.mark and it.heard == it.everyone and it.attempt == self.job.attempt for it in pictures)
+        run_states = [gateway and gateway.run_state for gateway in gateways]
+        return all(it and it.mark and it.heard == it.everyone and it.attempt == self.job.attempt for it in run_states)
 
     def user(self, name: str, gateways: tuple[int, ...] = (), token: str = "") -> User:
         """A new client, which knows the given gateways or else all."""

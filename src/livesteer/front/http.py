@@ -366,7 +366,7 @@ def _options(query: dict[str, str], kind: type[Chosen]) -> Chosen:
 
 def _params(request: web.Request, kind: str) -> dict[str, Param]:
     """Of the view or command that the path names, so that a name such as 100 in the query string stays text."""
-    spec = connection_of(request).all.gateway.picture.specs.get(request.match_info["object"])
+    spec = connection_of(request).all.gateway.run_state.specs.get(request.match_info["object"])
     declared = getattr(spec, kind).get(request.match_info["name"]) if spec else None
     return declared.params if declared else {}
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livesteer import commands
 from livesteer.gateway.blob_store import BlobStore
-from livesteer.gateway.picture import Picture
+from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Blob, Command
 from livesteer.model.errors import BadRequest
@@ -25,8 +25,8 @@ _Args = TypeVar("_Args", bound=Struct)
 
 
 class BodyEncoder:
-    def __init__(self, log: CommandLog, picture: Picture, blobs: BlobStore) -> None:
-        self._log, self._picture, self._blobs = log, picture, blobs
+    def __init__(self, log: CommandLog, run_state: RunState, blobs: BlobStore) -> None:
+        self._log, self._run_state, self._blobs = log, run_state, blobs
 
     def make(self, user: str, request: api.Submit) -> bytes:
         if self._log.sealed:
@@ -53,7 +53,7 @@ class BodyEncoder:
         raise BadRequest(f"the run has no command {brief(call.command)}; its own are {GROUP}, {SCHEDULE} and {CANCEL}")
 
     def _for_object(self, call: api.Call, uploads: list[Blob]) -> Command:
-        spec = self._picture.spec(call.object)
+        spec = self._run_state.spec(call.object)
         if call.incarnation not in (None, spec.incarnation):
             raise BadRequest(f"{spec.name!r} has been deleted and made again since this client looked it up")
         args, effects = commands.prepare(spec, call.command, call.args, uploads)

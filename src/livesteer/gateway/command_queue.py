@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from weakref import WeakKeyDictionary
 
 from livesteer.gateway.caller import Caller
-from livesteer.gateway.picture import Picture
+from livesteer.gateway.run_state import RunState
 from livesteer.grant import constants
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded, SteeringError
@@ -68,8 +68,8 @@ class _Share:
 
 
 class CommandQueue:
-    def __init__(self, log: CommandLog, picture: Picture) -> None:
-        self._log, self._picture = log, picture
+    def __init__(self, log: CommandLog, run_state: RunState) -> None:
+        self._log, self._run_state = log, run_state
         self._loop = asyncio.get_running_loop()
         self._shares: WeakKeyDictionary[Caller, _Share] = WeakKeyDictionary()
         self._queued: dict[Caller, _Share] = {}
@@ -104,14 +104,14 @@ class CommandQueue:
             self._serve()
 
     def _has_room(self, share: _Share) -> bool:
-        log, picture, funds = self._log, self._picture, self._picture.funds
+        log, run_state, funds = self._log, self._run_state, self._run_state.funds
         count = log.head + self._committing - log.saved
         if log.sealed or not funds.ballot:
             return log.sealed or count < _OPEN_UNPRICED_MAX
         now = self._loop.time()
         if now < share.pressing_until and _TICK_S <= now - self._burst_at < _BURST_GAP_S:
             return False
-        balance_s = funds.commands_s + (now - picture.funds_at) * funds.income * constants.COMMANDS_SHARE
+        balance_s = funds.commands_s + (now - run_state.funds_at) * funds.income * constants.COMMANDS_SHARE
         reserve_s = funds.full_s / 2 if share.open >= _FEW_OPEN or now < share.pressing_until else 0.0
         if now < share.pressing_until:
             own = share.recent.read(now)

@@ -12,8 +12,8 @@ from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.bodies import BodyEncoder
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.command_queue import CommandQueue, Request
-from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tickets import Tickets
 from livesteer.log import Refusal, Refused, Submission
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
@@ -29,15 +29,15 @@ class Commands:
     def __init__(
         self,
         log: CommandLog,
-        picture: Picture,
+        run_state: RunState,
         recorder: Recorder,
         counters: Counter[str],
         blobs: BlobStore,
         tickets: Tickets,
     ) -> None:
-        self._bodies, self._tickets = BodyEncoder(log, picture, blobs), tickets
-        self._log, self._picture, self._recorder, self._counters = log, picture, recorder, counters
-        self._queue = CommandQueue(log, picture)
+        self._bodies, self._tickets = BodyEncoder(log, run_state, blobs), tickets
+        self._log, self._run_state, self._recorder, self._counters = log, run_state, recorder, counters
+        self._queue = CommandQueue(log, run_state)
         recorder.on_poke = self._queue.log_changed
         self._refresh: asyncio.Future[None] | None = None
 
@@ -78,12 +78,12 @@ class Commands:
 
     def _check_log(self, request: api.Submit) -> None:
         """A log that is behind the tree or a client would give an index out twice."""
-        log, picture = self._log, self._picture
+        log, run_state = self._log, self._run_state
         if self._recorder.broken:
             raise Unavailable(self._recorder.broken)
-        if not log.sealed and not (picture.heard and picture.published):
+        if not log.sealed and not (run_state.heard and run_state.published):
             raise Unavailable("this gateway has not heard from the simulation, so it can't check the command")
-        if max(request.acked, picture.vitals.held) > log.head or picture.attempt > log.attempt:
+        if max(request.acked, run_state.vitals.held) > log.head or run_state.attempt > log.attempt:
             if not self._refresh or self._refresh.done():
                 self._refresh = asyncio.ensure_future(self._catch_up(request.proof))
                 self._refresh.add_done_callback(lambda done: done.cancelled() or done.exception())

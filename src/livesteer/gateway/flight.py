@@ -5,7 +5,7 @@ from __future__ import annotations
 from msgspec import Struct
 
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.gateway.picture import Picture
+from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tally
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
@@ -52,12 +52,12 @@ class Flight(Struct, eq=False):
     part: int = 0  # of the window
     work_s: float = 0.0  # as estimated then
 
-    def plan(self, picture: Picture, nodes: int) -> None:
+    def plan(self, run_state: RunState, nodes: int) -> None:
         """Check it against the declarations as they are now. Raises BadRequest, or whatever a view's `plan` does."""
         request, items, stock = self.request, [], True
         questions = request.questions if isinstance(request, api.QueryAll) else (request,)
         for question in questions:
-            spec = picture.spec(question.object)
+            spec = run_state.spec(question.object)
             if not self.path and question.view not in spec.views:
                 raise BadRequest(f"{spec.name} has no view {question.view[:100]!r}; it has {', '.join(spec.views)}")
             path = self.path or spec.views[question.view].path
@@ -66,7 +66,7 @@ class Flight(Struct, eq=False):
             # A derived field is the simulation's own code, and so is its own view: no plan knows what they cost.
             field = plan.args.get("field")
             kind = (path, field if isinstance(field, str) else None) if view.in_ranks else (path, self.caller.user)
-            items.append(Item(spec, picture.keys[spec.name], path, kind, plan))
+            items.append(Item(spec, run_state.keys[spec.name], path, kind, plan))
             stock &= view.in_ranks
         self.items, self.stock, self.rounds, self.absent = items, stock, 0, 0
         self.needs_frame |= not stock

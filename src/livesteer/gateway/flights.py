@@ -16,7 +16,7 @@ from msgspec import Raw
 
 from livesteer.gateway.flight import Flight, Item
 from livesteer.gateway.lanes import Lanes
-from livesteer.gateway.picture import Picture
+from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies, Tally
 from livesteer.model import bits, cover
 from livesteer.model.errors import BadRequest, Unavailable
@@ -61,9 +61,11 @@ class Owner(Protocol):
 
 
 class Flights:
-    def __init__(self, picture: Picture, tallies: Tallies, lanes: Lanes, counters: Counter[str], owner: Owner) -> None:
+    def __init__(
+        self, run_state: RunState, tallies: Tallies, lanes: Lanes, counters: Counter[str], owner: Owner
+    ) -> None:
         self.open: dict[Flight, None] = {}  # oldest first
-        self._picture, self._tallies, self._lanes = picture, tallies, lanes
+        self._run_state, self._tallies, self._lanes = run_state, tallies, lanes
         self._counters, self._owner = counters, owner
         self._clock = asyncio.get_running_loop().time
         self._leaders: dict[bytes, Flight] = {}
@@ -118,7 +120,7 @@ class Flights:
         """Start again those that were sent to an earlier attempt, and perhaps those for a boundary that won't come."""
         for flight in list(self.open):
             tally = flight.tally
-            if tally and (tally.attempt != self._picture.attempt or not (attempts_only or tally.mark)):
+            if tally and (tally.attempt != self._run_state.attempt or not (attempts_only or tally.mark)):
                 self._start_again(flight)
 
     def sweep(self, now: float) -> None:
@@ -142,7 +144,7 @@ class Flights:
     def _send(
         self, flights: list[Flight], mark: tree.Mark, questions: bytes, numbers: list[int], covers: dict[str, int]
     ) -> None:
-        batch, first = tree.Batch(self._picture.attempt, mark.serial, questions), flights[0]
+        batch, first = tree.Batch(self._run_state.attempt, mark.serial, questions), flights[0]
         if mark.serial > 0:
             for key, tiles in covers.items():
                 batch.covers[key] = b"" if tiles == cover.ALL else bits.pack(tiles)
@@ -159,7 +161,7 @@ class Flights:
         for flight in flights:
             flight.tally, flight.sent, self.open[flight] = tally, True, None
         self._counters["batches_for_agents" if mark.serial > 0 else "batches_for_ranks"] += 1
-        if tally.skipped == self._picture.everyone:
+        if tally.skipped == self._run_state.everyone:
             self._news(tally)
 
     def _news(self, tally: Tally) -> None:
@@ -168,38 +170,38 @@ class Flights:
         self._owner.pump()
 
     def _fate(self, flight: Flight, tally: Tally, now: float) -> Fate:
-        picture = self._picture
-        lacking = picture.everyone & ~(tally.answered | tally.skipped)
+        run_state = self._run_state
+        lacking = run_state.everyone & ~(tally.answered | tally.skipped)
         if flight.absent & tally.answered:  # they missed an earlier round, on which this one was built
             return Fate.AGAIN
         if not lacking or (not flight.absent and _is_proved(flight, tally)):
             return Fate.AGAIN if self._is_stale(flight, tally, now) else Fate.WHOLE
         if now > flight.deadline:
             return Fate.PART
-        if lacking & picture.heard & ~tally.missed:
+        if lacking & run_state.heard & ~tally.missed:
             if tally.lost and not flight.cost_s:  # it is stranded, and lacks another node's part already
                 return Fate.AGAIN if flight.tries < _TRIES_MAX else Fate.WAIT
             return Fate.AGAIN if self._is_dropped(flight, tally, now) else Fate.WAIT
-        if lacking & picture.heard:
-            hopeful = 2 * now < flight.arrived_at + flight.deadline and not (picture.vitals.ended or picture.stuck)
+        if lacking & run_state.heard:
+            hopeful = 2 * now < flight.arrived_at + flight.deadline and not (run_state.vitals.ended or run_state.stuck)
             return Fate.AGAIN if hopeful or flight.tries < _TRIES_MAX else Fate.PART
-        return Fate.PART if picture.given_up(now) and (tally.mark or not picture.heard) else Fate.WAIT
+        return Fate.PART if run_state.given_up(now) and (tally.mark or not run_state.heard) else Fate.WAIT
 
     def _is_dropped(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether later batches have been answered, or many boundaries have passed, with no word of this one."""
-        picture, late_at = self._picture, max(tally.sent_at, tally.heard_at) + _UNANSWERED_S
+        run_state, late_at = self._run_state, max(tally.sent_at, tally.heard_at) + _UNANSWERED_S
         if not flight.stock or now < late_at:
             return False
-        if tally.serial < 0 and picture.stepped_at > late_at + _UNANSWERED_STEPS * picture.vitals.step_s:
+        if tally.serial < 0 and run_state.stepped_at > late_at + _UNANSWERED_STEPS * run_state.vitals.step_s:
             return True
         return tally.mark is not None and self._finished_sent_at > tally.sent_at
 
     def _is_stale(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether something has held it up until its step is old, and there is time and room for another trip."""
-        picture, took_s = self._picture, now - tally.sent_at
-        if flight.tries or took_s < max(_STALE_S, picture.vitals.step_s) + 3 * flight.work_s:
+        run_state, took_s = self._run_state, now - tally.sent_at
+        if flight.tries or took_s < max(_STALE_S, run_state.vitals.step_s) + 3 * flight.work_s:
             return False
-        moving = tally.serial > 0 and not (picture.vitals.ended or picture.stuck or flight.path)
+        moving = tally.serial > 0 and not (run_state.vitals.ended or run_state.stuck or flight.path)
         return moving and now + took_s < flight.deadline and self._owner.is_timed(flight) and self._owner.can_spare()
 
     def _settle(self, flight: Flight, tally: Tally, now: float) -> None:
@@ -224,7 +226,7 @@ class Flights:
         for item in flight.items:
             if not tally.answers[item.number] and item.key not in tally.found:
                 # The list of objects and the step that answered differ. Whichever is behind will catch up.
-                if flight.tries >= _SEARCHES_MAX or self._picture.vitals.ended or self._picture.stuck:
+                if flight.tries >= _SEARCHES_MAX or self._run_state.vitals.ended or self._run_state.stuck:
                     raise BadRequest(f"no rank has {item.spec.name!r} at step {tally.mark.step}")
                 flight.lost_serial = tally.serial
                 return self._start_again(flight)
@@ -238,11 +240,11 @@ class Flights:
         self._reply(tally, [flight, *self._land(flight)], results, 0, flight)
 
     def _finish_in_part(self, flight: Flight, tally: Tally, now: float) -> None:
-        if tally.mark and now < flight.deadline and flight.rounds < _ROUNDS_MAX and self._picture.heard:
+        if tally.mark and now < flight.deadline and flight.rounds < _ROUNDS_MAX and self._run_state.heard:
             results = self._results(flight, tally, whole=False)
             if Again in map(type, results):  # what has come is only a first round, and answers nothing yet
                 if not flight.stock:
-                    flight.absent |= self._picture.everyone & ~(tally.answered | tally.skipped)
+                    flight.absent |= self._run_state.everyone & ~(tally.answered | tally.skipped)
                 return self._next_round(flight, tally, results)
         followers = self._land(flight)
         patient = [it for it in followers if now > flight.deadline and it.deadline > now]
@@ -251,29 +253,29 @@ class Flights:
             self._owner.readmit(it)
 
     def _reply_in_part(self, flight: Flight, tally: Tally, to: list[Flight]) -> None:
-        picture = self._picture
+        run_state = self._run_state
         flight.followers = [it for it in flight.followers if it not in to]
         try:
-            if not picture.heard:
+            if not run_state.heard:
                 raise Unavailable(CUT_OFF)
             if not tally.mark:
-                raise Unavailable(picture.why_no_step())
+                raise Unavailable(run_state.why_no_step())
             results = [{"value": None} if type(it) is Again else it for it in self._results(flight, tally, whole=False)]
         except VIEW_ERRORS as error:
             for it in to:
                 self._owner.fail(it, error)
             return
-        lacking = picture.everyone & ~(tally.answered | tally.skipped) | flight.absent
+        lacking = run_state.everyone & ~(tally.answered | tally.skipped) | flight.absent
         self._reply(tally, to, results, lacking, flight)
 
     def _reply(self, tally: Tally, to: list[Flight], results: list[Any], lacking: int, asked: Flight) -> None:
-        picture, mark = self._picture, tally.mark
+        run_state, mark = self._run_state, tally.mark
         assert mark
-        ended = picture.ends_with(mark)
-        gaps = [picture.gaps(lacking, item.spec, mark.serial) for item in asked.items] if lacking else None
+        ended = run_state.ends_with(mark)
+        gaps = [run_state.gaps(lacking, item.spec, mark.serial) for item in asked.items] if lacking else None
         for flight in to:
             request = flight.request
-            if not (flight.accepts(tally.attempt, mark, ended) or (request.last_kept and picture.stuck)):
+            if not (flight.accepts(tally.attempt, mark, ended) or (request.last_kept and run_state.stuck)):
                 self._owner.readmit(flight)
                 continue
             self._counters["queries_incomplete" if lacking else "queries_answered"] += 1
@@ -302,17 +304,17 @@ class Flights:
             self._owner.readmit(flight, next_round=True)
 
     def _retry(self, flight: Flight, tally: Tally) -> None:
-        picture = self._picture
+        run_state = self._run_state
         if tally.serial > 0 and tally.lost:
             flight.lost_serial, flight.losses = tally.serial, flight.losses + 1
-            if not picture.lasting or picture.lasting.serial < tally.serial:
+            if not run_state.lasting or run_state.lasting.serial < tally.serial:
                 self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)
         # If a trip takes about as long as a step, only a frame that has just come will last. And if the answers were
         # held up, so was the news of later steps.
-        if tally.serial > 0 and picture.mark and picture.regular and (tally.lost or not tally.missed):
-            trip_s, age_s = tally.heard_at - tally.sent_at, self._clock() - picture.stepped_at
-            if not tally.lost or (picture.vitals.step_s / 2 < min(trip_s, age_s) and trip_s < _STALE_S):
-                flight.lost_serial = picture.mark.serial
+        if tally.serial > 0 and run_state.mark and run_state.regular and (tally.lost or not tally.missed):
+            trip_s, age_s = tally.heard_at - tally.sent_at, self._clock() - run_state.stepped_at
+            if not tally.lost or (run_state.vitals.step_s / 2 < min(trip_s, age_s) and trip_s < _STALE_S):
+                flight.lost_serial = run_state.mark.serial
         self._start_again(flight)
 
     def _start_again(self, flight: Flight) -> None:
@@ -324,10 +326,10 @@ class Flights:
             self._owner.readmit(it)
 
     def _results(self, flight: Flight, tally: Tally, whole: bool) -> list[Any]:
-        picture, results = self._picture, []
-        lacking = 0 if whole else picture.everyone & ~(tally.answered | tally.skipped)
+        run_state, results = self._run_state, []
+        lacking = 0 if whole else run_state.everyone & ~(tally.answered | tally.skipped)
         for it in flight.items:
-            silent = picture.cover_of(lacking, it.key, tally.serial) if lacking else None
+            silent = run_state.cover_of(lacking, it.key, tally.serial) if lacking else None
             results.append(batches.finish(it.spec, it.path, it.plan, tally.answers[it.number], whole, silent))
         return results
 

@@ -18,9 +18,9 @@ from livesteer.gateway.feed import LogFeed
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.history import read_history
 from livesteer.gateway.log_server import LogServer
-from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
 from livesteer.model.cluster import Cluster
@@ -49,15 +49,15 @@ class Gateway:
     async def start(self) -> None:
         cluster, log, self._loop = self.cluster, self.log, asyncio.get_running_loop()
         self.children = Children(cluster, self, self._called)
-        self.picture = Picture(self.children, cluster)
+        self.run_state = RunState(self.children, cluster)
         self.tallies = Tallies(self.children, self.index)
-        self.queries = Queries(cluster, self.picture, self.tallies, self.counters)
-        self.recorder = Recorder(log, self.picture, self.children, len(cluster.gateways) == 1)
-        self.gathers = Gathers(cluster, self.picture, self.queries, self.tallies, self.counters)
+        self.queries = Queries(cluster, self.run_state, self.tallies, self.counters)
+        self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
+        self.gathers = Gathers(cluster, self.run_state, self.queries, self.tallies, self.counters)
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
         self._tickets = Tickets(cluster, log, self.recorder)
-        self.commands = Commands(log, self.picture, self.recorder, self.counters, self.blobs, self._tickets)
+        self.commands = Commands(log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
         self._log_server = LogServer(cluster, log, self.recorder, self.tallies)
         self._feed = LogFeed(log, self.recorder, self.spawn)
         log.on_change = self._log_changed
@@ -94,7 +94,7 @@ class Gateway:
     @property
     def fit(self) -> bool:
         """Whether a client that left would lose nothing by coming back."""
-        return self.picture.is_whole and not (self.log.problem or self.recorder.broken or self.queries.any_waiting)
+        return self.run_state.is_whole and not (self.log.problem or self.recorder.broken or self.queries.any_waiting)
 
     def budget(self) -> float:
         return self.log.budget or self.cluster.budget
@@ -120,28 +120,28 @@ class Gateway:
     def roster_changed(self, child: Child) -> None:
         if not child.roster.attempt:
             child.link.send(self._settings)
-        if renewed := self.picture.take_rosters():
+        if renewed := self.run_state.take_rosters():
             self.tallies.renew(renewed)
-        self.queries.picture_changed()
+        self.queries.run_state_changed()
         self.recorder.roster_changed()
 
     def reported(self, child: Child) -> None:
-        before, shown = self.picture.vitals, self.picture.published
-        self.picture.take_reports()
-        after = self.picture.vitals
+        before, shown = self.run_state.vitals, self.run_state.published
+        self.run_state.take_reports()
+        after = self.run_state.vitals
         if after.staged:
             self.tallies.follow(after.staged[self.index])
-        self.queries.picture_changed()
+        self.queries.run_state_changed()
         if after.progress != before.progress or not shown:
             self.recorder.poke()
 
     def received(self, child: Child, message: Any) -> None:
         if type(message) is tree.Answers:
-            mark, funds, picture = message.mark, message.funds, self.picture
-            news = mark and funds and message.attempt == picture.attempt and picture.take_boundary(mark, funds)
+            mark, funds, run_state = message.mark, message.funds, self.run_state
+            news = mark and funds and message.attempt == run_state.attempt and run_state.take_boundary(mark, funds)
             self.tallies.take(child, message)
             if news:
-                self.queries.picture_changed()
+                self.queries.run_state_changed()
         elif isinstance(message, tree.Want):
             self._feed.want(child.link, message.after)
         elif isinstance(message, Receipts):
@@ -175,15 +175,15 @@ class Gateway:
         respond(response)
 
     async def _answer(self, caller: Caller, request: Any) -> api.Response:
-        picture = self.picture
+        run_state = self.run_state
         match request:
             case api.Await():
                 await self._tickets.check(request)
                 outcome = await self.recorder.outcome(request.index)
                 return api.Done(request.id, self.log.attempt, outcome)
             case api.Describe():
-                await self.recorder.until(lambda: picture.published)
-                return api.Catalogue(request.id, list(picture.specs.values()))
+                await self.recorder.until(lambda: run_state.published)
+                return api.Catalogue(request.id, list(run_state.specs.values()))
             case api.History():
                 if self.recorder.broken:  # a command that it lacks would seem safe to send again
                     raise Unavailable(self.recorder.broken)
@@ -193,7 +193,7 @@ class Gateway:
                 found = None
                 if request.nodes:
                     found, _ = await self.tallies.ask_nodes(
-                        picture.attempt, details.PATH, {}, 3 * self.cluster.silence_s
+                        run_state.attempt, details.PATH, {}, 3 * self.cluster.silence_s
                     )
                 return status.describe(self, request.id, found or {})
             case api.SetBudget():

@@ -25,8 +25,8 @@ from typing import Any
 import msgspec
 
 from livesteer.gateway.caller import Caller
-from livesteer.gateway.picture import Picture
 from livesteer.gateway.queries import Queries
+from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
@@ -43,16 +43,16 @@ _STUCK_S_MIN = 3.0  # an agent that is short of budget still allocates something
 
 class Gathers:
     def __init__(
-        self, cluster: Cluster, picture: Picture, queries: Queries, tallies: Tallies, counters: Counter[str]
+        self, cluster: Cluster, run_state: RunState, queries: Queries, tallies: Tallies, counters: Counter[str]
     ) -> None:
-        self._cluster, self._picture, self._queries, self._tallies = cluster, picture, queries, tallies
+        self._cluster, self._run_state, self._queries, self._tallies = cluster, run_state, queries, tallies
         self._counters = counters
         self._members: object = None
         self._addresses: dict[str, str] = {}
 
     def address_of(self, node: str) -> str:
         """A node's address outlasts its station, so that a gather does."""
-        members = self._picture.members
+        members = self._run_state.members
         if members is not self._members:
             self._members = members
             self._addresses |= {member.node: member.bulk for member in members if member.bulk}
@@ -91,7 +91,7 @@ class Gathers:
                     "the nodes keep as many steps for other gathers as they can; one has to finish first", 0.5
                 )
         mark = offers[0].pinned[0] if offers else tree.Mark(0, reply.step, reply.time, reply.index)
-        spec = self._picture.spec(request.object)
+        spec = self._run_state.spec(request.object)
         region = check(spec, PinView.params, {"region": request.region})["region"]
         portions = sorted(
             (offer.portion for offer in offers if offer.portion and offer.portion.items),
@@ -100,14 +100,14 @@ class Gathers:
         if any(portion.columns != portions[0].columns for portion in portions):
             await self.keep(bulk.Keep(gather, reply.attempt, 0, end=True))
             raise BadRequest(f"the ranks give a field of {spec.name} different numbers of columns")
-        shared = self._picture.vitals.shared
+        shared = self._run_state.vitals.shared
         self._counters["gathers_joined" if full else "gathers"] += 1
         return bulk.Manifest(gather, reply.attempt, mark, spec, request.fields, region, portions, reply.missing, shared)
 
     async def keep(self, request: bulk.Keep) -> None:
-        if not self._picture.heard:
+        if not self._run_state.heard:
             raise Unavailable("this gateway can reach none of the run's nodes")
-        timeout_s = _KEEP_S + LATE_STEPS * self._picture.vitals.step_s
+        timeout_s = _KEEP_S + LATE_STEPS * self._run_state.vitals.step_s
         await self._tallies.ask_nodes(request.attempt, KEEP, msgspec.structs.asdict(request), timeout_s)
 
     async def _ask_until_ready(self, caller: Caller, request: bulk.Pin, gather: str) -> tuple[api.Reply, list[Offer]]:
@@ -127,17 +127,17 @@ class Gathers:
 
     @property
     def _keeps_every_step(self) -> bool:
-        return self._picture.regular and self._picture.lasting == self._picture.mark
+        return self._run_state.regular and self._run_state.lasting == self._run_state.mark
 
     async def _ask(self, caller: Caller, request: bulk.Pin, gather: str, join: int) -> tuple[api.Reply, list[Offer]]:
-        picture, until = self._picture, monotonic() + _COPY_WAIT_S_MAX
+        run_state, until = self._run_state, monotonic() + _COPY_WAIT_S_MAX
         while True:
-            step, copied = picture.step, not self._keeps_every_step
+            step, copied = run_state.step, not self._keeps_every_step
             try:
                 return await self._ask_once(caller, request, gather, join)
             except (Unavailable, Overloaded):
-                known = picture.attempt >= request.seen.attempt and picture.applied >= request.seen.index
-                if not (copied and known and picture.step > step) or picture.problems() or monotonic() > until:
+                known = run_state.attempt >= request.seen.attempt and run_state.applied >= request.seen.index
+                if not (copied and known and run_state.step > step) or run_state.problems() or monotonic() > until:
                     raise
 
     async def _ask_once(

@@ -61,7 +61,7 @@ class LogServer:
                 if len(known) < count:
                     entries = entries[: len(known)]
                 script = Script(self._cluster.run_id, entries, [it.step or 0 for it in known], log.skipped)
-                started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.picture.attempt > 0
+                started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
                 return tree.Page(script, saved, log.attempt, started)
             case tree.Finish():
                 # The agents know more than rank 0 does, such as how many pieces were touched, so they go first.
@@ -73,20 +73,20 @@ class LogServer:
 
     async def _refuse_while_running(self, attempt: int) -> None:
         """A run has one live attempt. Without proof that this one lives, the next may begin, and fences it off."""
-        picture, running, stepping = self._recorder.picture, False, True
+        run_state, running, stepping = self._recorder.run_state, False, True
         for _ in range(_WATCH_ROUNDS):
             if self._log.sealed or self._log.attempt != attempt:
                 return
-            if running := picture.attempt == attempt and picture.heard == picture.everyone:
+            if running := run_state.attempt == attempt and run_state.heard == run_state.everyone:
                 found, answered = await self._tallies.ask_nodes(attempt, details.PATH, {}, self._cluster.silence_s)
                 if any(it["ranks_running"] < it["ranks"] for it in (found or {}).values()):
                     return
-                running = answered == picture.everyone
-            step = picture.step
+                running = answered == run_state.everyone
+            step = run_state.step
             await asyncio.sleep(_WATCH_S)
-            stepping &= picture.attempt == attempt and picture.step != step  # one report may merely have been late
+            stepping &= run_state.attempt == attempt and run_state.step != step  # one report may merely have been late
         if running or stepping:
-            nodes = sorted(member.node for member in picture.members)
+            nodes = sorted(member.node for member in run_state.members)
             raise BadRequest(
                 f"attempt {attempt} of this run is still running, on {', '.join(nodes[:3])}{'...' * (len(nodes) > 3)}. "
                 "A run steers one simulation, attached once: end that job or close its steering first. Give each "

@@ -17,7 +17,7 @@ from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.flight import Flight, Item
 from livesteer.gateway.flights import CUT_OFF, Flights
 from livesteer.gateway.lanes import NEXT_BOUNDARY, Lanes
-from livesteer.gateway.picture import Picture
+from livesteer.gateway.run_state import RunState
 from livesteer.gateway.status import explain_budget
 from livesteer.gateway.tallies import Tallies
 from livesteer.grant import pacing, window
@@ -36,11 +36,11 @@ logger = logging.getLogger(__name__)
 
 
 class Queries:
-    def __init__(self, cluster: Cluster, picture: Picture, tallies: Tallies, counters: Counter[str]) -> None:
-        self._nodes, self._picture, self._counters = len(cluster.nodes), picture, counters
+    def __init__(self, cluster: Cluster, run_state: RunState, tallies: Tallies, counters: Counter[str]) -> None:
+        self._nodes, self._run_state, self._counters = len(cluster.nodes), run_state, counters
         self._loop = asyncio.get_running_loop()
-        self._lanes, self._spending = Lanes(picture), pacing.Spending(len(cluster.gateways), self._nodes)
-        self._flights = Flights(picture, tallies, self._lanes, counters, self)
+        self._lanes, self._spending = Lanes(run_state), pacing.Spending(len(cluster.gateways), self._nodes)
+        self._flights = Flights(run_state, tallies, self._lanes, counters, self)
         self._queue: FairQueue[Flight] = FairQueue()
         self._parked: list[Flight] = []
         self._boarding: tuple[list[Flight], list[Flight]] = ([], [])  # for the agents, and for the ranks
@@ -70,18 +70,26 @@ class Queries:
             return self.fail(flight, self._refusal())
         self._admit(flight, now)
 
-    def picture_changed(self) -> None:
-        picture = self._picture
-        self._spending.hear(picture.funds, self._loop.time())
-        still = picture.stuck or picture.vitals.ended
-        state = (picture.mark, picture.lasting, picture.regular, picture.applied, picture.specs, still, picture.cut_off)
-        if picture.attempt != self._attempt:
-            self._attempt, self._lanes.gone_serial = picture.attempt, 0
+    def run_state_changed(self) -> None:
+        run_state = self._run_state
+        self._spending.hear(run_state.funds, self._loop.time())
+        still = run_state.stuck or run_state.vitals.ended
+        state = (
+            run_state.mark,
+            run_state.lasting,
+            run_state.regular,
+            run_state.applied,
+            run_state.specs,
+            still,
+            run_state.cut_off,
+        )
+        if run_state.attempt != self._attempt:
+            self._attempt, self._lanes.gone_serial = run_state.attempt, 0
             for flight in (*self._parked, *self._flights.open):
                 flight.lost_serial = 0
         elif state == self._state:
             return
-        if still or not picture.mark:
+        if still or not run_state.mark:
             self._flights.recall(attempts_only=not still)
         self._state = state
         self._unpark()
@@ -136,7 +144,7 @@ class Queries:
 
     def can_spare(self) -> bool:
         """Whether a query could be asked twice at nobody's expense."""
-        saved_s = self._spending.saved_s(self._loop.time(), self._picture.vitals.step_s)
+        saved_s = self._spending.saved_s(self._loop.time(), self._run_state.vitals.step_s)
         return not self._spending.shortage(saved_s) and not self._queue.size
 
     def pump(self) -> None:
@@ -156,14 +164,14 @@ class Queries:
                 self._board(flight, mark) if mark else self._park(flight)
 
     def _admit(self, flight: Flight, now: float, again: bool = False) -> None:
-        picture, lanes = self._picture, self._lanes
+        run_state, lanes = self._run_state, self._lanes
         try:
-            if picture.cut_off:
+            if run_state.cut_off:
                 raise Unavailable(CUT_OFF)
             if not lanes.is_known(flight):
                 return self._park(flight)
             if not flight.items or again:
-                flight.plan(picture, self._nodes)
+                flight.plan(run_state, self._nodes)
         except VIEW_ERRORS as error:
             return self.fail(flight, error)
         if not (mark := lanes.choose(flight, now)) or (again and now > flight.deadline):
@@ -189,13 +197,13 @@ class Queries:
 
     def _take_room(self, flight: Flight, account: Account[Flight], mark: tree.Mark, now: float) -> Turn:
         """Take what it needs of the credit, the window and the memory, or else nothing."""
-        spending, picture, from_frame = self._spending, self._picture, mark.serial > 0
+        spending, run_state, from_frame = self._spending, self._run_state, mark.serial > 0
         cpu_s, size, reply_bytes = 0.0, 0.0, 0
         for item in flight.items:
             item_s, item_size = spending.estimate(item.kind, item.plan)
             cpu_s, size, reply_bytes = cpu_s + item_s, size + item_size, reply_bytes + item.plan.reply_bytes
         work_s = window.work_s(cpu_s, size)
-        cost_s = work_s * picture.price if from_frame else cpu_s + _LEAST_S
+        cost_s = work_s * run_state.price if from_frame else cpu_s + _LEAST_S
         untried = [] if flight.stock else [it.kind for it in flight.items if not spending.knows(it.kind)]
         part = window.OLD if account is self._second_tries else int(self._queue.is_heavy(account))
         if not self._flights.leader(flight, mark):
@@ -204,9 +212,9 @@ class Queries:
                 return Turn.SKIP
             if len(self._flights.open) >= FLIGHTS_MAX or (from_frame and not self._window.has_room(part)):
                 return lacking
-            free = picture.vitals.ended or (from_frame and picture.stuck)  # there is no step to slow down
+            free = run_state.vitals.ended or (from_frame and run_state.stuck)  # there is no step to slow down
             if not free and not spending.affords(
-                cost_s, spending.saved_s(now, picture.vitals.step_s), part != window.MODEST
+                cost_s, spending.saved_s(now, run_state.vitals.step_s), part != window.MODEST
             ):
                 return lacking
         if not flight.caller.reserve(reply_bytes):
@@ -220,11 +228,11 @@ class Queries:
         return Turn.GO
 
     def _park(self, flight: Flight) -> None:
-        picture, request = self._picture, flight.request
-        if picture.dead and request.step_min < 0 and request.seen.attempt <= picture.attempt:
-            self.fail(flight, RankDied(picture.why_no_step()))
-        elif flight.caller.gone or picture.dead or self._loop.time() > flight.deadline:
-            self.fail(flight, Unavailable(picture.why_no_step()))
+        run_state, request = self._run_state, flight.request
+        if run_state.dead and request.step_min < 0 and request.seen.attempt <= run_state.attempt:
+            self.fail(flight, RankDied(run_state.why_no_step()))
+        elif flight.caller.gone or run_state.dead or self._loop.time() > flight.deadline:
+            self.fail(flight, Unavailable(run_state.why_no_step()))
         elif len(self._parked) >= PARKED_MAX:
             self.fail(flight, Overloaded("too many queries are waiting for a later step", 1.0))
         else:
@@ -234,7 +242,7 @@ class Queries:
     def _unpark(self) -> None:
         parked, self._parked, now = self._parked, [], self._loop.time()
         for flight in parked:
-            stale = any([self._picture.specs.get(item.spec.name) is not item.spec for item in flight.items])
+            stale = any([self._run_state.specs.get(item.spec.name) is not item.spec for item in flight.items])
             self._admit(flight, now, again=stale)
         self.pump()
 
@@ -249,13 +257,15 @@ class Queries:
 
     def _time_batch(self, lane: int) -> bool:
         """Set the lane's timer. True if its batch is due already."""
-        picture, now = self._picture, self._loop.time()
-        step_s = picture.vitals.step_s
+        run_state, now = self._run_state, self._loop.time()
+        step_s = run_state.vitals.step_s
         shortage = self._spending.shortage(self._spending.saved_s(now, step_s))
         if lane:
-            due_at = pacing.boundary_due_at(self._sent_at[1], picture.answered_at, step_s, picture.shortest_s, shortage)
+            due_at = pacing.boundary_due_at(
+                self._sent_at[1], run_state.answered_at, step_s, run_state.shortest_s, shortage
+            )
         else:
-            self._gap_s = pacing.frame_gap_s(step_s, picture.vitals.shared, self._nodes, shortage)
+            self._gap_s = pacing.frame_gap_s(step_s, run_state.vitals.shared, self._nodes, shortage)
             due_at = self._sent_at[0] + self._gap_s
         if due_at < now + 0.0005:
             self._timers[lane] = self._loop.call_soon(self._send_batch, lane)
@@ -280,10 +290,10 @@ class Queries:
             self._flights.launch(flights, mark)
 
     def _refusal(self) -> Overloaded:
-        saved_s = self._spending.saved_s(self._loop.time(), self._picture.vitals.step_s)
-        short = self._spending.shortage(saved_s) > 0 or self._picture.funds.loan_s or self._spending.in_flight_s
+        saved_s = self._spending.saved_s(self._loop.time(), self._run_state.vitals.step_s)
+        short = self._spending.shortage(saved_s) > 0 or self._run_state.funds.loan_s or self._spending.in_flight_s
         cause = (
-            explain_budget(self._picture.vitals) if short else "replies are being asked for faster than they are read"
+            explain_budget(self._run_state.vitals) if short else "replies are being asked for faster than they are read"
         )
         return Overloaded(f"{_TOO_MUCH}: {cause}", self._spending.retry_s(saved_s))
 
@@ -292,17 +302,17 @@ class Queries:
             self._timers[2] = self._loop.call_later(SWEEP_S, self._sweep)
 
     def _sweep(self) -> None:
-        self._timers[2], now, picture = None, self._loop.time(), self._picture
+        self._timers[2], now, run_state = None, self._loop.time(), self._run_state
         self._queue.advance(now)
-        steps_s = 0.0 if picture.regular else picture.vitals.step_s  # room comes only with a boundary
+        steps_s = 0.0 if run_state.regular else run_state.vitals.step_s  # room comes only with a boundary
         if self._window.is_blocked(now):
             self._blocked_at = now
         if late := self._queue.shed(now, self._blocked_at, steps_s, lambda flight: flight.deadline < now):
             refusal = self._refusal()
             for flight in late:
                 self.fail(flight, refusal)
-        picture.watch(now)
-        self.picture_changed()
+        run_state.watch(now)
+        self.run_state_changed()
         self._flights.sweep(now)
         self._unpark()
         if self._parked or self._flights.open or self._queue.size or any(self._boarding):

@@ -10,7 +10,7 @@ import asyncio
 from typing import TYPE_CHECKING
 
 from livesteer.frames.receipts import KEPT
-from livesteer.gateway.picture import Picture
+from livesteer.gateway.run_state import RunState
 from livesteer.model.entries import Outcome
 from livesteer.tree.children import Children
 from livesteer.tree.outcomes import ReceiptSums
@@ -25,8 +25,8 @@ _PATIENCE_S_MIN, _PATIENCE_S_MAX = 0.01, 0.25
 
 
 class ReceiptCollector:
-    def __init__(self, log: CommandLog, picture: Picture, children: Children) -> None:
-        self._log, self._picture, self._sums = log, picture, ReceiptSums(children)
+    def __init__(self, log: CommandLog, run_state: RunState, children: Children) -> None:
+        self._log, self._run_state, self._sums = log, run_state, ReceiptSums(children)
         self._loop = asyncio.get_running_loop()
         self._attempt = self._actions_saved = self._actions_seen = 0
         self._links_changed = False  # since the last rewind, while an action could have run
@@ -46,7 +46,7 @@ class ReceiptCollector:
 
     def ready(self) -> tuple[list[Receipt], list[Outcome]]:
         """The receipts that follow those which are saved, with their outcomes: of actions, then of entries."""
-        after, held, picture = self._after(), self._sums.held, self._picture
+        after, held, run_state = self._after(), self._sums.held, self._run_state
         for key in [key for key in held if key[1] <= after[key[0]]]:
             del held[key]
         receipts, outcomes = [], []
@@ -56,7 +56,7 @@ class ReceiptCollector:
                     break
                 ranks, receipt = held[series, number]
                 receipts.append(receipt)
-                outcomes.append(receipt.outcome(whole=ranks == picture.everyone))
+                outcomes.append(receipt.outcome(whole=ranks == run_state.everyone))
         if receipts and receipts[-1].series == ENTRIES:
             outcomes += self._plans(receipts[-1].step)
         return receipts, outcomes
@@ -78,8 +78,8 @@ class ReceiptCollector:
 
     def _follow_attempt(self) -> None:
         self._sums.follow_attempt()
-        if self._attempt != self._picture.attempt:
-            self._attempt, self._actions_saved, self._actions_seen = self._picture.attempt, 0, 0
+        if self._attempt != self._run_state.attempt:
+            self._attempt, self._actions_saved, self._actions_seen = self._run_state.attempt, 0, 0
 
     def _after(self) -> tuple[int, int]:
         return self._log.saved, self._actions_saved
@@ -87,22 +87,22 @@ class ReceiptCollector:
     def _plans(self, step: int) -> list[Outcome]:
         """Schedules and cancellations can't wait for earlier actions: a client that is told of one may list them."""
         return [
-            receipt.outcome(whole=ranks == self._picture.everyone)
+            receipt.outcome(whole=ranks == self._run_state.everyone)
             for ranks, receipt in self._sums.held.values()
             if receipt.series == ACTIONS and receipt.fate in _PLANS and receipt.step <= step
         ]
 
     def _is_ready(self, series: int, number: int) -> bool:
         ranks, receipt = self._sums.held.get((series, number), (0, None))
-        if receipt is None or self._picture.heard & ~ranks:
+        if receipt is None or self._run_state.heard & ~ranks:
             return False
-        return receipt.decided or ranks == self._picture.everyone
+        return receipt.decided or ranks == self._run_state.everyone
 
     def _lacking(self) -> bool:
-        picture, after = self._picture, self._after()
-        if not picture.heard or picture.attempt != self._log.attempt:
+        run_state, after = self._run_state, self._after()
+        if not run_state.heard or run_state.attempt != self._log.attempt:
             return False
-        known = (picture.vitals.applied, self._actions_seen)
+        known = (run_state.vitals.applied, self._actions_seen)
         return self._links_changed or any(
             known[series] > after[series] and not self._is_ready(series, after[series] + 1)
             for series in (ENTRIES, ACTIONS)

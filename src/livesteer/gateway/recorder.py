@@ -11,8 +11,8 @@ import logging
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
-from livesteer.gateway.picture import Picture
 from livesteer.gateway.receipts import ReceiptCollector
+from livesteer.gateway.run_state import RunState
 from livesteer.model.entries import Outcome, short_hash
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
 from livesteer.tree.children import Children
@@ -27,11 +27,11 @@ logger = logging.getLogger(__name__)
 
 
 class Recorder:
-    def __init__(self, log: CommandLog, picture: Picture, children: Children, alone: bool) -> None:
+    def __init__(self, log: CommandLog, run_state: RunState, children: Children, alone: bool) -> None:
         self.broken = ""  # why the log can't be trusted
         self.on_poke: Callable[[], None] = lambda: None
-        self._log, self.picture, self._alone = log, picture, alone
-        self.receipts = ReceiptCollector(log, picture, children)
+        self._log, self.run_state, self._alone = log, run_state, alone
+        self.receipts = ReceiptCollector(log, run_state, children)
         self._loop = asyncio.get_running_loop()
         self._wake = asyncio.Event()
         self._changed: asyncio.Future[None] = self._loop.create_future()
@@ -44,14 +44,14 @@ class Recorder:
     @property
     def ended(self) -> bool:
         """The run is over, and the step of everything that it applied is saved."""
-        vitals = self.picture.vitals
-        return vitals.ended and self.picture.attempt == self._log.attempt and self._log.saved >= vitals.applied
+        vitals = self.run_state.vitals
+        return vitals.ended and self.run_state.attempt == self._log.attempt and self._log.saved >= vitals.applied
 
     @property
     def dead(self) -> bool:
         """A rank has died, and the step of everything that the others are known to have applied is saved."""
-        picture = self.picture
-        return picture.dead and picture.attempt == self._log.attempt and self._log.saved >= picture.vitals.applied
+        run_state = self.run_state
+        return run_state.dead and run_state.attempt == self._log.attempt and self._log.saved >= run_state.vitals.applied
 
     def take(self, receipts: Receipts) -> None:
         self.receipts.take(receipts)
@@ -99,8 +99,8 @@ class Recorder:
 
     async def vouch_for_log(self) -> None:
         """Before a new attempt: a lone gateway may be on an old disk, which only the last attempt's agents can show."""
-        picture = self.picture
-        if self._alone and not picture.settled:
+        run_state = self.run_state
+        if self._alone and not run_state.settled:
             raise Unavailable("the gateway has just started, and is waiting to hear what the nodes hold")
         await self._check_against_tree()
         if self.broken:
@@ -136,8 +136,8 @@ class Recorder:
         self.poke()
 
     async def _catch_up(self) -> None:
-        log, picture = self._log, self.picture
-        attempt, vitals = picture.attempt, picture.vitals
+        log, run_state = self._log, self.run_state
+        attempt, vitals = run_state.attempt, run_state.vitals
         await self._check_against_tree()
         if self.broken or attempt != log.attempt:
             return
@@ -151,7 +151,7 @@ class Recorder:
 
     def _is_my_turn(self, last: Receipt) -> bool:
         """Once is enough, so the others give the gateway that acked a batch's last entry time to save its step."""
-        vitals, now = self.picture.vitals, self._loop.time()
+        vitals, now = self.run_state.vitals, self._loop.time()
         if self._alone or vitals.ended or last.series != ENTRIES or last.index in self._own:
             return True
         if self._deferred[0] <= self._log.saved:
@@ -161,7 +161,7 @@ class Recorder:
         return now >= self._deferred[1]
 
     async def _check_against_tree(self) -> None:
-        log, attempt, vitals = self._log, self.picture.attempt, self.picture.vitals
+        log, attempt, vitals = self._log, self.run_state.attempt, self.run_state.vitals
         if vitals.held > log.head or attempt > log.attempt:
             await log.refresh()
         if vitals.forked and attempt == log.attempt:

@@ -6,8 +6,8 @@ import asyncio
 from collections import Counter
 from typing import TYPE_CHECKING, Any, Protocol
 
-from livesteer.gateway.picture import Picture
 from livesteer.gateway.recorder import Recorder
+from livesteer.gateway.run_state import RunState
 from livesteer.grant.grant import KINDS
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
@@ -40,7 +40,7 @@ class Source(Protocol):
     cluster: Cluster
     index: int
     log: CommandLog
-    picture: Picture
+    run_state: RunState
     children: Children
     recorder: Recorder
     counters: Counter[str]
@@ -51,10 +51,10 @@ class Source(Protocol):
 
 
 def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
-    picture, log, cluster = gateway.picture, gateway.log, gateway.cluster
-    picture.watch(asyncio.get_running_loop().time())
-    vitals = picture.vitals
-    members = {member.node: member for member in picture.members}
+    run_state, log, cluster = gateway.run_state, gateway.log, gateway.cluster
+    run_state.watch(asyncio.get_running_loop().time())
+    vitals = run_state.vitals
+    members = {member.node: member for member in run_state.members}
     children = gateway.children.by_name
     homes = {it.node: name for name, child in children.items() for it in child.roster.members if it.state == "ok"}
     nodes = [
@@ -65,10 +65,14 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     ]
     stations = {f"station{number}": "lost" for number in range(len(cluster.stations))}
     stations.update({name: "silent" if child.silent else "ok" for name, child in children.items()})
-    state, (pieces, pieces_step) = _state(picture), picture.counts()
-    problems = [gateway.recorder.broken, log.problem, *(f"ranks declare {it!r} differently" for it in picture.disputed)]
-    applied = min(log.saved, picture.applied) if picture.published else log.saved
-    if picture.attempt > 1 and applied < log.saved and not vitals.ended:
+    state, (pieces, pieces_step) = _state(run_state), run_state.counts()
+    problems = [
+        gateway.recorder.broken,
+        log.problem,
+        *(f"ranks declare {it!r} differently" for it in run_state.disputed),
+    ]
+    applied = min(log.saved, run_state.applied) if run_state.published else log.saved
+    if run_state.attempt > 1 and applied < log.saved and not vitals.ended:
         problems.append(
             f"catching up: {log.saved - applied} logged commands wait for their steps; new ones apply after them"
         )
@@ -77,25 +81,25 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         cluster.run_id,
         f"gateway{gateway.index}",
         state,
-        picture.attempt,
-        picture.step if picture.published else None,
-        picture.time if picture.published else None,
+        run_state.attempt,
+        run_state.step if run_state.published else None,
+        run_state.time if run_state.published else None,
         vitals.step_s,
         sum(vitals.shares),
         gateway.budget(),
-        picture.everyone.bit_count(),
-        picture.heard.bit_count(),
-        picture.holding_up() if picture.stuck else [],
+        run_state.everyone.bit_count(),
+        run_state.heard.bit_count(),
+        run_state.holding_up() if run_state.stuck else [],
         stations,
         nodes,
         pieces,
         log.head,
         applied,
-        [*filter(None, problems), *picture.problems()],
+        [*filter(None, problems), *run_state.problems()],
         dict(gateway.counters) | gateway.traffic(),
-        "frames" if picture.regular or vitals.ended else "boundary",
+        "frames" if run_state.regular or vitals.ended else "boundary",
         dict(zip(KINDS, vitals.shares, strict=False)),
-        explain_budget(vitals) if 2 * picture.funds.queries_s < picture.funds.full_s and not vitals.ended else "",
+        explain_budget(vitals) if 2 * run_state.funds.queries_s < run_state.funds.full_s and not vitals.ended else "",
         pieces_step,
     )
 
@@ -110,12 +114,12 @@ def explain_budget(vitals: tree.Vitals) -> str:
     return f"of each step, steering is spending {parts or 'under 0.1%'}; {advice}, or raise the budget"
 
 
-def _state(picture: Picture) -> str:
+def _state(run_state: RunState) -> str:
     """A run that can't be heard may be going on or not, so it is never called stalled."""
-    if not picture.published:
+    if not run_state.published:
         return "waiting"
-    if picture.vitals.ended:
+    if run_state.vitals.ended:
         return "ended"
-    if not picture.heard:
+    if not run_state.heard:
         return "unreachable"
-    return "dead" if picture.dead else "stalled" if picture.stuck else "running"
+    return "dead" if run_state.dead else "stalled" if run_state.stuck else "running"

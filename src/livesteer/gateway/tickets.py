@@ -59,9 +59,9 @@ class Tickets:
 
     def _is_vouched_for(self) -> bool:
         """Whether the nodes have said what they hold, and the log has all of that."""
-        picture, log = self._recorder.picture, self._log
-        reported = picture.heard and picture.published
-        return bool(reported and picture.vitals.held <= log.head and picture.attempt <= log.attempt)
+        run_state, log = self._recorder.run_state, self._log
+        reported = run_state.heard and run_state.published
+        return bool(reported and run_state.vitals.held <= log.head and run_state.attempt <= log.attempt)
 
     async def _holds(self, index: int, client: str, seq: int) -> bool:
         log = self._log

@@ -24,7 +24,7 @@ _REASONS = {
 }
 
 
-class Picture:
+class RunState:
     def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt = 0
         self.everyone = self.heard = 0  # sets of ranks
