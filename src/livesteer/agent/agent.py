@@ -116,7 +116,7 @@ class Agent:
             if not self._reporter.report(self._uplink, in_full):
                 return self._look(in_full)
             self._want()
-        self.meter.charge(boundary=bool(answers))
+        self.meter.charge(board.AGENT_S if answers else board.AGENT_UPKEEP_S, boundary=bool(answers))
 
     def _want(self) -> None:
         stager = self._stager

@@ -23,7 +23,7 @@ BATCHES = 1024
 # objects has changed writes a number that has never been there before.
 PLACES, WANTED, CATALOGUE = range(3)
 # Float words, all the agent's. Its CPU times are running totals, at the price that the step pays for them.
-WATCHED_UNTIL, BUDGET, AGENT_S, AGENT_COMMANDS_S = range(4, 8)
+WATCHED_UNTIL, BUDGET, AGENT_S, AGENT_COMMANDS_S, AGENT_UPKEEP_S = range(3, 8)
 # The ranks' state at their last ballot: the step, the time, the step's length, when the ballot was counted, and the
 # serial from which all frames are fresh (or 0). Then come the fields of Funds, and the shares of the grant's KINDS.
 STATE, _STATE_AT = struct.Struct("qdddqq7d5d"), 64

@@ -12,8 +12,8 @@ from livesteer.grant.grant import Funds
 from livesteer.model.view import Plan
 
 _KINDS_MAX, _SAVED_TURNS = 1024, 3
-_SCALE_FIRST, _SCALE_MIN = 0.1, 0.03
-_GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.05
+_SCALE_FIRST, _SCALE_MIN, _KEPT = 0.1, 0.03, 0.75
+_GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.125
 _FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 4, 0.012  # in a step, and the least gap, where cores are shared
 _BOUNDARY_GAP_S_MAX, _SHORT_GAP_S = 0.125, 0.08  # the second is added when no savings are left
 _BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
@@ -32,14 +32,16 @@ class Spending:
         self._landed_s = 0.0  # since the last report, which can't have counted it
         self._gateways, self._scale = gateways, gateways * max(1 / nodes, _SCALE_FIRST)
         self._funds, self._heard_at = Funds(), 0.0
+        self._charged_s = self._estimated_s = 0.0
         self._ratios: dict[object, tuple[float, float]] = {}  # of measured times and sizes to their plans' guesses
 
     def hear(self, funds: Funds, now: float) -> None:
         if funds.ballot != self._funds.ballot:
-            spent_s = funds.spent_s - self._funds.spent_s
-            if spent_s > 0 and self._landed_s * self._gateways > funds.full_s / 8:  # or fixed costs would be most of it
-                scale = min(max(spent_s / self._landed_s, _SCALE_MIN), self._gateways)
-                self._scale += (scale - self._scale) / 2
+            # A charge and its answers may come a period apart, so both are summed over several.
+            self._charged_s = _KEPT * self._charged_s + max(funds.spent_s - self._funds.spent_s, 0.0)
+            self._estimated_s = _KEPT * self._estimated_s + self._landed_s
+            if self._charged_s and self._estimated_s * self._gateways > funds.full_s / 2:  # or it is mostly fixed costs
+                self._scale = min(max(self._charged_s / self._estimated_s, _SCALE_MIN), self._gateways)
             self._funds, self._heard_at, self._landed_s = funds, now, 0.0
 
     def saved_s(self, now: float, step_s: float) -> float:
@@ -97,7 +99,7 @@ def frame_gap_s(step_s: float, shared: bool, nodes: int, shortage: float) -> flo
     gap_s = min(nodes * _GAP_S_PER_NODE, _GAP_S_LARGE)
     if shared:
         gap_s = min(max(step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
-    gap_s += shortage * _SHORT_GAP_S
+    gap_s = min(gap_s + shortage * _SHORT_GAP_S, _GAP_S_MAX)
     return gap_s if gap_s >= _GAP_S_MIN else 0.0
 
 

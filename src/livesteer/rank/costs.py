@@ -43,6 +43,7 @@ class Costs:
         self._group = self._served = 0
         self._agent_s: float | None = None
         self._agent_commands_s: float | None = None
+        self._agent_upkeep_s: float | None = None
         self._frame_s = self._lasting_s = self._aftermath_s = self._plain_s = 0.0
         self._counts = (0, 0, 0)
         self._lane = os.environ.get("LIVESTEER_LANE", "")
@@ -94,6 +95,8 @@ class Costs:
                 crowding = words[outbox.SHARERS] / words[outbox.CORES]
             before, self._agent_commands_s = self._agent_commands_s, floats[board.AGENT_COMMANDS_S]
             staging_s = 0.0 if before is None else self._agent_commands_s - before
+            before, self._agent_upkeep_s = self._agent_upkeep_s, floats[board.AGENT_UPKEEP_S]
+            self.frames_s += 0.0 if before is None else (self._agent_upkeep_s - before) / crowding  # mostly reports
             budget, watched = floats[board.BUDGET] or math.inf, floats[board.WATCHED_UNTIL] > now
             self.wanted = node.board.ints[board.WANTED]
         due = min((now - self._cast_at) / _SPREAD_S, 0.25)
