@@ -137,8 +137,9 @@ def never_backwards(trial: Trial) -> Iterator[str]:
 
 
 def _is_held_up(trial: Trial, read: Read) -> bool:
-    """Whether a rank had a fault before the reply, and the run had not been seen whole since."""
-    return _is_unmended(trial, [it for it in trial.faults if it.role == "rank"], read.sent, read.done)
+    """Whether the ranks may have been waiting to close, or one had a fault and the run has not been whole since."""
+    closing = read.done > trial.attempts[read.attempt - 1].stopped + 1.0
+    return closing or _is_unmended(trial, [it for it in trial.faults if it.role == "rank"], read.sent, read.done)
 
 
 def _is_unmended(trial: Trial, faults: list[Fault], since: float, until: float) -> bool:

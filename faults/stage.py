@@ -169,7 +169,7 @@ class Stage:
     def end_run(self) -> None:
         """While the load goes on."""
         if not (attempt := self.trial.attempts[-1]).checksum:
-            began = time.monotonic()
+            began, attempt.stopped = time.monotonic(), time.time()
             summary = self.cluster.end_simulation()
             self.note("end of the run", time.monotonic() - began)
             attempt.steps, attempt.checksum = summary["steps"], summary["checksum"]
