@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import os
 import sysconfig
 from collections.abc import Callable, Iterator
@@ -21,6 +22,20 @@ os.environ.update(ONE_THREAD)
 os.environ["PATH"] = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path(), str(ROOT / ".tools/bin")])
 for name in ("LIVESTEER_DIR", "LIVESTEER_NODE"):  # a test must never join the developer's own run
     os.environ.pop(name, None)
+
+# Most tests need only that Saltmarsh is running. At full speed it would take the cores from the tests themselves.
+PACE_MS = 25
+UNPACED = ("tests/bench/", "tests/faults/")
+
+
+def pytest_collection_finish() -> None:
+    """Keep the modules out of the collections that hundreds of tests end with."""
+    gc.freeze()
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    os.environ["SALTMARSH_PACE_MS"] = str(0 if item.nodeid.startswith(UNPACED) else PACE_MS)
 
 
 @pytest.fixture

@@ -23,6 +23,7 @@ _LIMITS: dict[str, tuple[float, float]] = {
     "regrid_every": (1, 10**9),
     "move_fraction": (0, 1),
     "work": (1, 10_000),
+    "pace_ms": (0, 60_000),
     "seed": (0, 2**63 - 1),
     "upheaval_every": (0, 2**53),
     "upheaval_fraction": (0, 1),
@@ -61,6 +62,7 @@ class Options:
     steps: int = 200
     duration: float = 0.0
     work: float = 1.0
+    pace_ms: float = 0.0
     placement: str = "curve"
     move_fraction: float = 0.03
     upheaval_at: tuple[int, ...] = ()

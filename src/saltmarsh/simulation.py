@@ -89,6 +89,10 @@ class _Clock:
         if self._log:
             self._log.write(f"{model.step} {time.time():.6f} {seconds * 1e3:.4f} {steered:d} {model.moved_fraction}\n")
 
+    def pace(self, step_s: float) -> None:
+        if (left_s := self._last + step_s - time.perf_counter()) > 0:
+            time.sleep(left_s)
+
     def mean_ms(self, *kinds: bool) -> float | None:
         steps = sum(self._steps[kind] for kind in kinds)
         return round(sum(self._seconds[kind] for kind in kinds) / steps * 1e3, 4) if steps else None
@@ -140,6 +144,8 @@ class Simulation:
                     clock.restart()
                 model.advance()
                 self._sweeps_s.append(model.sweeping_s)
+                if options.pace_ms and not options.steps:
+                    clock.pace(options.pace_ms / 1e3)
                 going = self._boundary()
                 clock.tick(model, self._active is not None)
         if self._steered:

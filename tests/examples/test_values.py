@@ -45,14 +45,17 @@ def test_every_type_is_set_read_resumed_and_replayed_under_mpi(tmp_path, voting)
         cluster.connect(timeout=60) as run,
     ):
         for _ in range(2):
-            for name, values in VALUES.items():
-                for value in values:
-                    assert run["knobs"].set(**{name: value}).wait().status == "applied"
-                    seen = run["knobs"].values().value[name]
+            for turn in range(max(map(len, VALUES.values()))):
+                chosen = {name: values[turn] for name, values in VALUES.items() if turn < len(values)}
+                tickets = [run["knobs"].set(**{name: value}) for name, value in chosen.items()]
+                assert {ticket.wait().status for ticket in tickets} == {"applied"}
+                shown = run["knobs"].values().value
+                for name, value in chosen.items():
+                    seen = shown[name]
                     assert seen["type"] == "MultiPolygon" if value is SLIVER else np.array_equal(seen, value)
-            for values in (None, [[1]], np.ones(50_000)):
-                assert run["grid"].poke(SLIVER, (1, 2), "ü", values).wait().status == "applied"
-            assert run["grid"].set("u", 1, SLIVER).wait().status == "applied"
+            tickets = [run["grid"].poke(SLIVER, (1, 2), "ü", values) for values in (None, [[1]], np.ones(50_000))]
+            tickets.append(run["grid"].set("u", 1, SLIVER))
+            assert {ticket.wait().status for ticket in tickets} == {"applied"}
             if not (tmp_path / "saved").exists():
                 run["grid"].save().wait()
         result = finish(cluster, run)
