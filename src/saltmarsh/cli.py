@@ -10,7 +10,7 @@ from typing import Any
 import click
 
 from saltmarsh.errors import SaltmarshError
-from saltmarsh.launcher import launch, mpi_world, run, under_mpiexec
+from saltmarsh.loading import collector_off
 from saltmarsh.options import FRAMES, Options, flag
 
 _DEFAULTS = Options()
@@ -85,6 +85,8 @@ def main(**settings: Any) -> None:
     It starts local ranks, or is one rank under mpiexec. Its last line of output is a summary in JSON.
     SIGINT or SIGTERM ends the run cleanly, at a step that all ranks agree on.
     """
+    with collector_off():
+        from saltmarsh.launcher import launch, mpi_world, run, under_mpiexec
     try:
         options = Options(**settings)
         summary = run(options) if under_mpiexec() else launch(options)

@@ -30,6 +30,7 @@ import numpy as np
 from saltmarsh.comm import Communicator, rendezvous
 from saltmarsh.comm.sockets import SocketCommunicator
 from saltmarsh.errors import PeerLost, SaltmarshError
+from saltmarsh.loading import collector_off
 from saltmarsh.options import Options
 from saltmarsh.quadtree import Grid
 from saltmarsh.simulation import Hook, Simulation, Summary
@@ -102,6 +103,7 @@ def launch(options: Options, hook: Hook | None = None) -> Summary:
             os.waitpid(pid, 0)
 
 
+@collector_off()
 def _warm_up(options: Options) -> None:
     """Compile or load every kernel and module once, so that the ranks share them."""
     tiny = Options(patches=32, patch_size=4, steps=8, regrid_every=1, witness=True, steering=False)

@@ -47,6 +47,11 @@ def failure(process):
     return errors
 
 
+def test_a_paced_run_takes_no_more_steps_than_its_pace_allows(start):
+    summary = finish(start("--steps=0", "--duration=0.5", "--pace-ms=100"))
+    assert 1 <= summary["steps"] <= 6 and summary["mean_step_ms"] >= 100
+
+
 def is_gone(pid):
     try:
         return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
