@@ -107,7 +107,7 @@ class LocalCluster:
         self._jobs: dict[str, Job] = {}
         self._held = set(self.held)
         self._under_mpi: dict[str, bool] = {}
-        self._started_again = False  # the simulation, under the same steering processes
+        self._attempt_ready = self._attempt_over = 0  # a gateway takes a moment to learn that one is over
         self._etcd = self.etcd if isinstance(self.etcd, LogPlace) else LogPlace(list(self.etcd))
         if min(self.nodes, self.ranks, self.cell_size, self.gateways) < 1:
             raise UsageError("nodes, ranks, cell_size and gateways must each be at least 1")
@@ -262,7 +262,8 @@ class LocalCluster:
         """Run a program once: on `node`, or with `ranks` under mpiexec, spread over all nodes."""
         if self.simulation_running(name):
             raise LaunchError(f"{name} is still running; end it first")
-        self._started_again |= name == SIMULATION and name in self._jobs
+        if name == SIMULATION:
+            self._attempt_over = self._attempt_ready
         words, self._under_mpi[name] = list(map(str, argv)), bool(ranks)
         if ranks:
             words = under_mpi(words, ranks, self.cluster.nodes)
@@ -348,10 +349,11 @@ class LocalCluster:
             return None
         if status.step is None or status.state == "waiting":
             return "the simulation has published no step"
-        if status.state == "dead" or (status.state == "ended" and self._started_again):
+        if status.state == "dead" or status.attempt <= self._attempt_over:
             return "the gateway knows only of an attempt that is over"
         if status.ranks_reachable < status.ranks:
             return f"only {status.ranks_reachable} of {status.ranks} ranks are reachable"
+        self._attempt_ready = status.attempt
         return None
 
     def check(self) -> None:
