@@ -3,8 +3,8 @@ PYTHON ?= python3
 VENV ?= .venv
 DEMO ?=
 TESTS ?=
-# Each system test starts about ten processes, so there are fewer workers than cores.
-WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? 2 : cores < 36 ? cores / 3 : 12)))
+# A system test starts about ten processes, but spends much of its time waiting for them.
+WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? 4 : cores < 24 ? cores / 2 : 12)))
 
 export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 # Modules are compiled when first imported, and cached. Most that pip would compile are never used, and without the
@@ -26,9 +26,9 @@ lint: $(VENV)/.dev
 	$(VENV)/bin/mypy
 	$(VENV)/bin/lint-imports --no-logo
 
-# The wheel, and the last commit by its git URL, each in a new environment outside the checkout.
-test-install: $(VENV)/.dev
-	.ci/check-install $(VENV)/bin/python
+# The wheel, and the last commit by its git URL, in a new environment outside the checkout.
+test-install: tools
+	.ci/check-install $(PYTHON)
 
 tools:
 	.ci/install-tools

@@ -19,13 +19,14 @@ from livesteer.launch.system import ONE_THREAD
 ROOT = Path(__file__).parent.parent
 
 os.environ.update(ONE_THREAD)
+os.environ["MPIR_CVAR_ENABLE_HEAVY_YIELD"] = "1"  # MPICH then sleeps while it waits, where it would spin
 os.environ["PATH"] = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path(), str(ROOT / ".tools/bin")])
 for name in ("LIVESTEER_DIR", "LIVESTEER_NODE"):  # a test must never join the developer's own run
     os.environ.pop(name, None)
 
 # Most tests need only that Saltmarsh is running. At full speed it would take the cores from the tests themselves.
 PACE_MS = 25
-UNPACED = ("tests/bench/", "tests/faults/")
+UNPACED = "tests/bench/"
 
 
 def pytest_collection_finish() -> None:

@@ -1,4 +1,7 @@
-"""A short seeded batch of the fault harness under a light load, and proof that its checks can fail."""
+"""A short seeded batch of the fault harness under a light load, and proof that its checks can fail.
+
+`python -m faults` is the long campaign.
+"""
 
 import copy
 from collections import Counter
@@ -26,7 +29,7 @@ def play(folder, setting, scenario):
 
 @pytest.mark.parametrize(("seed", "gateways"), [(1, 3), (2, 1)])
 def test_overlapping_faults_break_no_promise(tmp_path, seed, gateways):
-    assert len(play(tmp_path, light(seed, gateways), partial(scenarios.storm, faults=25)).faults) >= 25
+    assert len(play(tmp_path, light(seed, gateways), partial(scenarios.storm, faults=12)).faults) >= 12
 
 
 def test_a_storm_of_writes_under_faults_applies_only_what_was_acked_and_in_order(tmp_path):

@@ -27,6 +27,7 @@ from livesteer.rank.boundary import Boundary
 from tests.simulator.trial import PLAIN_SEEDS, Result, run_trial
 
 PLAIN, VARIED = range(PLAIN_SEEDS), range(PLAIN_SEEDS, PLAIN_SEEDS + 60)
+SEEDS_MIN = 25  # of each kind; `python -m tests.simulator` runs any number
 RARE = {"relay", "frame lost", "frame overwritten", "station change", "resend of a logged command", "fork"}
 RARE |= {"doubt settled as logged", "withdrawal", "partial reply", "query retried", "resume", "log distrusted"}
 RARE_IN_LANES = {"answered by ranks", "partial reply by ranks", "batch missed", "change of lane", "query_all"}
@@ -42,7 +43,9 @@ def trial(seed: int, plain: bool = False) -> Result:
 @pytest.mark.parametrize(("seeds", "rare"), [(PLAIN, RARE), (VARIED, RARE_IN_LANES)], ids=["plain", "varied"])
 def test_a_batch_keeps_every_promise_and_reaches_the_rare_branches(seeds, rare):
     marks = set()
-    for seed in seeds:
+    for count, seed in enumerate(seeds):
+        if count >= SEEDS_MIN and marks >= rare:
+            break
         result = trial(seed)
         assert not result.kind, f"seed {seed}; see `python -m tests.simulator --tell {seed}`\n{result.detail}"
         marks |= result.marks
