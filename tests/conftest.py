@@ -29,6 +29,12 @@ PACE_MS = 25
 UNPACED = "tests/bench/"
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    """Linux shares cores out by session. In one, all workers together would get no more than a single simulation."""
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
 def pytest_collection_finish() -> None:
     """Keep the modules out of the collections that hundreds of tests end with."""
     gc.freeze()
