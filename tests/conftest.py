@@ -25,8 +25,7 @@ for name in ("LIVESTEER_DIR", "LIVESTEER_NODE"):  # a test must never join the d
     os.environ.pop(name, None)
 
 # Most tests need only that Saltmarsh is running. At full speed it would take the cores from the tests themselves.
-PACE_MS = 25
-UNPACED = "tests/bench/"
+PACE_MS = {"tests/bulk/test_faults.py": 200, "tests/faults/": 25, "": 40}  # the first that fits
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -42,7 +41,7 @@ def pytest_collection_finish() -> None:
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item: pytest.Item) -> None:
-    os.environ["SALTMARSH_PACE_MS"] = str(0 if item.nodeid.startswith(UNPACED) else PACE_MS)
+    os.environ["SALTMARSH_PACE_MS"] = next(str(ms) for place, ms in PACE_MS.items() if item.nodeid.startswith(place))
 
 
 @pytest.fixture
