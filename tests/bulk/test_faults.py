@@ -16,18 +16,32 @@ import livesteer
 from livesteer.bulk import open_gather
 from livesteer.client.bulk.remote import Remote
 from livesteer.client.places import locate
+from livesteer.launch import LocalCluster
 from livesteer.wire import bulk
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, descriptors, pinned, readers
 from tests.support import wait_until
 
 LARGE = ["--patches", "2600", "--patch-size", "64", "--one-field", *CHURN]
 SLOWLY = {"streams": 2, "chunk_bytes": 1 << 16}
+OPTIONS = {"nodes": 2, "ranks": 2, "saltmarsh": LARGE, "keep_checkpoints": False, "settings": {"shared_cores": False}}
 
 
 @pytest.fixture
 def start(start_cluster):
-    options = {"nodes": 2, "ranks": 2, "saltmarsh": LARGE, "keep_checkpoints": False}
-    return lambda **more: start_cluster(**options, settings={"shared_cores": False}, **more)
+    return lambda **more: start_cluster(**OPTIONS, **more)
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("run"), **OPTIONS) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(shared):
+    """For tests that hurt only a client."""
+    wait_until(lambda: not pinned(shared))
+    return shared
 
 
 def connect(cluster):
@@ -88,27 +102,6 @@ def test_a_gather_outlives_its_only_gateway_but_not_an_agent(start, tmp_path):
         assert not some.complete and set(some.patches.rank) == {1} and some.missing[0].node == "node0"
 
 
-def test_overlapping_gathers_share_steps_and_those_that_are_left_leak_nothing(start):
-    cluster = start()
-    with connect(cluster) as run, connect(cluster) as newcomer:
-        water, streams, firsts = run["water"], [], []
-        let_steps_pass(water, 1)
-        later = newcomer["water"]
-        before = descriptors(cluster)
-        for _ in range(2):
-            streams.append(water.stream("age", **SLOWLY))
-            firsts.append(next(streams[-1]))
-            let_steps_pass(water, 3)
-        with pytest.raises(livesteer.Overloaded, match="other gathers"):  # it has seen later steps than theirs
-            water.gather("age", timeout=2)
-        assert assert_whole(water.spec, list(later.stream("age"))) == firsts[1].step > firsts[0].step
-        assert_whole(water.spec, [firsts[0], *streams[0]])
-        assert pinned(cluster)
-        del streams
-        gc.collect()
-        wait_until(lambda: not pinned(cluster) and all(n <= before[it] for it, n in descriptors(cluster).items()))
-
-
 @pytest.mark.parametrize("memory", [["copied"], ["shared", "--in-place"]])
 def test_a_solvers_own_arrays_are_copied_for_each_gather(start_cluster, monkeypatch, memory):
     monkeypatch.setenv("LIVESTEER_LANE", "boundary" if "copied" in memory else "")
@@ -122,17 +115,6 @@ def test_a_solvers_own_arrays_are_copied_for_each_gather(start_cluster, monkeypa
             assert assert_whole(water.spec, [first, *stream]) >= seen
 
 
-def test_a_reader_that_stalls_loses_its_step_and_is_told(start, monkeypatch):
-    monkeypatch.setattr("livesteer.client.bulk.transfer.STALL_S", 0.1)
-    cluster = start()
-    with connect(cluster) as run:
-        stream = run["water"].stream("age", timeout=2, **SLOWLY)
-        next(stream)
-        wait_until(lambda: not pinned(cluster))
-        with pytest.raises(livesteer.Incomplete, match="no chunk was taken"):
-            list(stream)
-
-
 def test_a_gather_ends_when_a_rank_takes_its_buffer_back(start):
     cluster = start()
     with connect(cluster) as run:
@@ -143,35 +125,6 @@ def test_a_gather_ends_when_a_rank_takes_its_buffer_back(start):
         control.generations[slot] += 1  # what a rank does before it overrules a pin
         with pytest.raises(livesteer.Incomplete, match=r"node1 .* no longer keeps the step"):
             list(stream)
-
-
-FROZEN = """
-import os, signal, sys, livesteer
-from livesteer.client.bulk.zarr_store import ZarrSink
-write = ZarrSink.write
-def write_and_freeze(self, *args):
-    ZarrSink.write = write
-    write(self, *args)
-    os.kill(os.getpid(), signal.SIGSTOP)
-ZarrSink.write = write_and_freeze
-livesteer.connect(sys.argv[1], timeout=60)["water"].gather("age", out=sys.argv[2], timeout=3, streams=1)
-"""
-
-
-def test_a_frozen_client_loses_its_pin_and_leaves_nothing_that_opens(start, tmp_path):
-    cluster, out = start(), tmp_path / "age.zarr"
-    with subprocess.Popen([sys.executable, "-c", FROZEN, cluster.connection, out], stderr=subprocess.PIPE) as client:
-        try:
-            (scratch,) = wait_until(lambda: list(tmp_path.glob("age.zarr.unfinished-*/store/value/c.0*")))
-            wait_until(lambda: not pinned(cluster))
-            for path in (out, *list(scratch.parents)[:3]):
-                with pytest.raises(livesteer.BadRequest, match="not a whole gather"):
-                    open_gather(path)
-            client.send_signal(signal.SIGCONT)
-            assert b"Incomplete" in client.communicate(timeout=TIMEOUT_S)[1]
-        finally:
-            client.kill()
-    assert not list(tmp_path.glob("age.zarr*"))
 
 
 def test_a_gather_and_a_scatter_go_through_tls(start, tmp_path):
@@ -221,3 +174,62 @@ def test_a_lent_chunk_is_void_if_its_buffer_is_taken_before_the_reader_has_it(st
         stream.sendall(bulk.RECEIPT)
         with pytest.raises(livesteer.BadRequest, match="no longer keeps the step"):
             bulk.receive(stream)
+
+
+def test_overlapping_gathers_share_steps_and_those_that_are_left_leak_nothing(cluster):
+    with connect(cluster) as run, connect(cluster) as newcomer:
+        water, streams, firsts = run["water"], [], []
+        let_steps_pass(water, 1)
+        later = newcomer["water"]
+        before = descriptors(cluster)
+        for _ in range(2):
+            streams.append(water.stream("age", **SLOWLY))
+            firsts.append(next(streams[-1]))
+            let_steps_pass(water, 3)
+        with pytest.raises(livesteer.Overloaded, match="other gathers"):  # it has seen later steps than theirs
+            water.gather("age", timeout=2)
+        assert assert_whole(water.spec, list(later.stream("age"))) == firsts[1].step > firsts[0].step
+        assert_whole(water.spec, [firsts[0], *streams[0]])
+        assert pinned(cluster)
+        del streams
+        gc.collect()
+        wait_until(lambda: not pinned(cluster) and all(n <= before[it] for it, n in descriptors(cluster).items()))
+
+
+def test_a_reader_that_stalls_loses_its_step_and_is_told(cluster, monkeypatch):
+    monkeypatch.setattr("livesteer.client.bulk.transfer.STALL_S", 0.1)
+    with connect(cluster) as run:
+        stream = run["water"].stream("age", timeout=2, **SLOWLY)
+        next(stream)
+        wait_until(lambda: not pinned(cluster))
+        with pytest.raises(livesteer.Incomplete, match="no chunk was taken"):
+            list(stream)
+
+
+FROZEN = """
+import os, signal, sys, livesteer
+from livesteer.client.bulk.zarr_store import ZarrSink
+write = ZarrSink.write
+def write_and_freeze(self, *args):
+    ZarrSink.write = write
+    write(self, *args)
+    os.kill(os.getpid(), signal.SIGSTOP)
+ZarrSink.write = write_and_freeze
+livesteer.connect(sys.argv[1], timeout=60)["water"].gather("age", out=sys.argv[2], timeout=3, streams=1)
+"""
+
+
+def test_a_frozen_client_loses_its_pin_and_leaves_nothing_that_opens(cluster, tmp_path):
+    out = tmp_path / "age.zarr"
+    with subprocess.Popen([sys.executable, "-c", FROZEN, cluster.connection, out], stderr=subprocess.PIPE) as client:
+        try:
+            (scratch,) = wait_until(lambda: list(tmp_path.glob("age.zarr.unfinished-*/store/value/c.0*")))
+            wait_until(lambda: not pinned(cluster))
+            for path in (out, *list(scratch.parents)[:3]):
+                with pytest.raises(livesteer.BadRequest, match="not a whole gather"):
+                    open_gather(path)
+            client.send_signal(signal.SIGCONT)
+            assert b"Incomplete" in client.communicate(timeout=TIMEOUT_S)[1]
+        finally:
+            client.kill()
+    assert not list(tmp_path.glob("age.zarr*"))

@@ -14,7 +14,8 @@ import msgspec
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.supervisor import Answer, Instruction, JobState, Setup
 
-_PROGRAM = "from livesteer.launch.supervisor import main; main()"
+# The collector stays off until the imports are done, since they leave no garbage.
+_PROGRAM = "import gc; gc.disable(); from livesteer.launch.supervisor import main; main()"
 
 
 class SupervisorProcess:

@@ -50,6 +50,7 @@ def settle() -> None:
     forked processes go on sharing their pages."""
     gc.freeze()
     gc.set_threshold(20_000, 10, 10)
+    gc.enable()
 
 
 def die_with(parent: int) -> None:

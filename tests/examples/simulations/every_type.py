@@ -67,7 +67,7 @@ def poke(
 
 
 while not control["stop"]:
-    time.sleep(0 if replay else 0.005)
+    time.sleep(0 if replay else 0.02)
     step = steering.step + 1
     note(*knobs.values.values(), own["mass"], own["at"], own["where"], own["bins"])
     knobs["weights"] *= 1.0
