@@ -161,7 +161,7 @@ def test_an_export_looks_for_etcds_credentials_in_the_folder(tmp_path, monkeypat
         read.append(Path(cafile).read_text())
         raise OSError("no certificate")
 
-    monkeypatch.setattr("ssl.create_default_context", refuse)
+    monkeypatch.setattr("livesteer.log.etcd_client.ssl.create_default_context", refuse)  # after aiohttp has loaded
     monkeypatch.chdir(tmp_path)
     assert "no certificate" in livesteer("history", "--export", "copy").output and read == ["authority"]
 
