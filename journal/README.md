@@ -16,7 +16,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | How do all ranks apply a command at one step? | [ballot](ballot.md), [relay](relay.md), [commands-outcomes](commands-outcomes.md) |
 | How does an acked command survive? | [log-state-machine](log-state-machine.md), [log-members](log-members.md), [attempts](attempts.md) |
 | Why is there any C? | [views-native](views-native.md), [compiled-solvers](compiled-solvers.md) |
-| How do we know that the promises hold? | [simulator](simulator.md), [faults-check](faults-check.md) |
+| How do we know that the promises hold? | [simulator](simulator.md), [faults-check](faults-check.md), [faults-abacus](faults-abacus.md) |
 | What happens at full size? | [scale](scale.md), [full-size](full-size.md) |
 
 ## Frames and the boundary
