@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -267,9 +268,14 @@ def _look_around(stage: Stage, water: Any, node: str, ranks: list[int]) -> None:
 
 
 def _kill_rank(stage: Stage) -> None:
-    attempt = stage.trial.attempts[-1]
-    with inflicted(stage, "kill", "rank", f"rank{stage.random.randrange(attempt.ranks)}"), suppress(LaunchError):
+    """A job that is killed under MPICH leaves its shared memory behind, so that is removed too."""
+    name = f"rank{stage.random.randrange(stage.trial.attempts[-1].ranks)}"
+    mapped = [Path(it.path) for it in psutil.Process(stage.cluster.pid(name)).memory_maps()]
+    with inflicted(stage, "kill", "rank", name), suppress(LaunchError):
         stage.cluster.wait_simulation(60.0)
+    for path in mapped:
+        if path.match("/dev/shm/mpich_*"):
+            path.unlink(missing_ok=True)
 
 
 def resumes(stage: Stage, rounds: int = 4, faults: int = 0) -> None:

@@ -65,7 +65,7 @@ savings, so any hold-up leaves a backlog that drains for seconds. With the budge
 
 ## Tests that had been replaced
 
-Every test that was changed or removed since the last release was listed. The changes to those of the fronts, views, races, overload and examples were read, and those of the benchmarks, exports, frames and launcher were not. Restored: steps counted in floats, the refusal of a reused number over HTTP, that `missed` touches nothing,
+Every test that was changed or removed since the last release was listed. The changes to those of the fronts, views, races, overload and examples were read in full, and those of the frames, log and launcher by their assertions. Those of the benchmarks, exports and stock writes were not read. Restored: steps counted in floats, the refusal of a reused number over HTTP, that `missed` touches nothing,
 two freshness checks and four limits of admission. Three can't be restored, because behaviour changed. The first query to an idle run that has just hung waits 2 s, where it waited 0.55. Overload is
 refused after up to 0.4 s in the queue, where most refusals were immediate. And no test now shows that timers leave an idle agent asleep.
 
@@ -82,4 +82,4 @@ Of about 620,000 queries, 2.6% were refused as overloaded, 5.9% were unavailable
 3,628 whole replies of Saltmarsh showed commands whose steps no log kept, so only their witness fields were checked.
 
 That run's recovery times are worthless: waits reached 10 s, and the load itself was being sent up to 3.7 s late. Its first two trials were run again with six cores each. No request then
-waited over 0.93 s and none was refused as overloaded or unavailable, but one fault, a gateway's kill, had a stale reply.
+waited over 0.93 s and no query failed, but two replies were stale and 24 of about 6,000 commands were refused as overloaded.
