@@ -4,7 +4,7 @@ VENV ?= .venv
 DEMO ?=
 TESTS ?=
 # A system test starts about ten processes, but spends much of its time waiting for them.
-WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? 4 : cores < 24 ? cores / 2 : 12)))
+WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? 4 : cores < 16 ? cores * 3 / 4 : 12)))
 
 export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 # Modules are compiled when first imported, and cached. Most that pip would compile are never used, and without the

@@ -25,7 +25,11 @@ for name in ("LIVESTEER_DIR", "LIVESTEER_NODE"):  # a test must never join the d
     os.environ.pop(name, None)
 
 # Most tests need only that Saltmarsh is running. At full speed it would take the cores from the tests themselves.
-PACE_MS = {"tests/bulk/test_faults.py": 200, "tests/faults/": 25, "": 40}  # the first that fits
+PACE_MS = {  # by the first beginning that fits a test's name
+    "tests/bulk/test_faults.py": 200,
+    "tests/faults/test_batch.py::test_a_run_": 25,  # these need checkpoints
+    "": 50,
+}
 
 
 def pytest_configure(config: pytest.Config) -> None:

@@ -258,6 +258,7 @@ def _simulate(options: Options, comm: Communicator, hook: Hook | None) -> Summar
         os.sched_setaffinity(0, {options.pin[(comm.rank - options.first_rank) % len(options.pin)]})
     signals: list[None] = []
     with _on_stop_signal(lambda: signals.append(None)):
-        simulation = Simulation(options, comm, hook, lambda: bool(signals))
+        with collector_off():
+            simulation = Simulation(options, comm, hook, lambda: bool(signals))
         _tune_allocator()
         return simulation.run()
