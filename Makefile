@@ -12,12 +12,12 @@ export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 export PIP_COMPILE := 0
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-install lint native tools warm clean
+.PHONY: demo test test-install lint native tools warm bytecode clean
 
 demo: $(VENV)/.base native
 	exec $(VENV)/bin/livesteer demo $(DEMO)
 
-test: $(VENV)/.dev tools warm
+test: $(VENV)/.dev tools warm bytecode
 	$(VENV)/bin/python -m pytest -n $(WORKERS) --dist worksteal --durations 10 $(TESTS)
 
 lint: $(VENV)/.dev
@@ -40,6 +40,10 @@ native: | $(VENV)/bin/pip
 # Compile Saltmarsh's solver once, rather than in every test worker at the same time.
 warm: $(VENV)/.dev native
 	$(VENV)/bin/saltmarsh --ranks 1 --patches 64 --steps 8 --witness --no-steering
+
+# And likewise the modules that the tests import.
+bytecode: $(VENV)/.dev native
+	-$(VENV)/bin/python -m pytest --collect-only $(TESTS) > /dev/null
 
 $(VENV)/bin/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Livesteer needs Python 3.11 or later: make PYTHON=python3.11")'

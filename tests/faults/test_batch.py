@@ -8,7 +8,6 @@ from collections import Counter
 from functools import partial
 
 import msgspec
-import pytest
 
 from faults import checks, scenarios
 from faults.clients import Crowd
@@ -27,9 +26,9 @@ def play(folder, setting, scenario):
     return trial
 
 
-@pytest.mark.parametrize(("seed", "gateways"), [(1, 3), (2, 1)])
-def test_overlapping_faults_break_no_promise(tmp_path, seed, gateways):
-    assert len(play(tmp_path, light(seed, gateways), partial(scenarios.storm, faults=12)).faults) >= 12
+def test_overlapping_faults_break_no_promise(tmp_path):
+    """The next test does the same to a lone gateway."""
+    assert len(play(tmp_path, light(1, 3), partial(scenarios.storm, faults=12)).faults) >= 12
 
 
 def test_a_storm_of_writes_under_faults_applies_only_what_was_acked_and_in_order(tmp_path):

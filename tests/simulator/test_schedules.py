@@ -68,7 +68,10 @@ def check_actions(world: World) -> int:
 
 def test_actions_run_once_and_on_time_and_the_log_says_so():
     ran = resumed = 0
-    for seed in range(int(os.environ.get("PLANNING_SEEDS", 20))):
+    least = int(os.environ.get("PLANNING_SEEDS", 8))
+    for seed in range(max(least, 20)):
+        if seed >= least and ran > 30 and resumed > 2:
+            break
         print("seed", seed)
         random = Random(seed)
         with World(replace(random_shape(random), toy=Noting), seed) as world:

@@ -130,12 +130,20 @@ PLANTED_IN_LANES = {
     "an old frame is shown after a change of lane": ((Flight, "accepts", lambda *_: True), {"backwards", "stale"}),
     "several views are asked one by one": ((aio.Run, "query_all", _one_by_one), {"two steps"}),
 }
+LAST_FOUND_BY = {  # tried first, to save the search
+    "overwritten frames are not noticed": 8,
+    "the ballot has no hash": 6,
+    "a client does not resend": 23,
+    "a rank claims batches that it lacks": 133,
+    "questions don't make the library look": 109,
+}
 
 
 @pytest.mark.parametrize("bug", PLANTED | PLANTED_IN_LANES)
 def test_a_planted_bug_is_caught(bug, monkeypatch):
     change, kinds = (PLANTED | PLANTED_IN_LANES)[bug]
     monkeypatch.setattr(*change)
-    found = next(result for result in map(trial, PLAIN if bug in PLANTED else VARIED) if result.kind)
+    seeds = sorted(PLAIN if bug in PLANTED else VARIED, key=lambda seed: seed != LAST_FOUND_BY.get(bug))
+    found = next(result for result in map(trial, seeds) if result.kind)
     print(f"seed {found.seed}: {found.kind}")
     assert found.kind in kinds, found.detail

@@ -103,16 +103,25 @@ def test_a_killed_gateway_loses_no_acked_command(start):
     assert_replay_agrees(cluster)
 
 
-@pytest.mark.parametrize("fault", ["stop", "hold"])
-def test_the_result_is_the_same_with_every_steering_process_frozen_or_dead(start, fault, tmp_path):
+def test_the_result_is_the_same_with_every_steering_process_frozen_or_dead(start, tmp_path):
+    """The run on sockets ends while they are frozen, and the one on MPI while they are dead."""
     step_log = tmp_path / "steps"
     cluster = start(saltmarsh=[*CHURN, "--step-log", str(step_log)])
-    with cluster.connect(timeout=TIMEOUT_S) as run:
-        wait_for_step(run, 3)
-        for name in steering(cluster):
-            getattr(cluster, fault)(name)
-    steps_before = step_log.read_text().count("\n")
-    wait_until(lambda: step_log.read_text().count("\n") > steps_before + 50, 180.0, "50 more steps")
+    faults = [(cluster.hold, cluster.release), (cluster.stop, cluster.cont)]
+    (first, undo), (last, _) = reversed(faults) if cluster.mpi else faults
+
+    def step_during(fault):
+        with cluster.connect(timeout=TIMEOUT_S) as run:
+            wait_for_step(run, 3)
+            for name in steering(cluster):
+                fault(name)
+        steps_before = step_log.read_text().count("\n")
+        wait_until(lambda: step_log.read_text().count("\n") > steps_before + 50, 180.0, "50 more steps")
+
+    step_during(first)
+    for name in steering(cluster):
+        undo(name)
+    step_during(last)
     summary = cluster.end_simulation()
     assert summary["checksum"] == saltmarsh("--steps", summary["steps"], "--no-steering")["checksum"]
 
