@@ -51,6 +51,8 @@ int usage_error(const char *format, ...);
 int malformed(void);
 PyObject *py_copy_rows(PyObject *module, PyObject *args);
 PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given);
+PyObject *py_digest(PyObject *module, PyObject *args);
+PyObject *py_variable(PyObject *module, PyObject *args);
 
 /* ---- arrays.c ---- */
 

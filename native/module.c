@@ -46,6 +46,7 @@ static PyMethodDef functions[] = {
     {"cover", py_cover, METH_O},
     {"cover_points", shielded_cover_points, METH_VARARGS},
     {"cut", shielded_cut, METH_VARARGS},
+    {"digest", py_digest, METH_VARARGS},
     {"fingerprint", py_fingerprint, METH_O},
     {"grid", py_grid, METH_VARARGS},
     {"join", shielded_join, METH_O},
@@ -59,6 +60,7 @@ static PyMethodDef functions[] = {
     {"tally_points", shielded_tally_points, METH_VARARGS},
     {"trace", shielded_trace, METH_VARARGS},
     {"uncover", py_uncover, METH_VARARGS},
+    {"variable", py_variable, METH_VARARGS},
     {"without_traps", py_without_traps, METH_VARARGS},
     {NULL},
 };

@@ -1,6 +1,7 @@
 """The array loops, compiled from native/. Grids and tables are opaque. `views.formats` packs questions."""
 
 from collections.abc import Callable, Sequence
+from types import FrameType
 from typing import Any
 
 import numpy as np
@@ -81,3 +82,9 @@ def without_traps(function: Callable[..., Any], args: tuple[Any, ...], /) -> Any
 
 def checksum(array: np.ndarray, rows: bytes, ghosts: int, seed: int, /) -> int:
     """Of 64 cells, which the seed chooses from the interiors of these int64 rows. It is 0 if there are none."""
+
+def digest(array: np.ndarray, rows: bytes, /) -> int:
+    """Of every cell in the rows whose flags are set, or with no flags in all. It doesn't depend on the strides."""
+
+def variable(frame: FrameType, name: str, /) -> Any:
+    """A local or enclosed variable of a function's frame, or None. Unlike `f_locals`, it leaves no references."""

@@ -78,7 +78,7 @@ class Pool:
         self.kept = Kept()
         self.lent: dict[int, Buffer] = {}  # by the identity of the array
         self.stand_ins: WeakValueDictionary[int, np.ndarray] = WeakValueDictionary()  # for in-place ones, with no room
-        self.allocating_s = 0.0  # CPU time so far
+        self.allocating_s = 0.0  # CPU time so far, on that and on other work that doesn't recur with every frame
         self._control, self._ints = control, control.ints
         self._pins, self._generations = control.pins, control.generations
         self._arena = Arena(fd, writable=True)

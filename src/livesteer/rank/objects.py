@@ -23,7 +23,6 @@ from livesteer.rank.watch import UNHELD_COUNT, Watch, is_held
 from livesteer.views import describe, stock_views
 from livesteer.wire import codec
 
-_SAMPLED_ROWS = 64
 _DROPPED = (
     "is bound to an array that the solver has let go of, so it would never change. If the solver makes new arrays, "
     "bind each one, or a function that returns the current one: {} = lambda: u. Declare a constant as static"
@@ -51,10 +50,6 @@ def _as_ids(given: Any) -> np.ndarray:
     if (ids != read).any():
         raise ValueError(f"{read[ids != read][0]} is not")
     return ids.reshape(-1)
-
-
-def _some(rows: np.ndarray) -> bytes:
-    return rows[:: len(rows) // _SAMPLED_ROWS + 1].tobytes()
 
 
 def _is_same(array: Any, other: Any) -> bool:
@@ -320,8 +315,8 @@ class Fielded(Steerable):
         """The table's, each in C order."""
         raise NotImplementedError
 
-    def rows_to_sample(self) -> bytes:
-        """A few rows of the fields' arrays that this rank owns, as int64."""
+    def owned_rows(self) -> np.ndarray:
+        """The rows of the fields' arrays that this rank owns, as int64."""
         raise NotImplementedError
 
     def misfit(self, field: str, problem: str) -> UsageError:
@@ -428,8 +423,8 @@ class Mesh(Fielded):
         inside = (slice(self.spec.ghosts, -self.spec.ghosts or None),) * self.spec.dim
         return [self.arrays[field][row][inside] for row in self.layout.row.tolist()]
 
-    def rows_to_sample(self) -> bytes:
-        return _some(self.layout.row)
+    def owned_rows(self) -> np.ndarray:
+        return self.layout.row
 
     def _part(self, arrays: Any, bounds: Any) -> MeshPart:
         return MeshPart(self._rank, self.layout, arrays, bounds)
@@ -493,8 +488,8 @@ class Points(Fielded):
     def columns(self) -> list[np.ndarray]:
         return [self.rows.ids, self.rows.positions, self.rows.ghost]
 
-    def rows_to_sample(self) -> bytes:
-        return _some((~self.rows.ghost).nonzero()[0])
+    def owned_rows(self) -> np.ndarray:
+        return (~self.rows.ghost).nonzero()[0]
 
     def _part(self, arrays: Any, bounds: Any) -> PointsPart:
         return PointsPart(self._rank, self.rows, arrays)

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain
+from time import monotonic, thread_time
 from typing import Any
 
 import numpy as np
@@ -16,9 +18,11 @@ from livesteer.model.errors import UsageError
 from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Parameters, Steerable
 from livesteer.rank.showing import NOTHING, Showing
+from livesteer.rank.sweep import Sweep
 from livesteer.wire import codec
 
 _FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 2e-6, 3e9  # the last with all of a node's ranks copying at once
+_COPIES_BYTES_PER_S, _NAMED_BYTES_PER_S = 4e6, 2e6  # how fast unannounced writes are looked for
 _encode = msgpack.Encoder().encode
 logger = logging.getLogger(__name__)
 
@@ -38,6 +42,8 @@ class Publisher:
         self._revision = 0
         self._problems: dict[str, str] = {}  # by subject
         self._logged: set[str] = set()
+        self._copies = Sweep(_COPIES_BYTES_PER_S, self._lap_of(Showing.sweep_copies))
+        self._named = Sweep(_NAMED_BYTES_PER_S, self._lap_of(Showing.sweep_named))
 
     def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
         if self._pool:
@@ -70,6 +76,10 @@ class Publisher:
             if named := [it for it in buffers if it and it.first]:
                 for showing in self._showings.values():
                     showing.verify(named)
+                    if showing.stretches and self._editor:
+                        started = thread_time()
+                        showing.verify_stretches(named)
+                        self._editor.spent_s += thread_time() - started
                 pool.withdraw(*named)
 
     def enrol(self, owner: Fielded) -> None:
@@ -83,7 +93,7 @@ class Publisher:
             self._editor.withdraw(owner, field, rows)
 
     def take_editing_s(self) -> float:
-        """The CPU time that copy on write has taken since this was last called."""
+        """The CPU time that copy on write and the checks in `writing` have taken since this was last called."""
         if not self._editor:
             return 0.0
         spent_s, self._editor.spent_s = self._editor.spent_s, 0.0
@@ -172,19 +182,36 @@ class Publisher:
         if self._declared:
             objects = list(objects)
             self._store_catalogue(serial, objects)
-        fleeting, showings = False, self._showings
+        fleeting, showings, now = False, self._showings, monotonic()
+        if self._copies.due_at <= now:
+            self._aside(self._copies.advance, now)
         for it in objects:
             if showing := showings.get(it.key):
+                if showing.stretches:
+                    self._aside(showing.verify_stretches, None)
                 showing.update(serial, lasting)
                 if showing.table is not self._contents.tables[it.key]:
                     self._contents.tables[it.key], self._changed = showing.table, True
                 fleeting |= showing.fleeting
             else:
                 self._head.shares[it.key].values = self._values(it)  # type: ignore[arg-type]
+        if self._named.due_at <= now:
+            self._aside(self._named.advance, now)
         if self._changed:
             self._head.contents, self._changed = Raw(_encode(self._contents)), False
             self._revision += 1
         return fleeting
+
+    def _lap_of(self, sweep: Callable[[Showing], Iterator[int]]) -> Callable[[], Iterator[int]]:
+        showings = self._showings
+        return lambda: chain.from_iterable(map(sweep, list(showings.values())))
+
+    def _aside(self, check: Callable[[Any], None], argument: Any) -> None:
+        """Its time is charged with the frame's. Fewer frames would save none of it, so it doesn't choose the lane."""
+        assert self._pool
+        started = thread_time()
+        check(argument)
+        self._pool.allocating_s += thread_time() - started
 
     def _store_catalogue(self, serial: int, objects: list[Steerable]) -> None:
         assert self._pool

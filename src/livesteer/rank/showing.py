@@ -3,28 +3,35 @@
 A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
 Static fields and tables are left as they are until they change.
 
-Naming an array, or not copying it again, trusts the solver to say when it writes. A sample of cells checks that. A
-field that fails is copied into every frame from then on, and clients are told why.
+Naming an array, or not copying it again, trusts the solver to say when it writes. A sample of cells finds a large
+write at once. For a small one, two sweeps go through every cell: one compares static fields with their copies, and the
+other sees whether a named array is still as it was published. A field that fails is copied into every frame from then
+on, and clients are told why.
 """
 
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import partial
+from itertools import count, takewhile
 from typing import Any
 
 import numpy as np
 from msgspec import Raw, Struct, msgpack
 
-from livesteer._native import checksum
+from livesteer._native import checksum, digest
 from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
 from livesteer.model.errors import UsageError
 from livesteer.rank.objects import Fielded, Mesh
+from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
 
 INLINE_BYTES = 1 << 14
 NOTHING = Raw(msgpack.encode(None))
+_SAMPLED_ROWS = 64
 _THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
 _FLOAT64, _to_bytes = np.dtype(np.float64), np.ndarray.tobytes  # some subclasses refuse their own
 
@@ -37,6 +44,17 @@ class Sample(Struct, gc=False):
     buffer: Buffer | None
     generation: int
     checksum: int
+
+
+class Stretch(Struct, gc=False):
+    """Some cells of a named array, and their digest when they were published."""
+
+    field: str
+    cells: np.ndarray
+    owned: bytes
+    buffer: Buffer
+    generation: int
+    digest: int
 
 
 class Showing:
@@ -53,6 +71,10 @@ class Showing:
         self._samples: dict[str, Sample] = {}
         self._rows, self._ghosts = b"", owner.spec.ghosts  # to sample
         self._frames, self._thorough = 0, True
+        self.stretches: list[Stretch] = []  # to be compared at the next frame or call of `writing`
+        self._copies: dict[str, tuple[np.ndarray, bytes | None]] = {}  # of static fields, with where patches start
+        self._digests: dict[str, dict[int, int]] = {}  # of the stretches of static fields that are lent
+        self._owned: bytes | None = None  # a flag for each row, once it is needed
 
     def update(self, serial: int, lasting: bool) -> None:
         """Bring it up to date for a frame. Raises OSError if there is no room.
@@ -108,7 +130,27 @@ class Showing:
                 elif buffer and not buffer.in_place and buffer.last != UNTIL_DROPPED:
                     del self._samples[field]
 
+    def verify_stretches(self, buffers: list[Buffer] | None = None) -> None:
+        stretches, self.stretches = self.stretches, []
+        for it in stretches:
+            if buffers and it.buffer not in buffers:
+                self.stretches.append(it)
+            elif it.buffer.generation == it.generation and digest(it.cells, it.owned) != it.digest:
+                self._distrust(it.field, it.buffer)
+
+    def sweep_copies(self) -> Iterator[int]:
+        """A lap for a `Sweep`, to be advanced before `update`. Anything may change while it is suspended."""
+        for field, patches in [(field, max(len(starts or b"") // 8, 1)) for field, (_, starts) in self._copies.items()]:
+            for patch in range(patches):
+                yield from takewhile(bool, map(partial(self._compare_copy, field, patch), count()))
+
+    def sweep_named(self) -> Iterator[int]:
+        """The same, to be advanced after `update`."""
+        for field in self._fields:
+            yield from takewhile(bool, map(partial(self._note_stretch, field), count()))
+
     def close(self) -> None:
+        self._fields, self._copies, self.stretches = (), {}, []
         while self._held:
             self._pool.drop(self._held.popitem()[1])
         for field in self._owner.stored:
@@ -164,6 +206,7 @@ class Showing:
             ref = Ref(INLINE, 0, encode_form(INLINE, 0, 0, array.dtype, array.shape, None), _to_bytes(array))
         if field in owner.static and field not in self.distrusted and not self._pool.is_in_place(array):
             self._settle(field, array, None, buffer)
+            self._copies[field] = copy if buffer else np.ndarray(array.shape, array.dtype, ref.data), starts
         elif buffer:
             self._pool.drop(buffer)
         return ref
@@ -178,10 +221,12 @@ class Showing:
     def _settle(self, field: str, array: Any, named: Buffer | None, copy: Buffer | None) -> None:
         """A static field stays as it is, in a lent buffer or as a copy, until the solver says otherwise."""
         self._hold(field, copy)
+        self._digests[field] = {}
         self._sample(field, array, named)
         self._owner.unchanged.add(field)
 
     def _hold(self, name: str, buffer: Buffer | None) -> None:
+        self._copies.pop(name, None)
         if old := self._held.pop(name, None):
             self._pool.drop(old)
         if buffer:
@@ -198,7 +243,8 @@ class Showing:
             buffer.slot, buffer.generation, len(data), tuple([(it.dtype.char, it.shape) for it in columns])
         )
         self.shown_table, self._fields = owner.table, tuple(owner.stored) if len(columns[0]) else ()
-        self._rows = owner.rows_to_sample()
+        rows = owner.owned_rows()
+        self._rows, self._owned = rows[:: len(rows) // _SAMPLED_ROWS + 1].tobytes(), None
         if not self._fields:
             self.share.fields.clear()
 
@@ -209,6 +255,54 @@ class Showing:
         found = checksum(array, rows, self._ghosts, generation)
         self._samples[field] = Sample(array, rows, buffer, generation, found)
         return rows, self._ghosts, found
+
+    def _compare_copy(self, field: str, patch: int, number: int) -> int:
+        """Returns its cost, or 0 if there is no such stretch. A stack counts as one patch."""
+        owner = self._owner
+        if field in owner.functions:
+            owner.follow()
+        if field not in owner.unchanged or field not in self._copies:
+            return 0
+        array, (copy, starts) = owner.arrays[field], self._copies[field]
+        if starts is not None and 8 * patch >= len(starts):
+            return 0
+        with suppress(IndexError, ValueError):  # the solver has changed a list of patches, which is a write too
+            if starts is None:
+                array, copy = interior(array, self._ghosts), interior(copy, self._ghosts)
+            else:
+                array = interior(array[owner.owned_rows()[patch]], self._ghosts, stacked=False)
+                copy = copy[memoryview(starts).cast("q")[patch] :][: array.size].reshape(array.shape)
+            if not (index := stretch(array, number)):
+                return 0
+            cells, owned = array[index], self._owned_among(len(array), index[0]) if starts is None else b""
+            if digest(cells, owned) == digest(copy[index], owned):
+                return max(cells.nbytes, CALL_BYTES)
+        self._distrust(field, None)
+        return 0
+
+    def _note_stretch(self, field: str, number: int) -> int:
+        """Returns its cost, or 0 if there is no such stretch."""
+        ref = self.share.fields.get(field)
+        if not isinstance(ref, Ref) or not (ref.lent or ref.sample):
+            return 0
+        array = self._owner.arrays[field]
+        buffer, array = self._pool.find(array), interior(array, self._ghosts)
+        if not buffer or not (index := stretch(array, number)):
+            return 0
+        cells, owned = array[index], self._owned_among(len(array), index[0])
+        found = digest(cells, owned)
+        if field in self._owner.unchanged:  # it must also be as it was on earlier laps
+            found = self._digests[field].setdefault(number, found)
+        self.stretches.append(Stretch(field, cells, owned, buffer, buffer.generation, found))
+        return STRETCH_BYTES
+
+    def _owned_among(self, rows: int, some: slice) -> bytes:
+        """The solver is free to write to the other rows."""
+        if self._owned is None or len(self._owned) != rows:
+            flags = np.zeros(rows, bool)
+            flags[self._owner.owned_rows()] = True
+            self._owned = flags.tobytes()
+        return self._owned[some]
 
     def _distrust(self, field: str, buffer: Buffer | None) -> None:
         owner = self._owner
@@ -221,7 +315,7 @@ class Showing:
             cause = f"is static, and was written to with no call of {edit} before"
         self.distrusted.add(field)
         owner.unchanged.discard(field)
-        del self._samples[field]
+        self._samples.pop(field, None)
         self._hold(field, None)
         if buffer:
             self._pool.withdraw(buffer)

@@ -1,0 +1,53 @@
+"""Goes through whole arrays a stretch at a time, at a fixed number of bytes a second."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+STRETCH_BYTES = 1 << 18
+CALL_BYTES = 1 << 15  # what is read in the time that it takes to begin a stretch
+_REST_S = 0.5  # after a lap with nothing to check
+Index = tuple[slice, ...]
+
+
+class Sweep:
+    """`lap` makes a generator that checks one stretch each time it is resumed, and yields how many bytes that cost."""
+
+    def __init__(self, bytes_per_s: float, lap: Callable[[], Iterator[int]]) -> None:
+        self.due_at = 0.0  # when all that has been read will have been earned
+        self._bytes_per_s, self._new_lap = bytes_per_s, lap
+        self._lap: Iterator[int] = iter(())
+
+    def advance(self, now: float) -> None:
+        """Spend what has been earned, but on no more than the rest of this lap and one whole one."""
+        self.due_at = self.due_at or now
+        if self._finish_lap(now):
+            self._lap, began_at = self._new_lap(), self.due_at
+            if self._finish_lap(now):
+                self.due_at = now + _REST_S * (self.due_at == began_at)
+
+    def _finish_lap(self, now: float) -> bool:
+        while self.due_at <= now:
+            if (cost := next(self._lap, None)) is None:
+                return True
+            self.due_at += cost / self._bytes_per_s
+        return False
+
+
+def interior(array: np.ndarray, ghosts: int, stacked: bool = True) -> np.ndarray:
+    array = np.asarray(array)
+    return array[(slice(None),) * stacked + (slice(ghosts, -ghosts),) * (array.ndim - stacked)] if ghosts else array
+
+
+def stretch(array: np.ndarray, number: int) -> Index | None:
+    """One of the pieces that tile an array, each as close together in memory as can be. None after the last."""
+    if not array.size:
+        return None
+    index, room = [slice(None)] * array.ndim, STRETCH_BYTES // array.itemsize
+    for _, axis in sorted(zip(map(abs, array.strides), range(array.ndim), strict=True)):
+        length = min(array.shape[axis], room)
+        number, at = divmod(number, -(-array.shape[axis] // length))
+        index[axis], room = slice(at * length, (at + 1) * length), room // length
+    return None if number else tuple(index)
