@@ -17,8 +17,10 @@ from livesteer.agent.cores import Cores, cpu_quota
 def machine(monkeypatch):
     """Gives an agent that has surveyed ranks on these cores, and the cores that it may use now."""
 
-    def make(own, ranks, threads=(1.0,), smt=1, quota=math.inf):
+    def make(own, ranks, threads=(1.0,), smt=1, quota=math.inf, others_on=None):
         allowed = {0: set(own)} | {pid: set(it) for pid, it in enumerate(ranks, 1)}
+        for pid, it in enumerate(ranks, 1):
+            allowed |= {(pid, at): set((at and others_on) or it) for at in range(len(threads))}
         surveys = count(len(ranks))
 
         def process(pid):
@@ -28,7 +30,6 @@ def machine(monkeypatch):
 
         monkeypatch.setattr(os, "sched_getaffinity", allowed.__getitem__)
         monkeypatch.setattr(os, "sched_setaffinity", allowed.__setitem__)
-        monkeypatch.setattr(cores, "os", SimpleNamespace(**vars(os) | {"listdir": lambda path: [path.split("/")[2]]}))
         monkeypatch.setattr(cores.psutil, "Process", process)
         monkeypatch.setattr(cores, "_current_core", lambda: min(allowed[0]))
         monkeypatch.setattr(cores, "_siblings", lambda core: str(core // smt))
@@ -74,6 +75,15 @@ CASES = {
     "a whole core of two threads is idle": (True, range(8), [[0], [2], [4]], {"smt": 2}),
     "two busy threads on two cores": (False, range(2), [range(2)], {"threads": (1.0, 0.9)}),
     "one busy thread and one that sleeps": (True, range(2), [range(2)], {"threads": (1.0, 0.01)}),
+    "pinned ranks with a sleeping thread that isn't": (
+        False,
+        range(4),
+        FOUR,
+        {"threads": (1, 0), "others_on": range(16)},
+    ),
+    "the same, with a core over": (True, range(5), FOUR, {"threads": (1, 0), "others_on": range(16)}),
+    "only a rank's first busy thread is pinned": (False, range(2), [[0]], {"threads": (1, 1), "others_on": range(2)}),
+    "idle cores that the agent may not use": (False, range(2), [[0], [1], range(2, 8)], {}),
     "a quota that the ranks use up": (False, range(64), FOUR, {"quota": 4.0}),
     "a quota with half a core over": (False, range(64), FOUR, {"quota": 4.5}),
     "a quota with a core over": (True, range(64), FOUR, {"quota": 5.0}),

@@ -122,7 +122,7 @@ def installed(world: World) -> Iterator[None]:
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
         patch("os.sched_setaffinity", lambda pid, cores: None),
         patch("os.sched_setscheduler", lambda pid, policy, parameters: None),
-        patch.object(Cores, "_busy_threads", lambda _, pids: len(pids)),
+        patch.object(Cores, "_busy_threads", lambda *_: [frozenset(range(8))]),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         _answer_costs(world),

@@ -1,7 +1,7 @@
 """Which cores the agent runs on, and whether one of them is really spare.
 
-A core is spare only on evidence: no rank may run on it or on its SMT siblings, or else the ranks' busy threads are
-fewer than their cores; and no CPU quota makes the two compete anyway. In doubt, cores are shared.
+A core is spare only on evidence: no busy thread of a rank may run on it or on its SMT siblings, or else those that may
+are fewer than their cores; and no CPU quota makes the two compete anyway. In doubt, cores are shared.
 
 A step waits for the rank that lost the most time. So an agent with no core of its own takes a little from each rank in
 turn, where the kernel would leave it on one. It only rules out the cores that it has just used, and among the rest the
@@ -16,6 +16,7 @@ import ctypes
 import math
 import os
 import threading
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import cache
 from pathlib import Path
@@ -43,22 +44,18 @@ class Cores:
 
     def survey(self, pids: Sequence[int]) -> list[frozenset[int]]:
         """Work out whether a core is left over for the agent. Returns the cores that each rank may run on."""
-        affinities = [self._affinity(pid) for pid in pids]
-        theirs, own = _physical(frozenset().union(*affinities)), _physical(self._own)
-        quota = cpu_quota()
-        if quota == math.inf and own - theirs:
-            spare = True
-        elif min(len(own | theirs), quota) < len(pids) + 1:
-            spare = False
-        else:
-            busy = self._busy_threads(pids)
-            spare = min(busy, len(theirs)) + 1 <= quota and (bool(own - theirs) or busy < len(theirs))
+        before, self._threads_s = self._threads_s, {}
+        by_rank = [self._busy_threads(pid, before) for pid in pids]
+        busy = Counter([_physical(cores) for threads in by_rank for cores in threads])
+        spare = min(busy.total(), len(frozenset().union(*busy))) + 1 <= cpu_quota() and any(
+            _is_left_over(core, busy) for core in _physical(self._own)
+        )
         if self.count > 1 and spare:
             self._move(self._own)
         with contextlib.suppress(OSError):  # a user has chosen a policy that can't be left
             os.sched_setscheduler(0, os.SCHED_OTHER if spare else os.SCHED_BATCH, os.sched_param(0))
         self.spare, self.count = spare, 1 if spare else len(self._own)
-        return affinities
+        return [frozenset().union(*threads) for threads in by_rank]
 
     def used(self, cpu_s: float) -> None:
         """Move the calling thread on, if it has taken enough from this core."""
@@ -69,25 +66,17 @@ class Cores:
                 round_.visit_s, round_.left = 0.0, (round_.left or self._own) - {_current_core()}
                 self._move(round_.left or self._own)
 
-    def _affinity(self, pid: int) -> frozenset[int]:
-        """Of all its threads, since OpenMP pins the first to one core."""
+    def _busy_threads(self, pid: int, before: dict[int, float]) -> list[frozenset[int]]:
+        """The cores of each thread that has been at work lately. MPI has an idle one that may go anywhere."""
         try:
-            return frozenset().union(*[os.sched_getaffinity(int(it)) for it in os.listdir(f"/proc/{pid}/task")])
-        except OSError:
-            return self._own
-
-    def _busy_threads(self, pids: Sequence[int]) -> float:
-        """How many of the ranks' threads have been at work since this was last called."""
-        before, self._threads_s, busy = self._threads_s, {}, 0
-        for pid in pids:
-            try:
-                totals = {it.id: it.user_time + it.system_time for it in psutil.Process(pid).threads()}
-            except psutil.Error:
-                return math.inf
+            totals = {it.id: it.user_time + it.system_time for it in psutil.Process(pid).threads()}
             self._threads_s |= totals
-            recent = [total_s - before.get(thread, 0.0) for thread, total_s in totals.items()]
-            busy += max(sum([it > _BUSY_SHARE * max(recent) for it in recent]), 1)
-        return busy
+            recent = {thread: total_s - before.get(thread, 0.0) for thread, total_s in totals.items()}
+            least_s = _BUSY_SHARE * max(recent.values())
+            busy = [thread for thread, used_s in recent.items() if used_s > least_s] or [pid]
+            return [frozenset(os.sched_getaffinity(thread)) for thread in busy]
+        except (psutil.Error, OSError):
+            return [self._own] * len(self._own)
 
     @staticmethod
     def _move(cores: frozenset[int]) -> None:
@@ -95,8 +84,15 @@ class Cores:
             os.sched_setaffinity(0, cores)
 
 
-def _physical(cores: Iterable[int]) -> set[str]:
-    return set(map(_siblings, cores))
+def _is_left_over(core: str, busy: Counter[frozenset[str]]) -> bool:
+    """Whether the threads that may use this core have enough others. `busy` counts threads by their cores."""
+    rivals = [cores for cores in busy if core in cores]
+    reach = frozenset([core]).union(*rivals)
+    return sum([count for cores, count in busy.items() if cores & reach]) < len(reach)
+
+
+def _physical(cores: Iterable[int]) -> frozenset[str]:
+    return frozenset(map(_siblings, cores))
 
 
 @cache
