@@ -19,6 +19,7 @@ from time import monotonic
 from livesteer.frames import board, outbox
 from livesteer.grant import constants
 from livesteer.grant.grant import Grant, Usage
+from livesteer.model.cores import current_core
 from livesteer.rank.node import Node
 
 _COMMANDS, _ANSWERS = range(board.COSTS)
@@ -33,6 +34,7 @@ class Costs:
     def __init__(self, budget: float, rank: int, size: int) -> None:
         self.grant = Grant(budget)
         self.upkeep_s = self.commands_s = self.frames_s = self.work_s = self.beyond_slack_s = 0.0
+        self.waited_s = 0.0  # by this rank, in this period's reductions
         self.steps = self.ballots = self.commands = self.collectives = 0  # the same on all ranks
         self.cramped = False  # this rank could not keep its last frame
         self.wanted = 0  # the agent's count of requests for a frame, as last seen
@@ -91,6 +93,9 @@ class Costs:
             floats, words = node.board.floats, node.outbox.ints
             if (group := words[outbox.GROUP] * board.COSTS) != self._group:
                 self._group, self._seen = group, list(node.board.costs[group - board.COSTS : group])
+            slack_us = int(1e6 * self.waited_s / (self.ballots or 1))
+            words[outbox.SLACK_US] += (slack_us - words[outbox.SLACK_US]) // 2
+            words[outbox.CORE] = current_core()
             if group:
                 crowding = words[outbox.SHARERS] / words[outbox.CORES]
             before, self._agent_commands_s = self._agent_commands_s, floats[board.AGENT_COMMANDS_S]
@@ -119,7 +124,7 @@ class Costs:
         self._counts, self._cast_at = (self.steps, self.ballots, self.commands), now
         self.steps = self.ballots = self.commands = self.collectives = 0
         self.upkeep_s, self.frames_s = self.upkeep_s - upkeep_s, self.frames_s - frames_s
-        self.commands_s = self._answers_s = self._lasting_s = self._aftermath_s = 0.0
+        self.commands_s = self._answers_s = self._lasting_s = self._aftermath_s = self.waited_s = 0.0
         return votes
 
     def count(self, votes: Sequence[float]) -> None:

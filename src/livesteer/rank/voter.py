@@ -130,6 +130,7 @@ class Voter:
             )
         self._blocked_most_s = -lane.pop()
         self._costs.work_s -= work_s
+        self._costs.waited_s += self._wait_s
         self._costs.beyond_slack_s += wait_s - slack_s
         self._lane.count(lane, self._cast_at)
         self.voted, self.settled, self._called = True, self._called, call < 0
