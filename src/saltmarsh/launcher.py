@@ -260,5 +260,9 @@ def _simulate(options: Options, comm: Communicator, hook: Hook | None) -> Summar
     with _on_stop_signal(lambda: signals.append(None)):
         with collector_off():
             simulation = Simulation(options, comm, hook, lambda: bool(signals))
+            gc.freeze()  # or each rank, at some step of its own, would spend 0.1 s on searching Numba's objects
         _tune_allocator()
-        return simulation.run()
+        try:
+            return simulation.run()
+        finally:
+            gc.unfreeze()
