@@ -30,6 +30,7 @@ from bench.usage import ROLES, pids_by_role, shared_segments, usage_by_role
 from bench.waits import Waits
 from bench.workload import Load
 from livesteer.launch import LocalCluster
+from livesteer.launch.plan import CELL_SIZE_DEFAULT
 
 FREE_BYTES_MIN = 8 << 30
 IDLE_S, TIMEOUT_S = 5.0, 60.0
@@ -135,7 +136,8 @@ def crowd(
     with tempfile.TemporaryDirectory(prefix="crowd-") as scratch, memory_guard() as taken:
         log = Path(scratch, "steps")
         options = flags(problem | {"placement": given["ownership"], "step_log": log})
-        with LocalCluster(Path(scratch), nodes=nodes, ranks=ranks, saltmarsh=options, keep_checkpoints=False) as it:
+        sizes = {"nodes": nodes, "ranks": ranks, "cell_size": CELL_SIZE_DEFAULT}
+        with LocalCluster(Path(scratch), **sizes, saltmarsh=options, keep_checkpoints=False) as it:
             say("ready", seconds=round(time.monotonic() - began, 1))
             pids = pids_by_role(it)
             before = Reading(it, pids)

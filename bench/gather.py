@@ -99,7 +99,7 @@ def warm_up(connection: Path, budget: float | None) -> None:
 @contextmanager
 def peak_memory(pids: dict[str, list[int]]) -> Iterator[dict[str, int]]:
     """The greatest resident size of any one gateway, and of any one station, and the growth of /dev/shm, in MB."""
-    peaks = {role: 0 for role in ("gateway", "station") if role in pids}
+    peaks = {role: 0 for role in ("gateway", "station") if pids.get(role)}
     done, roles, shared = threading.Event(), list(peaks), shutil.disk_usage("/dev/shm").used
 
     def watch() -> None:

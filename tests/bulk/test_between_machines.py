@@ -27,7 +27,7 @@ def test_queries_gathers_large_arrays_and_the_close_all_go_over_tls(start_cluste
     monkeypatch.setenv("PYTHONPATH", os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")])))
     monkeypatch.setattr(secure, "_dial_local", lambda keys, address: None)
     cluster = start_cluster(
-        nodes=3, ranks=3, saltmarsh=["--patches", "400", "--witness"], settings={"shared_cores": False}
+        nodes=3, ranks=3, cell_size=3, saltmarsh=["--patches", "400", "--witness"], settings={"shared_cores": False}
     )
     rain = np.random.default_rng(1).uniform(1, 50, (400, 600))
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:

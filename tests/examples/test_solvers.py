@@ -26,7 +26,7 @@ def steer_and_watch(grid, rounds, meanwhile=lambda turn: None):
 
 
 def test_ranks_that_drift_apart_apply_each_command_at_one_step(start_cluster):
-    cluster = start_cluster(nodes=3, ranks=3, mpi=True, command=simulation("drifting"))
+    cluster = start_cluster(nodes=3, ranks=3, cell_size=3, mpi=True, command=simulation("drifting"))
 
     def take_notes(name):
         with cluster.connect(timeout=60) as own:

@@ -19,6 +19,7 @@ from tests.simulator.world import Shape, World
 
 HEALED_S = 12.0  # after the last fault is undone, everything must work again within this
 PLAIN_SEEDS = 100  # later ones also vary the lane, the solver's ways and the kinds of query
+DIRECT_SEEDS = 200  # from here on, half of the clusters with one gateway have no station
 Undo = Callable[[], None] | None
 
 
@@ -301,6 +302,8 @@ def run_trial(seed: int, toy: type[Toy] = Toy, plain: bool = False) -> Result:
     if variety:
         lane, toy = variety.choice(("", "boundary", "boundary", "both", "both")), variety.choice((Toy, Lazy, InPlace))
         shape = replace(shape, lane=lane, toy=toy)
+        if seed >= DIRECT_SEEDS and shape.gateways == 1 and seed % 2:
+            shape = replace(shape, stations=0)
     with World(shape, seed) as world:
         trial = Trial(world, random, variety)
         world.say(str(world.shape))

@@ -48,7 +48,9 @@ async def test_every_link_goes_through_the_proxy_that_the_route_names(start_clus
             routes[source, target] = address, claims.port("127.0.0.1")
             return routes[source, target][1]
 
-        cluster = start_cluster(nodes=1, ranks=2, saltmarsh=CHURN, settings=PATIENT, route=route, wait=False)
+        cluster = start_cluster(
+            nodes=1, ranks=2, cell_size=1, saltmarsh=CHURN, settings=PATIENT, route=route, wait=False
+        )
         for link, (address, near) in routes.items():
             servers.append(await asyncio.start_server(proxy(link, address), *split_address(near)))
         await asyncio.to_thread(steer)
@@ -61,7 +63,7 @@ async def test_every_link_goes_through_the_proxy_that_the_route_names(start_clus
 def test_processes_are_pinned_also_after_a_restart(start_cluster):
     first, *_, last = sorted(os.sched_getaffinity(0)) * 2
     pins = Pins(ranks=[first, last], agents="ranks", stations="ranks", gateways=[last])
-    cluster = start_cluster(ranks=2, saltmarsh=CHURN, settings=PATIENT, pins=pins)
+    cluster = start_cluster(ranks=2, cell_size=2, saltmarsh=CHURN, settings=PATIENT, pins=pins)
     cluster.kill("agent1")
     cluster.restart("gateway0")
     cluster.wait_ready()

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import zlib
 from typing import Any
 
 from livesteer.agent.answers import Answerer
@@ -36,7 +35,7 @@ _STALLED_TICK_S = 0.1  # ranks that go on again may have nothing to ring for
 class Agent:
     def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
         self.cluster, self.node, self.listen = cluster, node, listen
-        self._home = cluster.home_station(node)
+        self._parents = cluster.parents(node)
         self._wanted: int | None = None  # the station will send what follows this index
         self._asked = 0  # in the latest Want, whose answers start there or later
         self._placed: tuple[int, bytes] = (0, b"")
@@ -58,10 +57,7 @@ class Agent:
         self._own_views = OwnViews(self.answerer, self.meter)
         self._bulk = BulkPort(cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer)
         self._reporter.bulk_address = await self._bulk.start(self.listen)
-        # A lost station's nodes spread over all the others, so that none of them gets twice its load.
-        others = [address for number, address in enumerate(cluster.stations) if number != self._home]
-        others.sort(key=lambda address: zlib.crc32(f"{address} {self.node}".encode()) * 2654435761 % 2**32)
-        self._uplink = Uplink(cluster, self.node, [cluster.stations[self._home], *others], self._opened, self._receive)
+        self._uplink = Uplink(cluster, self.node, self._parents, self._opened, self._receive)
         self._loop.add_reader(self.folder.doorbell, self._rung)
         self._timer = self._loop.call_soon(self._tick)
 

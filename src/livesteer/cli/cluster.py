@@ -28,7 +28,7 @@ from livesteer.launch.folder import (
     write_private,
 )
 from livesteer.launch.hosts import expand_hosts, hosts_in_machine_file
-from livesteer.launch.plan import PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
+from livesteer.launch.plan import CELL_SIZE_DEFAULT, PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
 from livesteer.launch.supervisor import Job, Supervisor
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster, same_host, split_address
 from livesteer.model.errors import UsageError
@@ -43,7 +43,7 @@ KINDS = ("log", "gateway", "station", "agent")
 @click.option("--nodes-file", type=options.FILE, help="The same, from a machine file of MPI or a scheduler.")
 @click.option("--gateway-hosts", metavar="HOSTS", help="One host, or three and more. Default: the first node.")
 @click.option("--station-hosts", metavar="HOSTS", help="One for each cell. Default: each cell's first node.")
-@options.cell_size
+@click.option("--cell-size", type=options.COUNT, default=CELL_SIZE_DEFAULT, help="Nodes to a station, at most.")
 @click.option("--port", type=click.IntRange(1, 65_535), default=PORT_DEFAULT, help="The first port on each host.")
 @options.etcd
 @click.option("--https", is_flag=True, help="Clients use TLS; start the gateways with --tls-cert.")

@@ -85,7 +85,9 @@ _run_id = click.option("--run", "run_id", metavar="ID", help="Resume this earlie
 @click.command()
 @click.option("--nodes", type=options.COUNT, default=2, help="Local nodes, each with an agent.")
 @click.option("--ranks", type=options.COUNT, default=4, help="Ranks in all.")
-@options.cell_size
+@click.option(
+    "--cell-size", type=options.COUNT, help="Nodes to a station. Default: 32, and no station for a few nodes."
+)
 @click.option("--gateways", type=options.COUNT, default=1, help="More than one means a log replicated by etcd.")
 @options.etcd
 @options.folder

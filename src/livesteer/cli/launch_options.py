@@ -11,7 +11,6 @@ from urllib.parse import urlsplit
 
 import click
 
-from livesteer.launch.plan import CELL_SIZE_DEFAULT
 from livesteer.model.cluster import LogPlace
 from livesteer.model.errors import UsageError
 
@@ -61,7 +60,6 @@ def etcd(command: Callable[..., None]) -> Callable[..., None]:
 folder = click.option(
     "--dir", "-d", "folder", type=FOLDER, default="run", envvar="LIVESTEER_DIR", help="The run's folder."
 )
-cell_size = click.option("--cell-size", type=COUNT, default=CELL_SIZE_DEFAULT, help="Nodes to a station, at most.")
 budget = click.option(
     "--budget", type=Number(0, 1, min_open=True), default=0.05, help="The share of step time that steering may add."
 )

@@ -36,7 +36,7 @@ class RunState:
         self._children, self._cluster = children, cluster
         self._clock = asyncio.get_running_loop().time
         self.shrunk_at = self._started_at = self._clock()
-        self._linked_at = math.inf  # when every station had been heard
+        self._linked_at = math.inf if cluster.stations else self._started_at  # when every station had been heard
         self._objects: dict[bytes, ObjectSpec] = {}
         self._ways: dict[object, int] = {}
         self._members: list[tree.Member] | None = None
@@ -183,6 +183,7 @@ class RunState:
         A node whose station is out of touch may be perfectly well.
         """
         listed = [it for child in self._children.current if not child.silent for it in child.roster.members]
+        listed = listed if self._cluster.stations else self.members
         well = {it.node for it in listed if it.state == "ok"}
         suspects = (
             {it.node for it in listed if it.state == "ok" and it.stall in ("stopped", "dead")},

@@ -55,16 +55,13 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     run_state.watch(asyncio.get_running_loop().time())
     vitals = run_state.vitals
     members = {member.node: member for member in run_state.members}
-    children = gateway.children.by_name
-    homes = {it.node: name for name, child in children.items() for it in child.roster.members if it.state == "ok"}
+    stations, homes = _cells(gateway)
     nodes = [
         api.NodeStatus(name, bits.members(bits.unpack(it.ranks)), homes.get(name), it.state, details.get(name, {}))
         if (it := members.get(name))
         else api.NodeStatus(name, [], None, "never seen")
         for name in cluster.nodes
     ]
-    stations = {f"station{number}": "lost" for number in range(len(cluster.stations))}
-    stations.update({name: "silent" if child.silent else "ok" for name, child in children.items()})
     state, (pieces, pieces_step) = _state(run_state), run_state.counts()
     problems = [
         gateway.recorder.broken,
@@ -112,6 +109,17 @@ def explain_budget(vitals: tree.Vitals) -> str:
     parts = ", ".join(f"{share:.1%} on {_WORK[kind]}" for share, kind in shares if share >= 0.001)
     advice = _ADVICE["spare" if shares[0][1] == "agents" and not vitals.shared else shares[0][1]]
     return f"of each step, steering is spending {parts or 'under 0.1%'}; {advice}, or raise the budget"
+
+
+def _cells(gateway: Source) -> tuple[dict[str, str], dict[str, str]]:
+    """Each station's state, and the parent of each node that can be heard."""
+    children, count = gateway.children.by_name, len(gateway.cluster.stations)
+    if not count:
+        return {}, {name: f"gateway{gateway.index}" for name, child in children.items() if child.heard}
+    stations = {f"station{number}": "lost" for number in range(count)}
+    stations.update({name: "silent" if child.silent else "ok" for name, child in children.items()})
+    homes = {it.node: name for name, child in children.items() for it in child.roster.members if it.state == "ok"}
+    return stations, homes
 
 
 def _state(run_state: RunState) -> str:

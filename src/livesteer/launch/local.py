@@ -34,7 +34,7 @@ from livesteer.launch.folder import (
     write_json,
 )
 from livesteer.launch.placement import Pins, crowd_settings
-from livesteer.launch.plan import CELL_SIZE_DEFAULT, cell_leaders, plan_cluster
+from livesteer.launch.plan import CELL_SIZE_DEFAULT, DIRECT_NODES_MAX, cell_leaders, plan_cluster
 from livesteer.launch.process_list import SIMULATION, Process
 from livesteer.launch.roles import Role
 from livesteer.launch.routes import Route, seen_from
@@ -58,7 +58,7 @@ class Saved(Struct):
 
     cluster: Cluster
     ranks: int
-    cell_size: int
+    cell_size: int | None
     saltmarsh: list[str]
 
 
@@ -83,7 +83,7 @@ class LocalCluster:
     _: KW_ONLY
     nodes: int = 2
     ranks: int = 4
-    cell_size: int = CELL_SIZE_DEFAULT
+    cell_size: int | None = None  # by default, a few nodes with one gateway have no station
     gateways: int = 1  # more than one means a log in etcd
     etcd: Sequence[str] | LogPlace = ()  # an existing etcd: its client URLs, or those and credentials
     saltmarsh: Sequence[str] | None = ()  # its extra options; None starts no simulation
@@ -109,7 +109,7 @@ class LocalCluster:
         self._under_mpi: dict[str, bool] = {}
         self._attempt_ready = self._attempt_over = 0  # a gateway takes a moment to learn that one is over
         self._etcd = self.etcd if isinstance(self.etcd, LogPlace) else LogPlace(list(self.etcd))
-        if min(self.nodes, self.ranks, self.cell_size, self.gateways) < 1:
+        if min(self.nodes, self.ranks, 1 if self.cell_size is None else self.cell_size, self.gateways) < 1:
             raise UsageError("nodes, ranks, cell_size and gateways must each be at least 1")
 
     def __enter__(self) -> Self:
@@ -186,7 +186,8 @@ class LocalCluster:
 
     def _plan(self, old: Cluster | None) -> Cluster:
         nodes = [f"node{index}" for index in range(self.nodes)]
-        stations = [HOST] * len(cell_leaders(nodes, self.cell_size))
+        direct = not self.cell_size and self.gateways == 1 and self.nodes <= DIRECT_NODES_MAX
+        stations = [] if direct else [HOST] * len(cell_leaders(nodes, self.cell_size or CELL_SIZE_DEFAULT))
         crowd = crowd_settings(self.ranks + self.nodes + len(stations), len(os.sched_getaffinity(0)))
         settings = {**crowd, "budget": self.budget, **self.settings}
         if old:

@@ -13,6 +13,7 @@ from livesteer.model.errors import UsageError
 
 PORT_DEFAULT = 7400
 CELL_SIZE_DEFAULT = 32
+DIRECT_NODES_MAX = 8  # so few cost a lone gateway less than a station would: see journal/query-path.md
 
 Allocate = Callable[[str], str]  # a host -> a HOST:PORT on it that nothing else in the run has
 

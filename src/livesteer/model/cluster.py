@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import zlib
 from pathlib import Path
 from typing import Annotated
 
@@ -38,7 +39,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     run_id: str
     secret: str  # admits a process to the links inside the cluster
     gateways: list[GatewayPlace]
-    stations: list[Address]
+    stations: list[Address]  # with none, agents dial the one gateway
     nodes: list[str]  # names; neighbours in the list share a station
     log: LogPlace = LogPlace()
     budget: Annotated[float, Meta(gt=0, le=1)] = 0.05  # the share of step time that steering may add
@@ -57,6 +58,18 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
             raise UsageError(f"node {node!r} is not in {FILE_NAME}; set LIVESTEER_NODE to one of its nodes")
         return self.nodes.index(node) * len(self.stations) // len(self.nodes)
 
+    def parents(self, node: str) -> list[str]:
+        """Where a node's agent dials, in order.
+
+        A lost station's nodes spread over all the others, so that none of them gets twice its load.
+        """
+        home = self.home_station(node)
+        if not self.stations:
+            return [self.gateways[0].tree]
+        others = [address for number, address in enumerate(self.stations) if number != home]
+        others.sort(key=lambda address: zlib.crc32(f"{address} {node}".encode()) * 2654435761 % 2**32)
+        return [self.stations[home], *others]
+
     def node_dir(self, node: str) -> Path:
         """Where one node's ranks and agent meet."""
         return Path(self.shm_dir) / f"livesteer-{self.run_id}-{node}"
@@ -65,9 +78,12 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
 def load_cluster(folder: str | Path) -> Cluster:
     path = Path(folder) / FILE_NAME
     try:
-        return msgspec.json.decode(path.read_text("utf-8-sig"), type=Cluster)
+        cluster = msgspec.json.decode(path.read_text("utf-8-sig"), type=Cluster)
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise UsageError(f"cannot read {path}: {error}") from error
+    if len(cluster.gateways) > 1 and not cluster.stations:
+        raise UsageError(f"{path} lists no station, and a run with several gateways needs one")
+    return cluster
 
 
 def same_host(one: str, other: str) -> bool:

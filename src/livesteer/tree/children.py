@@ -6,6 +6,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable
+from operator import attrgetter
 from typing import Any, NamedTuple, Protocol
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 SUMMARIES_KEPT = 4
 _DROP_AFTER_SILENCES = 5
 _GREETING_S, _STRANGERS_MAX = 10.0, 4096
+_NEWEST = attrgetter("newest")
 _upward = codec.decoder(tree.Upward)
 logger = logging.getLogger(__name__)
 
@@ -208,9 +210,17 @@ class Children:
             del child.holdings[min(child.holdings)]
         if report.receipts:
             self._owner.received(child, report.receipts)
-        child.vitals = report.vitals
-        if report.attempt == self.attempt:
+        before, child.vitals = child.vitals, report.vitals
+        if report.attempt == self.attempt and not (report.summaries and self._is_early(child, before)):
             self._owner.reported(child)
+
+    def _is_early(self, child: Child, before: tree.Vitals) -> bool:
+        """Whether all that it has said is of no use until another child has reported the same frame."""
+        vitals = child.vitals
+        if vitals.applied != before.applied or vitals.regular_from != before.regular_from or vitals.ended:
+            return False
+        behind = min(self.current, key=_NEWEST, default=child)
+        return vitals.proved <= behind.newest < child.newest and bool(behind.heard)
 
     def _lose(self, child: Child) -> None:
         del self.by_name[child.name]

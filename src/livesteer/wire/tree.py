@@ -1,5 +1,7 @@
 """Messages inside the cluster. Children dial their parents: agents a station, stations every gateway.
 
+In a run with no station, agents dial its one gateway and say the same to that.
+
 Sets of ranks and of cover tiles are packed by `model.bits`. Frames are numbered by `serial`, from 1 in each
 attempt and alike on all ranks.
 """

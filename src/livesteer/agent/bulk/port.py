@@ -134,7 +134,7 @@ def _own_host(cluster: Cluster, node: str, listen: str | None) -> str | None:
         if not ipaddress.ip_address(listen or "").is_unspecified:
             return listen
     hosts = []
-    for peer in (*(place.tree for place in cluster.gateways), cluster.stations[cluster.home_station(node)]):
+    for peer in (*(place.tree for place in cluster.gateways), cluster.parents(node)[0]):
         with contextlib.suppress(OSError):
             family, kind, _, _, address = socket.getaddrinfo(*split_address(peer), type=socket.SOCK_DGRAM)[0]
             with socket.socket(family, kind) as probe:

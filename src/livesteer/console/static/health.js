@@ -45,10 +45,11 @@ export function showStatus(status, objects) {
   );
 }
 
-/** A row for each station, with a square for each of its nodes. */
+/** A row for each station, or for the gateway if there is none, with a square for each of its nodes. */
 function tree({ stations, nodes, holding_up }) {
   const cells = Map.groupBy(nodes, (node) => node.station);
-  const rows = [...Object.entries(stations), ...(cells.has(null) ? [[null, "lost"]] : [])].flatMap(([name, state]) => {
+  const others = [...cells.keys()].filter((name) => !(name in stations)).map((name) => [name, name ? "ok" : "lost"]);
+  const rows = [...Object.entries(stations), ...others].flatMap(([name, state]) => {
     const squares = (cells.get(name) ?? []).map((node) => {
       const tone = holding_up.includes(node.name) ? "bad" : toneOf(node.state);
       return make("span", { className: `node ${tone}`, title: `${node.name}: ${node.state}, ${rankList(node.ranks)}` });
