@@ -132,7 +132,7 @@ def test_the_result_is_the_same_with_every_steering_process_frozen_or_dead(start
 )
 def test_roles_start_in_any_order(start_cluster, order):
     names = ["gateway0", "station0", "agent0", "agent1"]
-    cluster = start_cluster(ranks=2, saltmarsh=None, held=names, settings=PATIENT)
+    cluster = start_cluster(ranks=2, cell_size=2, saltmarsh=None, held=names, settings=PATIENT)
     for role in order.split():
         if role == "simulation":
             cluster.start_saltmarsh(PROBLEM)
