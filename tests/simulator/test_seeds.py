@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import gc
+import itertools
 import os
 import subprocess
 import sys
 from pathlib import Path
+from random import Random
 from unittest.mock import ANY
 
 import pytest
@@ -24,7 +26,7 @@ from livesteer.log.rules import Draft
 from livesteer.rank import log_client, voter
 from livesteer.rank.ballot import Ballot
 from livesteer.rank.boundary import Boundary
-from tests.simulator.trial import PLAIN_SEEDS, Result, run_trial
+from tests.simulator.trial import DIRECT_SEEDS, PLAIN_SEEDS, Result, random_shape, run_trial
 
 PLAIN, VARIED = range(PLAIN_SEEDS), range(PLAIN_SEEDS, PLAIN_SEEDS + 60)
 SEEDS_MIN = 25  # of each kind; `python -m tests.simulator` runs any number
@@ -50,6 +52,13 @@ def test_a_batch_keeps_every_promise_and_reaches_the_rare_branches(seeds, rare):
         assert not result.kind, f"seed {seed}; see `python -m tests.simulator --tell {seed}`\n{result.detail}"
         marks |= result.marks
     assert marks >= rare
+
+
+def test_clusters_with_no_station_keep_every_promise():
+    seeds = (it for it in itertools.count(DIRECT_SEEDS + 1, 2) if random_shape(Random(it)).gateways == 1)
+    for result in map(trial, itertools.islice(seeds, SEEDS_MIN)):
+        assert "stations=0" in result.story[0]
+        assert not result.kind, f"see `python -m tests.simulator --tell {result.seed}`\n{result.detail}"
 
 
 def test_a_backlog_of_commands_drains_though_votes_are_many_seconds_apart():
