@@ -12,7 +12,7 @@ pytestmark = pytest.mark.skipif(not find_spec("amrex"), reason="pyAMReX comes fr
 
 
 def test_views_and_commands_follow_amrexs_regrids(start_cluster, tmp_path, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(EXAMPLES / "amrex"))
+    monkeypatch.setenv("PYTHONPATH", str(EXAMPLES / "amrex"), prepend=":")
     cluster = start_cluster(nodes=1, ranks=1, command=[sys.executable, HERE / "simulations/lamp_recorded.py", tmp_path])
     corner, replies = (0.125, 0.125, 0.25, 0.375), []
     with cluster.connect(timeout=60) as run:

@@ -17,7 +17,7 @@ def wait_for_next_frame(triangles):
 
 @pytest.mark.parametrize("ranks", [1, 2, 4])
 def test_stage_speed_and_inflow_are_anugas_own(start_cluster, tmp_path, monkeypatch, ranks):
-    monkeypatch.setenv("PYTHONPATH", str(EXAMPLES / "anuga"))
+    monkeypatch.setenv("PYTHONPATH", str(EXAMPLES / "anuga"), prepend=":")
     monkeypatch.chdir(tmp_path)
     cluster = start_cluster(nodes=min(ranks, 2), ranks=ranks, mpi=True, command=simulation("river_recorded", tmp_path))
     with cluster.connect(timeout=120) as run:

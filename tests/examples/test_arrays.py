@@ -77,18 +77,23 @@ def test_an_array_in_place_is_queried_written_gathered_and_inspected_after_a_han
 @pytest.mark.parametrize("lane", ["", "boundary"])
 def test_swapped_and_overwritten_arrays_give_right_answers_or_errors_and_the_run_goes_on(tmp_path, monkeypatch, lane):
     monkeypatch.setenv("LIVESTEER_LANE", lane)
-    state = SimpleNamespace(followed=np.zeros((64, 64)), dropped=np.zeros((64, 64)), careless=False)
+    state = SimpleNamespace(**{name: np.zeros((64, 64)) for name in ("followed", "dropped", "h", "g")}, careless=False)
 
     def declare(steering):
-        grid = steering.mesh("grid", **GRID, fields={"followed": "m", "dropped": "m", "bed": Field(static=True)})
+        fields = dict.fromkeys(("followed", "dropped", "swapped"), "m")
+        grid = steering.mesh("grid", **GRID, fields=fields | dict.fromkeys(("bed", "wall"), Field(static=True)))
         grid.set_layout(0, (0, 0), (64, 64))
         grid["followed"] = lambda: state.followed
         grid["dropped"] = state.dropped
+        grid["swapped"] = state.h
         grid["bed"] = bed = np.zeros((64, 64))
+        grid["wall"] = wall = np.zeros((64, 64))
 
         def advance(step):
             state.followed = np.full((64, 64), step + state.followed[0, 0] % 1)
+            state.h, state.g = state.g, state.h
             if state.careless:
+                wall[17, 40] = 3
                 state.dropped, bed[...] = state.dropped + 1, step
 
         return advance
@@ -98,11 +103,13 @@ def test_swapped_and_overwritten_arrays_give_right_answers_or_errors_and_the_run
         grid.add("followed", 0.5).wait()
         assert grid.max("dropped").value == 0
         state.careless = True
-        wait_until(lambda: "is static" in str(run.status().problems))
+        wait_until(lambda: str(run.status().problems).count("is static") == 2)
+        assert grid.max("wall").value == grid.gather("wall").value.sum() == 3
         followed, bed = grid.max("followed"), grid.max("bed")
         assert (followed.value, bed.value) == (followed.step + 0.5, bed.step)
-        with pytest.raises(livesteer.BadRequest, match="let go of"):
-            grid.max("dropped")
-        outcome = grid.add("dropped", 1).wait()
-        assert outcome.status == "failed" and "let go of" in outcome.error
+        for name, cause in [("dropped", "let go of"), *[("swapped", "state.h`, and the solver has swapped it")] * 4]:
+            with pytest.raises(livesteer.BadRequest, match=cause):
+                grid.max(name)
+            outcome = grid.add(name, 1).wait()
+            assert outcome.status == "failed" and cause in outcome.error
         assert run.status().state == "running"

@@ -109,10 +109,10 @@ class Applier:
             pieces = target.handlers[command.name].apply(target, **arguments)
         except Exception as failure:
             logger.exception("the handler of %s.%s raised", target.spec.name, command.name)
-            target.touched()
+            target.commanded()
             return "failed", 0, _describe(failure)
         if pieces != 0:
-            target.touched()
+            target.commanded()
         elif command.stock or any(it.type == "region" for it in target.spec.commands[command.name].params.values()):
             return "missed", 0, ""
         return "applied", pieces or 0, ""

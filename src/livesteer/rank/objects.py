@@ -19,6 +19,7 @@ from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, Points
 from livesteer.model.region import Region, brief
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
 from livesteer.rank.declare import check_importable, check_layout, declaring
+from livesteer.rank.swaps import Swaps
 from livesteer.rank.watch import UNHELD_COUNT, Watch, is_held
 from livesteer.views import describe, stock_views
 from livesteer.wire import codec
@@ -27,6 +28,7 @@ _DROPPED = (
     "is bound to an array that the solver has let go of, so it would never change. If the solver makes new arrays, "
     "bind each one, or a function that returns the current one: {} = lambda: u. Declare a constant as static"
 )
+_CURE = ". Bind the current array at every step, or a function that returns it: {} = lambda: u"
 _SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every frame copies
 
 
@@ -148,13 +150,23 @@ class Steerable:
         """This rank's share as it is now, by reference. A field that can't be read raises UsageError when it is."""
         return self.part()
 
-    def touched(self) -> None:
+    def commanded(self) -> None:
         """A command has changed something here."""
+
+    def touched(self) -> None:
+        """A boundary has ended, so the solver may change anything."""
 
     def _counted(self, handler: Callable[..., int | None]) -> Callable[..., int | None]:
         def counted(target: Steerable, /, **arguments: Any) -> int | None:
             self._publisher.writing(())  # it may write to any array, and the frames that name them are a step old
-            pieces = handler(target, **arguments)
+            owners = list(self._publisher.owners.values())
+            try:
+                for owner in owners:
+                    owner.handling = True
+                pieces = handler(target, **arguments)
+            finally:
+                for owner in owners:
+                    owner.handling = False
             try:
                 return self._PIECES_UNSAID if pieces is None else int(pieces)
             except (TypeError, ValueError, OverflowError) as error:
@@ -184,15 +196,24 @@ class Fielded(Steerable):
         self.fitting: dict[str, Any] = {}  # the shape, or a list's length, with which each last fitted this table
         self.functions: dict[str, Callable[[], Any]] = {}
         self.watches: dict[str, Watch] = {}  # of arrays that have been bound only once
-        self.dropped: set[str] = set()  # those that the solver has let go of
+        self.swaps: dict[str, Swaps] = {}  # of arrays that are not bound at every step
+        self.handling = False  # one of the simulation's own commands is running
+        self._dropped: set[str] = set()  # those that the solver has let go of
+        self._swaps_due = False  # some must see this boundary, even if nothing uses their arrays
         self._failures: dict[str, str] = {}  # of functions
         self._lone_ndim = spec.dim if spec.kind == "mesh" else -1  # of one patch that is not in a stack
         self._commanded = False  # a stock command has looked at it during this boundary
         publisher.enrol(self)
 
     def __getitem__(self, field: str) -> Any:
-        if self.watches:
+        if self.handling and (field in self.watches or field in self.swaps):
+            self.follow()
+            if self.is_stale(field):
+                self.check(field)
+        elif self.watches or self.swaps:
             self._trust(field)
+            if field in self.swaps:
+                self.swaps[field].note_fetch()
         if field in self.functions:
             self._bind(field, self.functions[field]())
         return self.arrays[field]
@@ -200,7 +221,7 @@ class Fielded(Steerable):
     def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray] | Callable[[], Any]) -> None:
         """A rank with one patch may bind its array as it is. It is then a stack of one, and still not a copy."""
         usual = type(array) is np.ndarray and array.dtype is self.dtypes.get(field) and array.ndim != self._lone_ndim
-        if usual and field in self.arrays and not (self.functions or self.watches):
+        if usual and field in self.arrays and not (self.functions or self.watches or field in self.swaps):
             self.arrays[field] = array
             self.unchanged.discard(field)
             return
@@ -220,10 +241,11 @@ class Fielded(Steerable):
                 owner._excuse_unheld()
             if not callable(array) and watched:
                 self.watches[field] = Watch(sys._getframe(1))
+        self._watch_swaps(field, first)
 
     def unbind(self, field: str) -> None:
         """Forget a field's array, whose memory is about to be freed."""
-        for known in (self.arrays, self.functions, self.fitting, self._failures):
+        for known in (self.arrays, self.functions, self.fitting, self._failures, self.swaps):
             known.pop(field, None)
         self.unchanged.discard(field)
         self._trust(field)
@@ -233,7 +255,7 @@ class Fielded(Steerable):
 
         `rows` promises that only those rows will be written, which can spare copying the others.
         """
-        if self._commanded and (field in self.dropped or field in self._failures):
+        if self._commanded and (self.is_stale(field) or field in self._failures):
             self.check(field)
         if field in self.functions or not self._commanded:
             self[field]  # this asks the function, or shows that the solver has not dropped the array
@@ -244,8 +266,16 @@ class Fielded(Steerable):
         self.bounds = {}
         return self.arrays[field]
 
+    def commanded(self) -> None:
+        self.bounds, self._commanded = {}, False
+
     def touched(self) -> None:
         self.bounds, self._commanded = {}, False
+        if self._swaps_due:
+            for field, swaps in self.swaps.items():
+                if swaps.steps_left:
+                    swaps.pass_boundary(self.arrays[field])
+            self._swaps_due = any([it.steps_left for it in self.swaps.values()])
 
     def part(self) -> Part:
         self.follow()
@@ -253,7 +283,7 @@ class Fielded(Steerable):
         return self._part(self.arrays, self.bounds)
 
     def live_part(self) -> Part:
-        if self.functions or self.watches:
+        if self.functions or self.watches or self.swaps:
             self.follow()
         arrays: Mapping[str, Any] = self.arrays
         bounds, fitting = self.bounds, self.fitting
@@ -284,11 +314,22 @@ class Fielded(Steerable):
             if self._is_held(field):
                 watch.passed_boundary()
             elif watch.blames_solver():
-                self.dropped.add(field)
+                self._dropped.add(field)
                 self.fitting.pop(field, None)
             else:
                 del self.watches[field]
             watch.counts = counts
+        for field, swaps in list(self.swaps.items()):
+            swaps.look(arrays[field])
+            if swaps.problem:
+                self.fitting.pop(field, None)
+                self._swaps_due = True
+            elif swaps.ended:
+                del self.swaps[field]
+
+    def is_stale(self, field: str) -> bool:
+        """Whether the solver has moved on from the field's array, as far as `follow` could tell."""
+        return field in self._dropped or (field in self.swaps and bool(self.swaps[field].problem))
 
     def check(self, field: str) -> None:
         """Raise UsageError unless the field's array is the solver's, and fits the table."""
@@ -297,8 +338,9 @@ class Fielded(Steerable):
             raise self.misfit(field, self._failures[field])
         if field not in self.arrays:
             raise self.misfit(field, "must be bound to an array before it is published")
-        if field in self.dropped:
-            raise self.misfit(field, _DROPPED.format(f"{self.spec.name}[{field!r}]"))
+        if self.is_stale(field):
+            problem = _DROPPED if field in self._dropped else self.swaps[field].problem + _CURE
+            raise self.misfit(field, problem.replace("{}", f"{self.spec.name}[{field!r}]"))
         array = self.arrays[field]
         self._check_fit(field, array)
         self.fitting[field] = array.shape if isinstance(array, np.ndarray) else len(array)
@@ -357,7 +399,20 @@ class Fielded(Steerable):
     def _trust(self, field: str) -> None:
         """The solver has shown that it knows which array the field is."""
         self.watches.pop(field, None)
-        self.dropped.discard(field)
+        self._dropped.discard(field)
+
+    def _watch_swaps(self, field: str, first: bool) -> None:
+        swaps, bound = self.swaps.pop(field, None), self.arrays.get(field)
+        if field in self.functions or field in self.static:
+            return
+        if first or (swaps and swaps.setting_up):
+            owners = self._publisher.owners.values()
+            others = [(it, owner.arrays[name]) for owner in owners for name, it in owner.swaps.items()]
+            swaps = Swaps(field, bound, self.spec.ghosts, others, swaps.restarts + 1 if swaps else 0)
+        elif swaps:
+            swaps.rebind(bound)
+        if swaps and not swaps.ended:
+            self.swaps[field], self._swaps_due = swaps, True
 
     def _excuse_unheld(self) -> None:
         """A solver that is still binding its fields may use one variable for each in turn."""

@@ -82,7 +82,7 @@ class Showing:
         A field that can't be read raises UsageError in the object's first frame. Later, clients get the error instead.
         """
         owner, fields, lent = self._owner, self.share.fields, self._pool.lent
-        if owner.functions or owner.watches:
+        if owner.functions or owner.watches or owner.swaps:
             owner.follow()
         self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
@@ -162,7 +162,7 @@ class Showing:
         try:
             owner.check(field)
         except UsageError as error:
-            if not self._frames and field not in owner.dropped:
+            if not self._frames and not owner.is_stale(field):
                 raise
             problem = self.share.fields[field] = str(error)
         if problem or type(self.share.fields.get(field)) is str:

@@ -1,0 +1,217 @@
+"""Finds where a solver keeps an array: in a variable, or some attributes and items away from one.
+
+None of the solver's code is run, and no reference to its frames or its data is kept.
+"""
+
+from __future__ import annotations
+
+import dis
+import sys
+from collections import deque
+from collections.abc import Callable, Container, Iterable
+from contextlib import suppress
+from functools import lru_cache
+from inspect import CO_OPTIMIZED
+from itertools import islice
+from types import CodeType, FrameType, FunctionType, GeneratorType, MemberDescriptorType, ModuleType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from livesteer._native import variable
+
+_FRAMES_MAX, _KEYS_MAX, _VISITS_MAX, _FOUND_MAX = 6, 5, 3000, 16
+_ITEMS_MAX, _SLOTS_MAX = 500, 8  # of one mapping or object, and of one sequence
+_LEAVES = frozenset([int, float, bool, str, bytes, type(None), type(len), np.float64, np.ufunc])
+_SEQUENCES = (list, tuple, deque)
+Key = str | int
+_Queues = tuple[deque[Any], deque[Any]]
+
+
+class Place(NamedTuple):
+    scope: CodeType | int  # a function, or the identity of some globals
+    keys: tuple[Key, ...]  # the first is a variable
+
+    def __str__(self) -> str:
+        return "".join([f"[{key}]" if isinstance(key, int) else f".{key}" for key in self.keys])[1:]
+
+    @property
+    def name(self) -> Key:
+        return next(key for key in reversed(self.keys) if isinstance(key, str))
+
+
+class Solver:
+    """The solver as it is seen from the calls that it makes, starting with one that is under way."""
+
+    def __init__(self) -> None:
+        frames = _solver_frames()
+        self._globals: dict[int, dict[str, Any]] = {}
+        self._offsets = {it.f_code: it.f_lasti for it in reversed(frames)}
+        statements = [it for frame in frames[:_FRAMES_MAX] for it in _statement(frame.f_code, frame.f_lasti)]
+        self.mentioned = {name for name, _ in statements}  # by the statements that made that call
+        self.assigned = {name for name, assigned in statements if assigned}
+
+    @property
+    def in_python(self) -> bool:
+        return bool(self._offsets)
+
+    def read(self, place: Place) -> Any:
+        """What it holds now, or None."""
+        scope, keys = place
+        name: Any = keys[0]
+        if isinstance(scope, int):
+            value = self._globals[scope].get(name)
+        else:
+            frame: FrameType | None = sys._getframe(1)
+            while frame and frame.f_code is not scope:
+                frame = frame.f_back
+            value = frame and variable(frame, name)
+        for key in keys[1:]:
+            value = _item(value, key)
+        return value
+
+    def find(self, wanted: Callable[[np.ndarray], bool]) -> list[Place]:
+        """The nearest places that hold such an array."""
+        found: list[Place] = []
+        queues, seen = self._roots(), set()
+        for _ in range(_VISITS_MAX):
+            if not any(queues) or len(found) == _FOUND_MAX:
+                break
+            scope, keys, value = (queues[0] or queues[1]).popleft()
+            kind = type(value)
+            if issubclass(kind, np.ndarray):
+                found += [Place(scope, keys)] * wanted(value)
+            elif len(keys) < _KEYS_MAX and (mark := (id(value), keys[-1])) not in seen:
+                seen.add(mark)
+                if keys[-1] in self.mentioned or not issubclass(kind, (ModuleType, type)):
+                    self._enqueue(queues, scope, keys, _items(value))
+        return found
+
+    def was_in_time_loop(self) -> bool:
+        """Whether the first call came from inside the innermost loop around the present one."""
+        for frame in _solver_frames():
+            heads = [head for head, end in _loops(frame.f_code) if head <= frame.f_lasti <= end]
+            if heads:
+                return self._offsets.get(frame.f_code, -1) >= max(heads)
+        return False
+
+    def _roots(self) -> _Queues:
+        queues: _Queues = deque(), deque()
+        frames = _solver_frames()[:_FRAMES_MAX]
+        for frame in frames:
+            self._enqueue(queues, frame.f_code, (), _variables(frame))
+            self._globals[id(frame.f_globals)] = frame.f_globals
+        for scope, names in self._globals.items():
+            self._enqueue(queues, scope, (), list(names.items()))
+        return queues
+
+    def _enqueue(self, queues: _Queues, scope: Any, keys: tuple[Key, ...], items: Iterable[tuple[Any, Any]]) -> None:
+        """What the solver has mentioned goes first, so that a large program doesn't hide it."""
+        mentioned: Container[Any] = self.mentioned
+        for key, value in items:
+            if type(value) not in _LEAVES and (type(key) is int or (type(key) is str and not key.startswith("__"))):
+                first = key in mentioned or (type(key) is int and keys[-1:] and keys[-1] in mentioned)
+                queues[not first].append((scope, (*keys, key), value))
+
+
+def _is_ours(module: Any) -> bool:
+    return type(module) is str and module.startswith("livesteer.")
+
+
+def _solver_frames() -> list[FrameType]:
+    """Innermost first."""
+    frames, frame = [], sys._getframe().f_back
+    while frame:
+        if not _is_ours(frame.f_globals.get("__name__")):
+            frames.append(frame)
+        frame = frame.f_back
+    return frames
+
+
+def _variables(frame: FrameType | None) -> list[tuple[str, Any]]:
+    if not frame or not frame.f_code.co_flags & CO_OPTIMIZED:
+        return []
+    names = dict.fromkeys(frame.f_code.co_varnames + frame.f_code.co_cellvars + frame.f_code.co_freevars)
+    return [(name, variable(frame, name)) for name in names]
+
+
+def _items(value: Any) -> list[tuple[Any, Any]]:
+    kind: Any = type(value)
+    with suppress(Exception):  # as when another thread changes it
+        if issubclass(kind, dict):
+            return list(islice(dict.items(value), _ITEMS_MAX))
+        if issubclass(kind, _SEQUENCES):
+            return [(at, _item(value, at)) for at in range(_SLOTS_MAX)]
+        if kind is GeneratorType:
+            return _variables(value.gi_frame)
+        if kind is FunctionType:
+            return [(name, _item(value, name)) for name in value.__code__.co_freevars]
+        if not _is_ours(kind.__module__):
+            return [(name, _item(value, name)) for name in _slots(kind)] + list(islice(_own(value).items(), _ITEMS_MAX))
+    return []
+
+
+def _item(value: Any, key: Any) -> Any:
+    kind: Any = type(value)
+    try:
+        if issubclass(kind, dict):
+            return dict.get(value, key)
+        if issubclass(kind, _SEQUENCES):
+            return next(it for it in _SEQUENCES if issubclass(kind, it)).__getitem__(value, key)
+        if kind is GeneratorType:
+            return variable(value.gi_frame, key)
+        if kind is FunctionType:
+            return value.__closure__[value.__code__.co_freevars.index(key)].cell_contents
+        slot = _slots(kind).get(key)
+        return slot.__get__(value) if slot else _own(value).get(key)
+    except Exception:
+        return None
+
+
+def _own(value: Any) -> Any:
+    try:
+        return object.__getattribute__(value, "__dict__")
+    except AttributeError:
+        return {}
+
+
+@lru_cache(256)
+def _slots(kind: type) -> dict[str, Any]:
+    members = [it for base in kind.__mro__ if "__slots__" in vars(base) for it in vars(base).items()]
+    return {name: it for name, it in members if type(it) is MemberDescriptorType}
+
+
+@lru_cache(256)
+def _statement(code: CodeType, offset: int) -> list[tuple[str, bool]]:
+    """The names and texts in the statement that is at this offset, each with whether it is assigned to."""
+    instructions = _instructions(code)
+    at = max(at for at, it in enumerate(instructions) if it.offset <= max(offset, 0))
+    lines = [(it.positions and it.positions.lineno) or 0 for it in instructions]
+    first, last = at, at
+    while first and lines[first - 1] >= lines[at]:
+        first -= 1
+    while last + 1 < len(lines) and lines[last + 1] == lines[at]:
+        last += 1
+    return [
+        (name, it.opname.startswith("STORE"))
+        for it in instructions[first : last + 1]
+        for name in (it.argval if type(it.argval) is tuple else getattr(it.argval, "co_names", [it.argval]))
+        if type(name) is str
+    ]
+
+
+@lru_cache(64)
+def _loops(code: CodeType) -> list[tuple[int, int]]:
+    """The first and last offsets of each. Since Python 3.12 handlers come last and jump back, which is no loop."""
+    loops = []
+    for it in _instructions(code):
+        if it.opname == "PUSH_EXC_INFO" and sys.version_info >= (3, 12):
+            break
+        if "BACKWARD" in it.opname:
+            loops.append((it.argval, it.offset))
+    return loops
+
+
+@lru_cache(16)
+def _instructions(code: CodeType) -> list[dis.Instruction]:
+    return list(dis.get_instructions(code))

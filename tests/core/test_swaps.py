@@ -1,0 +1,287 @@
+"""Solvers that take turns between arrays, and solvers that only look as if they did.
+
+Each solver is a program in which every cell of the current array holds the step. `show(step)` is its boundary.
+"""
+
+import gc
+import weakref
+from collections import deque
+from textwrap import dedent, indent
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from livesteer import Region, UsageError
+from livesteer.rank import swaps
+from tests.core.scene import DOMAIN, Scene, field
+
+STEPS = 24
+LOOP = "for step in range(1, STEPS + 1):"
+
+
+class Slotted:
+    __slots__ = ("h", "h_new")
+
+
+class Plain:
+    def __getattr__(self, name):
+        raise AssertionError("the solver's code was run")
+
+
+def run(tmp_path, set_up, each_step, where="function", used=lambda step: True, lane="frames"):
+    """What a client is told at each step that uses the field: "right", "stale" or "error"."""
+    scene, seen = Scene(tmp_path, cells=4), {}
+
+    def show(step):
+        scene.step = step
+        try:
+            if used(step):
+                part = scene.water.live_part() if lane == "live" else None
+                level = part.fields["level"] if part else field(scene.publish(), "level")
+                seen[step] = "right" if (np.asarray(getattr(level, "flat", level)) == step).all() else "stale"
+        except UsageError as error:
+            assert "water['level'] = lambda" in str(error)
+            seen[step] = "error"
+        if lane == "live" or not used(step):
+            scene.water.touched()
+
+    program = "\n".join([*set_up, LOOP, *[f"    {line}" for line in (*each_step, "show(step)")]])
+    if where == "function":
+        program = f"def main():\n{indent(program, '    ')}\nmain()"
+    names = {"np": np, "deque": deque, "Space": SimpleNamespace, "Slotted": Slotted, "Plain": Plain, "STEPS": STEPS}
+    names |= {"water": scene.water, "scene": scene, "show": show, "new": lambda *more: np.zeros((*more, *scene.shape))}
+    exec(dedent(program), names)
+    return list(seen.values())
+
+
+def pair(a, b, *first, bind="{}", make="new()"):
+    """Binds `a`, and swaps it with `b` at each step."""
+    set_up = [*first, f"{a}, {b} = {make}, {make}", f"water['level'] = {bind.format(a)}"]
+    return set_up, [f"{b}[...] = {a} + 1", f"{a}, {b} = {b}, {a}"]
+
+
+SWAP = pair("h", "h_new")[1]
+SWAPPING = {
+    "variables": pair("h", "h_new"),
+    "attributes": pair("s.h", "s.h_new", "s = Plain()"),
+    "deep attributes": pair("a.b['c'].h", "a.b['c'].g", "a = Space(b={'c': Space()})"),
+    "slots": pair("s.h", "s.h_new", "s = Slotted()"),
+    "items": pair("d['h']", "d['new']", "d = {}"),
+    "list": pair("u[0]", "u[1]", "u = [0, 0]"),
+    "shared": pair("h", "h_new", make="scene.filled(0.0, in_place=True)"),
+    "foreign memory": pair("h", "h_new", make="np.ndarray(scene.shape, float, bytearray(768))"),
+    "component": pair("q", "q_new", bind="{}[1]", make="new(3)"),
+    "transposed": pair("q", "q_new", bind="{}.T", make="new().T.copy()"),
+    "views of one array": (["u = new(2)", "h, h_new = u", "water['level'] = h"], SWAP),
+    "interleaved": (["u = np.zeros((6, 4, 4, 2))", "h, h_new = u[..., 0], u[..., 1]", "water['level'] = h"], SWAP),
+    "with aliases": (["both = [new(), new()]", "first = h = both[0]", "h_new = both[1]", "water['level'] = h"], SWAP),
+    "made later": (["h = new()", "water['level'] = h", "h_new = new()"], SWAP),
+    "assigned first": (["h = water['level'] = new()", "h_new = new()"], SWAP),
+    "assigned last": (["water['level'] = h = new()", "h_new = new()"], SWAP),
+    "bound twice": (["water['level'] = new()", "h, h_new = new(), new()", "water['level'] = h"], SWAP),
+    "filled through the mesh": ([*pair("h", "h_new")[0], "water['level'][...] = 0"], SWAP),
+    "by a helper": (["def bind(a):", "    water['level'] = a", "h, h_new = new(), new()", "bind(h)"], SWAP),
+    "in a loop": (
+        [
+            "wells = scene.points('wells', a='m', b='m')",
+            "h, h_new = new(), new()",
+            "fields = [(wells, 'a', np.zeros(0)), (water, 'level', h), (wells, 'b', np.zeros(0))]",
+            "while fields:",
+            "    owner, name, array = fields.pop()",
+            "    owner[name] = array",
+        ],
+        SWAP,
+    ),
+    "by a set-up function": (
+        ["def make():", "    h = new()", "    water['level'] = h", "    return h, new()", "h, h_new = make()"],
+        SWAP,
+    ),
+    "by a constructor": (
+        [
+            "class Model:",
+            "    def __init__(self):",
+            *indent("\n".join(pair("self.h", "self.g")[0]), " " * 8).split("\n"),
+            "m = Model()",
+        ],
+        pair("m.h", "m.g")[1],
+    ),
+    "in a closure": (
+        [
+            "def make():",
+            *[f"    {line}" for line in pair("h", "h_new")[0]],
+            "    def advance():",
+            *[f"        {line}" for line in ("nonlocal h, h_new", *SWAP)],
+            "    return advance",
+            "advance = make()",
+        ],
+        ["advance()"],
+    ),
+    "states": (
+        ["old, nxt = Space(h=new()), Space(h=new())", "water['level'] = old.h"],
+        ["nxt.h[...] = step", "old, nxt = nxt, old"],
+    ),
+    "ring of three": (
+        ["old, h, nxt = new(), new(), new()", "water['level'] = h"],
+        ["nxt[...] = step", "h *= 0.5", "old, h, nxt = h, nxt, old"],
+    ),
+    "deque": (["u = deque(new(4))", "water['level'] = u[0]"], ["u.rotate()", "u[0][...] = step"]),
+    "picked": (["u = [new(), new()]", "h = u[0]", "water['level'] = h"], ["h = u[step % 2]", "h[...] = step"]),
+    "new arrays, and the first is kept": (["first = h = new()", "water['level'] = h"], ["h = h + 1"]),
+    "lists of patches": (
+        ["h, h_new = list(new()), list(new())", "water['level'] = h"],
+        ["for patch in h_new: patch[...] = step", SWAP[1]],
+    ),
+    "in each patch": (
+        ["patches = [Space(h=a, g=b) for a, b in zip(*new(2))]", "water['level'] = [it.h for it in patches]"],
+        ["for p in patches: p.g[...], p.h, p.g = step, p.g, p.h"],
+    ),
+}
+
+
+@pytest.mark.parametrize("where", ["function", "module"])
+@pytest.mark.parametrize("solver", SWAPPING)
+def test_a_solver_that_swaps_gives_an_error_from_its_first_step(tmp_path, solver, where):
+    assert run(tmp_path, *SWAPPING[solver], where) == ["error"] * STEPS
+
+
+@pytest.mark.parametrize("lane", ["frames", "live"])
+@pytest.mark.parametrize("parity", [0, 1])
+@pytest.mark.parametrize("solver", ["variables", "by a constructor", "ring of three"])
+def test_it_does_so_whenever_clients_begin_to_look(tmp_path, solver, parity, lane):
+    seen = run(tmp_path, *SWAPPING[solver], used=lambda step: step > 14 and step % 2 == parity, lane=lane)
+    assert seen == ["error"] * 5
+
+
+def test_a_solver_that_begins_to_swap_in_mid_run_is_never_stale(tmp_path):
+    each_step = ["if step > 14: h, h_new = h_new, h", "h[...] = step"]
+    assert run(tmp_path, pair("h", "h_new")[0], each_step) == ["right"] * 14 + ["error"] * 10
+
+
+def test_a_solver_that_binds_only_when_it_regrids_is_right_only_then(tmp_path):
+    regrid = "if not step % 6: h, h_new = h.copy(), new(); water['level'] = h"
+    assert run(tmp_path, pair("h", "h_new")[0], [*SWAP, regrid]) == (["error"] * 5 + ["right"]) * 4
+
+
+IN_TURNS = {
+    "list": (["u = [new(), new()]", "water['level'] = u[0]"], ["u[step % 2][...] = step"]),
+    "first axis": (["u = new(2)", "water['level'] = u[0]"], ["u[step % 2] = step"]),
+    "last axis": (["u = np.zeros((6, 4, 4, 2))", "water['level'] = u[..., 0]"], ["u[..., step % 2] = step"]),
+    "three": (["u = new(3)", "water['level'] = u[0]"], ["u[step % 3] = step"]),
+    "other names": (["a, b = new(), new()", "water['level'] = a", "h, h_new = a, b"], SWAP),
+    "renamed": (["def make():", "    a = water['level'] = new()", "    return a, new()", "h, h_new = make()"], SWAP),
+    "fetched at each step": (pair("h", "h_new")[0], [*SWAP, "water['level'].max()"]),
+}
+
+
+@pytest.mark.parametrize("solver", IN_TURNS)
+def test_turns_that_no_name_shows_at_once_are_found_within_five_steps(tmp_path, solver):
+    assert run(tmp_path, *IN_TURNS[solver])[5:] == ["error"] * (STEPS - 5)
+
+
+BOUND = pair("h", "h_new")[0]
+RIGHT = {
+    "in place": (BOUND, ["h += 1"]),
+    "copied back": (BOUND, ["h_new[...] = h + 1", "h[...] = h_new"]),
+    "swapped twice": (BOUND, ["h_new[...] = h + 0.5", SWAP[1], "h_new[...] = h + 0.5", SWAP[1]]),
+    "bound after the swap": (BOUND, [*SWAP, "water['level'] = h"]),
+    "bound before the swap": (BOUND, [SWAP[0], "water['level'] = h_new", SWAP[1]]),
+    "first bound before the swap": (BOUND[:1], [SWAP[0], "water['level'] = h_new", SWAP[1]]),
+    "a function": ([BOUND[0], "water['level'] = lambda: h"], SWAP),
+    "a function later": ([*BOUND, "water['level'] = lambda: h"], SWAP),
+    "an alias that moves on": (["old = h = new()", "water['level'] = h"], ["old = h.copy()", "h += 1"]),
+    "an alias that alternates": (
+        ["it = h = new()", "g = new()", "water['level'] = h"],
+        ["it = (h, g)[step % 2]", "h += 1"],
+    ),
+    "an alias of its owner": (
+        ["it, other = owners = [Space(data=new()), Space(data=new())]", "water['level'] = owners[0].data"],
+        ["it = owners[step % 2]", "owners[0].data += 1"],
+    ),
+    "scratch arrays that swap": ([*BOUND, "a, b = new(), new()"], ["a, b = b, a", "a += 1", "h += 1"]),
+    "components": (["q = new(2)", "water['level'] = q[0]"], ["q[0] += 1", "q[1] += step % 2"]),
+    "a new view": (["q = new(3)", "h = q[0]", "water['level'] = h"], ["h = q[0]", "h += 1"]),
+    "a variable of another shape": (["h = keep = new()", "water['level'] = h"], ["h = np.zeros(3)", "keep += 1"]),
+    "fetched": (["water['level'] = new()"], ["h = water['level']", "h += 1", "if step % 2: h = h * 2"]),
+    "one variable for each field": (
+        [
+            "wells, kept = scene.points('wells', a='m', b='m'), []",
+            "wells.set_rows(range(6), np.zeros((6, 2)))",
+            "for owner, name in (wells, 'a'), (wells, 'b'), (water, 'level'):",
+            "    array = new()",
+            "    owner[name] = array",
+            "    kept.append(array)",
+        ],
+        ["for array in kept[::-1]: array += 1"],
+    ),
+    "regrids": (BOUND, ["h += 1", "if not step % 3: h, h_new = h.copy(), h; water['level'] = h"]),
+    "a lent array that is edited": (
+        ["h = water['level'] = scene.filled(0.0)"],
+        ["water.edit('level')[...] = step"],
+    ),
+}
+
+
+@pytest.mark.parametrize("where", ["function", "module"])
+@pytest.mark.parametrize("solver", RIGHT)
+def test_a_solver_that_is_right_raises_no_alarm(tmp_path, solver, where):
+    assert run(tmp_path, *RIGHT[solver], where) == ["right"] * STEPS
+
+
+def test_a_solver_that_binds_only_when_it_is_looked_at_raises_no_alarm(tmp_path):
+    each_step = [*SWAP, "if not step % 5: water['level'] = h"]
+    assert run(tmp_path, BOUND, each_step, used=lambda step: not step % 5) == ["right"] * 4
+
+
+def test_a_variable_that_is_reused_is_excused_once_the_array_is_seen_to_change(tmp_path):
+    seen = run(tmp_path, ["h = out = new()", "water['level'] = h"], ["h = h + 1", "out[...] = h"])
+    assert seen[3:] == ["right"] * (STEPS - 3) and "stale" not in seen
+
+
+@pytest.mark.parametrize("use", ["stock", "edit", "fetch"])
+def test_no_command_writes_to_an_array_that_was_swapped_and_a_new_binding_mends_it(tmp_path, use):
+    scene = Scene(tmp_path, cells=4)
+    water, h, h_new = scene.water, np.zeros(scene.shape), np.zeros(scene.shape)
+    water.command(lambda target: target.edit("level").fill(1), name="edit")
+    water.command(lambda target: target["level"].fill(1), name="fetch")
+    arguments = {"field": "level", "value": 1.0, "region": Region.parse(DOMAIN)} if use == "stock" else {}
+    apply = water.handlers["add" if use == "stock" else use].apply
+    water["level"] = h
+    for _ in range(3):
+        h, h_new = h_new, h
+        with pytest.raises(UsageError, match="was in `h`"):
+            apply(water, **arguments)
+        scene.publish()
+    assert not h.any() and not h_new.any() and "was in `h`" in scene.frames.problem()
+    water["level"] = lambda: h
+    apply(water, **arguments)
+    assert h.all() and field(scene.publish(), "level").all() and not scene.frames.problem()
+
+
+def test_watching_keeps_nothing_of_the_solvers_alive(tmp_path):
+    scene = Scene(tmp_path, cells=4)
+    state = SimpleNamespace(h=np.zeros(scene.shape), spare=np.zeros(scene.shape))
+    scratch = np.zeros(scene.shape)
+    scene.water["level"] = state.h
+    scene.publish()
+    held = [weakref.ref(it) for it in (state.h, state.spare, scratch)]
+    gc.disable()
+    try:
+        del state, scratch
+        scene.water["level"] = np.zeros(scene.shape)
+        assert [it() for it in held] == [None] * 3
+    finally:
+        gc.enable()
+
+
+@pytest.mark.parametrize("solver", ["in place", "bound after the swap", "components"])
+def test_a_steady_solver_is_neither_searched_nor_read_again(tmp_path, monkeypatch, solver):
+    set_up, each_step = RIGHT[solver]
+    forbid = "if step == 11: scene.water.forbid()"
+
+    def forbidden():
+        monkeypatch.setattr(swaps, "digest", None)
+        monkeypatch.setattr(swaps.Swaps, "_judge", None)
+
+    monkeypatch.setattr("livesteer.rank.objects.Mesh.forbid", staticmethod(forbidden), raising=False)
+    assert run(tmp_path, set_up, [*each_step, forbid]) == ["right"] * STEPS
