@@ -49,6 +49,7 @@ void *scratch_take(Scratch **scratch, size_t count, size_t size);
 void scratch_free(Scratch **scratch);
 int usage_error(const char *format, ...);
 int malformed(void);
+PyObject *py_arrive(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_copy_rows(PyObject *module, PyObject *args);
 PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_digest(PyObject *module, PyObject *args);

@@ -122,6 +122,21 @@ static void order_stores(void) {
 #endif
 }
 
+/* The store and the loads are ordered, so of two ranks that arrive together at least one sees the other's mark. */
+PyObject *py_arrive(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+    if (given != 4) return PyErr_Format(PyExc_TypeError, "arrive(memoryview, int, int, int)");
+    Py_buffer marks;
+    long places = PyLong_AsLong(args[1]), place = PyLong_AsLong(args[2]), count = PyLong_AsLong(args[3]);
+    if (PyErr_Occurred() || PyObject_GetBuffer(args[0], &marks, PyBUF_WRITABLE)) return NULL;
+    int64_t *mark = marks.buf, room = (uintptr_t)mark % 8 ? 0 : marks.len / 8;
+    bool last = true, fits = 0 <= place && place < room && places <= room;
+    if (fits) __atomic_store_n(&mark[place], count, __ATOMIC_SEQ_CST);
+    for (long at = 0; fits && last && at < most(places, 1); at++)
+        last = __atomic_load_n(&mark[at], __ATOMIC_SEQ_CST) >= count;
+    PyBuffer_Release(&marks);
+    return fits ? Py_NewRef(last ? Py_True : Py_False) : PyErr_Format(PyExc_ValueError, "there is no such mark");
+}
+
 PyObject *py_copy_rows(PyObject *module, PyObject *args) {
     PyObject *target, *source, *rows;
     Py_buffer to = {0}, from = {0}, chosen = {.buf = "\1", .len = 1};

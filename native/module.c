@@ -39,6 +39,7 @@ static PyObject *py_without_traps(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"answer", shielded_answer, METH_VARARGS},
+    {"arrive", (PyCFunction)(void (*)(void))py_arrive, METH_FASTCALL},
     {"check", py_check, METH_VARARGS},
     {"checksum", (PyCFunction)(void (*)(void))py_checksum, METH_FASTCALL},
     {"condense", shielded_condense, METH_O},

@@ -33,6 +33,9 @@ def answer(
 ) -> bytes | int:
     """The records, or their size if they fitted in `into`. Two of the callbacks give a record's kind, area and body."""
 
+def arrive(marks: memoryview, places: int, place: int, count: int, /) -> bool:
+    """Set one int64 to `count`, and say whether the first so many have all reached it. Two callers may both hear so."""
+
 def join(answers: Sequence[_Buffer], /) -> bytes: ...
 def split(answers: Sequence[_Buffer], make: Callable[..., Any], /) -> dict[int, Any]:
     """`make` is given a record's area, error, cost, size and partials. A later one for a number goes to its `add`."""

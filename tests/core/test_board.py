@@ -8,6 +8,7 @@ from random import Random
 
 import pytest
 
+from livesteer._native import arrive
 from livesteer.frames import board, outbox
 from livesteer.frames.board import QUESTIONS_BYTES, Board
 from livesteer.frames.outbox import Outbox
@@ -87,9 +88,11 @@ def test_an_agent_that_dies_while_staging_leaves_nothing_that_could_be_misread(s
 
 
 def test_only_the_last_rank_to_reach_a_boundary_is_told_so(sides):
-    agent, rank = sides
-    agent.ints[board.PLACES] = 3
-    assert [rank.is_last(rank.finished, place, count) for count in (1, 2) for place in (2, 0, 1)] == [0, 0, 1] * 2
+    _, rank = sides
+    assert [arrive(rank.finished, 3, place, count) for count in (1, 2) for place in (2, 0, 1)] == [0, 0, 1] * 2
+    for places, place in ((3, -1), (3, board.RANKS_MAX), (board.RANKS_MAX + 1, 0)):
+        with pytest.raises(ValueError, match="no such mark"):
+            arrive(rank.finished, places, place, 3)
 
 
 def label(number):
@@ -121,12 +124,12 @@ def test_an_outbox_that_nobody_empties_says_that_it_is_full_and_keeps_what_it_ha
     monkeypatch.setattr(outbox, "BYTES_MAX", 1 << 20)
     rank, agent = Outbox(tmp_path, 1, 0, create=True), Outbox(tmp_path, 1, 0, create=False)
     fitted = []
-    while rank.has_room:
+    while rank.space() is not None:
         fitted.append(rank.put(label(len(fitted)), bytes([len(fitted)]) * 100_000) or not rank.put(label(-1), b""))
     assert fitted == [True] * 10 + [False] * 54
     assert [bytes(data) for _, data in agent.read()] == [bytes([it]) * 100_000 for it in range(10)] + [b""] * 54
     agent.take(64)
-    assert rank.has_room and rank.put(label(0), bytes(900_000))
+    assert rank.space() and rank.put(label(0), bytes(900_000))
 
 
 def test_answers_are_left_out_when_shared_memory_is_full(tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ import struct
 from pathlib import Path
 from typing import Any
 
-from livesteer.frames.fence import fence, full_fence
+from livesteer.frames.fence import fence
 
 RANKS_MAX = 1024  # on one node; any further ranks ring for themselves
 QUESTIONS_BYTES = 512 << 10  # for each gateway
@@ -30,7 +30,7 @@ STATE, _STATE_AT = struct.Struct("qdddqq7d5d"), 64
 COSTS = 2  # running totals for each group of ranks that share cores
 
 _WORDS = 64
-_FIRST, _LAST, _RESERVED, _ENDS = range(4)
+_FIRST, LAST, _RESERVED, _ENDS = range(4)  # the words of a ring
 _RING_WORDS = _ENDS + BATCHES
 
 
@@ -43,21 +43,16 @@ class Board:
         fd = os.open(folder / f"board-{attempt}", os.O_RDWR | os.O_CREAT, 0o600)
         try:
             os.posix_fallocate(fd, 0, sum(sizes))
-            memory = memoryview(mmap.mmap(fd, sum(sizes)))
+            self._memory = mmap.mmap(fd, sum(sizes))
         finally:
             os.close(fd)
-        parts = [memory[sum(sizes[:at]) :][:size] for at, size in enumerate(sizes)]
+        starts = [sum(sizes[:at]) for at in range(len(sizes))]
+        parts = [memoryview(self._memory)[start : start + size] for start, size in zip(starts, sizes, strict=True)]
         self._words = parts[0]
         self.ints, self.floats = parts[0].cast("q"), parts[0].cast("d")
         self.voted, self.finished = parts[1].cast("q"), parts[2].cast("q")  # by place
         self.costs = parts[3].cast("d")
-        self._rings, self._questions = [it.cast("q") for it in parts[4::2]], parts[5::2]
-
-    def is_last(self, marks: memoryview, place: int, count: int) -> bool:
-        """For a rank: mark that it has come this far, and say whether all the others have. Two may both think so."""
-        marks[place] = count
-        full_fence()
-        return min(marks[: self.ints[PLACES] or 1]) >= count
+        self.rings, self._starts = [it.cast("q") for it in parts[4::2]], starts[5::2]
 
     def write_state(self, *state: float) -> None:
         STATE.pack_into(self._words, _STATE_AT, *state)
@@ -67,16 +62,16 @@ class Board:
 
     def staged(self) -> list[int]:
         """The number of each gateway's newest batch."""
-        return [ring[_LAST] for ring in self._rings]
+        return [ring[LAST] for ring in self.rings]
 
     def stage(self, gateway: int, number: int, questions: bytes | memoryview) -> None:
         """For the agent. A batch that is out of date or too large is left out, and the ranks will say that it is."""
-        ring, data, size = self._rings[gateway], self._questions[gateway], len(questions)
-        if number <= ring[_LAST] or size > QUESTIONS_BYTES:
+        ring, base, size = self.rings[gateway], self._starts[gateway], len(questions)
+        if number <= ring[LAST] or size > QUESTIONS_BYTES:
             return
         start = ring[_RESERVED]
-        if number != ring[_LAST] + 1 or start != ring[_ENDS + (number - 1) % BATCHES]:
-            ring[_LAST] = 0
+        if number != ring[LAST] + 1 or start != ring[_ENDS + (number - 1) % BATCHES]:
+            ring[LAST] = 0
             fence()
             ring[_FIRST] = number
             fence()
@@ -85,25 +80,28 @@ class Board:
         fence()
         at = start % QUESTIONS_BYTES
         fits = min(size, QUESTIONS_BYTES - at)
-        data[at : at + fits], data[: size - fits] = questions[:fits], questions[fits:]
+        self._memory[base + at : base + at + fits] = questions[:fits]
+        self._memory[base : base + size - fits] = questions[fits:]
         ring[_ENDS + number % BATCHES] = start + size
         fence()
-        ring[_LAST] = number
+        ring[LAST] = number
 
     def questions(self, gateway: int, first: int, last: int) -> tuple[int, int, bytes]:
         """For a rank: the first and last of these batches that are here, and their questions. (1, 0) if none is."""
-        ring, data = self._rings[gateway], self._questions[gateway]
+        ring, base = self.rings[gateway], self._starts[gateway]
         run = ring[_FIRST]
         fence()
-        first, last = max(first, run), min(last, ring[_LAST])
+        newest = ring[LAST]
         fence()
-        start, end = ring[_ENDS + (first - 1) % BATCHES], ring[_ENDS + last % BATCHES]
-        if first > last or not 0 <= end - start <= QUESTIONS_BYTES:
+        first, last = first if first > run else run, last if last < newest else newest
+        start = ring[_ENDS + (first - 1) % BATCHES]
+        at, size = base + start % QUESTIONS_BYTES, ring[_ENDS + last % BATCHES] - start
+        if first > last or not 0 <= size <= QUESTIONS_BYTES:
             return 1, 0, b""
-        at, size = start % QUESTIONS_BYTES, end - start
-        questions = data[at : at + size].tobytes()
-        if len(questions) < size:
-            questions += data[: size - len(questions)]
+        if at + size <= (end := base + QUESTIONS_BYTES):
+            questions = self._memory[at : at + size]
+        else:
+            questions = self._memory[at:end] + self._memory[base : at + size - QUESTIONS_BYTES]
         fence()
-        overwritten = ring[_RESERVED] - start > QUESTIONS_BYTES or ring[_LAST] - first >= BATCHES - 2
+        overwritten = ring[_RESERVED] - start > QUESTIONS_BYTES or ring[LAST] - first >= BATCHES - 2
         return (1, 0, b"") if overwritten or ring[_FIRST] != run else (first, last, questions)

@@ -33,8 +33,10 @@ class NodeFolder:
             raise
 
     def ring(self, newcomer: bool = False) -> None:
-        with contextlib.suppress(BlockingIOError):
+        try:
             os.write(self.doorbell, b"+" if newcomer else b"!")
+        except BlockingIOError:
+            return
 
     def answer_doorbell(self) -> bool:
         """Whether a new rank was among those that rang."""

@@ -8,8 +8,8 @@ from __future__ import annotations
 
 import mmap
 import os
-import struct
 from pathlib import Path
+from typing import Any
 
 from livesteer.frames.fence import fence
 
@@ -22,8 +22,8 @@ _LABELS, _FIRST_BYTES = 64, 64 << 10
 TAKEN, PLACE, GROUP, CORES, SHARERS, WRITTEN, SLACK_US, CORE = range(8)
 # The gateway; the batches that the boundary was to answer; those that this rank did; the step, time and index.
 Label = tuple[int, int, int, int, int, int, float, int]
-_LABEL = struct.Struct("6qdq2q")  # and then where the answers are
-_HEAD_BYTES = 64 + _LABELS * _LABEL.size
+_LABEL_WORDS, _TIME = 10, 6  # the last two say where the answers are
+_HEAD_BYTES = 64 + 8 * _LABELS * _LABEL_WORDS
 
 
 class Outbox:
@@ -37,52 +37,49 @@ class Outbox:
         except (OSError, ValueError):
             self._file.close()
             raise
-        self.ints = self._memory[:64].cast("q")
+        self.ints, floats = self._memory[:64].cast("q"), self._memory[64:_HEAD_BYTES].cast("d")
+        words = self._memory[64:_HEAD_BYTES].cast("q")
+        self._labels = [words[at : at + _LABEL_WORDS] for at in range(0, len(words), _LABEL_WORDS)]
+        self._times = floats[_TIME::_LABEL_WORDS]
         self._end = _HEAD_BYTES
 
-    @property
-    def has_room(self) -> bool:
-        """False if the agent has stopped taking answers."""
-        return self.ints[WRITTEN] - self.ints[TAKEN] < _LABELS
+    def space(self) -> memoryview | None:
+        """For the rank: where the next answers go. It may write them there itself, and give `put` their size.
 
-    def space(self) -> memoryview:
-        """For the rank: where the next answers go. It may write them there itself, and give `put` their size."""
-        if self.ints[TAKEN] == self.ints[WRITTEN]:
-            self._end = _HEAD_BYTES
+        None if the agent has stopped taking answers.
+        """
+        untaken = self.ints[WRITTEN] - self.ints[TAKEN]
         fence()
-        return self._memory[self._end :]
+        if not untaken:
+            self._end = _HEAD_BYTES
+            return self._body
+        return self._memory[self._end :] if untaken < _LABELS else None
 
     def put(self, label: Label, answers: bytes | int) -> bool:
-        """For the rank, if it `has_room`. False if these answers don't fit."""
-        if isinstance(answers, bytes):
-            self.space()
-        ints, start = self.ints, self._end
-        end = start + (len(answers) if isinstance(answers, bytes) else answers)
-        if end > len(self._memory):
-            try:
-                if end > BYTES_MAX:
-                    return False
-                self._map(min(2 * end, BYTES_MAX), allocate=True)
-            except OSError:
-                return False
-        if isinstance(answers, bytes):
-            self._memory[start:end] = answers
-        self._end = end
-        _LABEL.pack_into(self._memory, 64 + ints[WRITTEN] % _LABELS * _LABEL.size, *label, start, end)
+        """For the rank, after it has found `space`. False if these answers don't fit."""
+        size = answers if type(answers) is int else self._copy_in(answers)  # type: ignore[arg-type]
+        if size is None:
+            return False
+        written = self.ints[WRITTEN]
+        row = self._labels[at := written % _LABELS]
+        row[0], row[1], row[2], row[3], row[4], row[5], self._times[at], row[7] = label
+        row[8] = self._end
+        row[9] = self._end = self._end + size
         fence()
-        ints[WRITTEN] += 1
+        self.ints[WRITTEN] = written + 1
         return True
 
     def read(self) -> list[tuple[Label, memoryview]]:
         """For the agent: what it has not taken yet. That stays as it is until `take` is given its length."""
-        found = []
+        found: list[Any] = []
         numbers = range(self.ints[TAKEN], self.ints[WRITTEN])
         fence()
         for number in numbers:
-            words = _LABEL.unpack_from(self._memory, 64 + number % _LABELS * _LABEL.size)
+            words: Any = self._labels[number % _LABELS].tolist()
+            words[_TIME] = self._times[number % _LABELS]
             if words[-1] > len(self._memory):
                 self._map(os.fstat(self._file.fileno()).st_size, allocate=False)
-            found.append((words[:-2], self._memory[words[-2] : words[-1]]))
+            found.append((tuple(words[:-2]), self._memory[words[-2] : words[-1]]))
         return found
 
     def take(self, count: int) -> None:
@@ -92,7 +89,20 @@ class Outbox:
     def close(self) -> None:
         self._file.close()
 
+    def _copy_in(self, answers: bytes) -> int | None:
+        end = self._end + len(answers)
+        if end > BYTES_MAX:
+            return None
+        if end > len(self._memory):
+            try:
+                self._map(min(2 * end, BYTES_MAX), allocate=True)
+            except OSError:
+                return None
+        self._memory[self._end : end] = answers
+        return len(answers)
+
     def _map(self, size: int, allocate: bool) -> None:
         if allocate:
             os.posix_fallocate(self._file.fileno(), 0, size)
         self._memory = memoryview(mmap.mmap(self._file.fileno(), size))
+        self._body = self._memory[_HEAD_BYTES:]

@@ -73,9 +73,11 @@ class MeshPieces:
     def table(self) -> object:
         """A private, checked copy of the layouts."""
         if self._table is None:
-            spec = self.spec
-            self._table = _native.table(spec.name, self.grid.native, spec.ghosts, self.count, self.layouts, self.owners)
+            self._table = self._make_table(self.count)
         return self._table
+
+    def _make_table(self, count: int) -> object:
+        return _native.table(self.spec.name, self.grid.native, self.spec.ghosts, count, self.layouts, self.owners)
 
     def cover(self) -> int:
         return int.from_bytes(_native.cover(self.table), "little")

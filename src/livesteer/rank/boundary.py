@@ -21,7 +21,6 @@ from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
 from livesteer.rank.commands import NOTHING, Commands
 from livesteer.rank.costs import Costs
-from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 from livesteer.rank.opening import AttemptStart
 from livesteer.rank.publisher import Publisher
@@ -44,6 +43,15 @@ _NONE, _FRESH, _LASTING = Frame
 
 
 class Boundary:
+    """`looking` says whether the next `apply` or `publish` may use the objects. It is the same on all ranks."""
+
+    __slots__ = (
+        *("looking", "_agreed", "_announced", "_answering", "_applied_at", "_attempt", "_comm", "_commanding"),
+        *("_commands", "_costs", "_frame", "_gateways", "_grant", "_keeping", "_lane", "_last", "_ledger", "_node"),
+        *("_objects", "_publisher", "_regular_from", "_settled", "_shown", "_skips", "_unframed_steps", "_voter"),
+        "_writer",
+    )
+
     def __init__(
         self,
         comm: Communicator,
@@ -56,9 +64,11 @@ class Boundary:
         self._comm, self._writer, self._publisher, self._commands = comm, writer, publisher, commands
         self._objects, self._ledger, self._attempt = objects, commands.ledger, opening.attempt
         self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
-        self._costs, self._lane = Costs(opening.budget, comm.rank, comm.size), Lane(self._gateways)
-        self._grant = self._costs.grant
-        self._voter = Voter(commands, comm, writer, self._costs, self._lane, objects)
+        self._costs = Costs(opening.budget, comm.rank, comm.size)
+        self._voter = Voter(commands, comm, writer, self._costs, objects, self._gateways)
+        self._grant, self._lane = self._costs.grant, self._voter.lane
+        self.looking = True
+        self._commanding = True  # `apply` may have more to do than to note what is due
         self._node: Node | None = None
         self._agreed = False  # since the last `apply`
         self._settled = False  # the accounts have been, since the last `publish`
@@ -68,107 +78,65 @@ class Boundary:
         self._shown = 0  # the commands' changes, as the last frame had them
         self._regular_from = self._announced = self._unframed_steps = 0
         self._skips = 0  # boundaries until the next with a ballot
-        self._idle = False  # nothing is due at them
-        self._passed: tuple[int, float | None] | None = None  # the last boundary, if it was skipped with nothing due
-        self._passed_steps = 0
         self._join_node()
 
-    @property
-    def looking(self) -> bool:
-        return not self._agreed or (not self._idle and self._is_due())
-
     def agree(self, value: float, step: int) -> float:
-        voter, costs, self._agreed = self._voter, self._costs, True
-        if self._skips and not voter.under_way:
-            value, overdue = voter.skip(value)
-            if overdue:  # steps have grown longer, so the last frame is no longer fresh
-                self._skips, self._idle = 0, False
-                self._frame = self._frame or (_FRESH if self._grant.regular else _NONE)
-            return value
+        voter, self._agreed = self._voter, True
         if voter.under_way:
             voter.finish()
             self._settle()
+        elif self._skips:
+            return self._skip(value)
         started = thread_time()
-        if self._passed:
-            self.catch_up()
         votes = voter.cast(value, step)
         cast_s = thread_time() - started
         self._comm.minimum(votes)
         started = thread_time()
         value = voter.count()
         self._settle()
-        costs.upkeep_s += thread_time() - started + cast_s + _CALLS_S
+        self.looking = self._is_due()
+        self._costs.upkeep_s += thread_time() - started + cast_s + _CALLS_S
         return value
 
     def apply(self, step: int, time: float | None) -> frozenset[str]:
-        if self._skips and self._idle:
-            self._skips, self._agreed, self._passed = self._skips - 1, False, (step, time)
-            self._passed_steps += 1
-            return NOTHING
-        costs, commands, voter = self._costs, self._commands, self._voter
-        if self._passed:
-            self.catch_up()
-            self._passed = None
-        costs.steps += 1
+        voter = self._voter
+        self._costs.steps += 1
         self._unframed_steps += 1
         if self._skips:
             self._skips -= 1
+            self._costs.upkeep_s += _SKIPPED_S
+            if self._writer:
+                self._writer.ints[control.BALLOTS] += 1  # the agent's sign of life
         else:
-            if not self._agreed and voter.vote_alone(step):
-                self._settle()
-            elif not self._agreed and voter.in_step and self._grant.regular and self._frame is _NONE:
-                self._frame = _FRESH if self._unframed_steps >= self._grant.frame_steps else _NONE
-            self._skips = self._grant.skipped_steps * voter.voted
-        voter.voted = self._idle = False
-        self._agreed, self._keeping, self._answering = False, self._frame, self._lane.begin()
-        if voter.compare_due:
-            voter.compare_due = False
-            self._objects.compare(self._comm)
-        changes, reductions_max = commands.changes, math.inf
-        if self._last > self._ledger.applied:
-            costs.frames_s += self._publisher.take_editing_s()
-            reductions_max = max(self._grant.commands_us, 0) / (1e6 * voter.collective_s + 1)
-        effects = commands.apply(step, time, self._last, reductions_max)
-        if commands.changes != changes:
-            self._publisher.take_editing_s()  # what commands copied is in their own time
-            self._charge_commands()
+            if not self._agreed:
+                self._vote_alone(step)
+            self._skips = self._grant.skipped_steps if voter.voted else 0
+        voter.voted = self._agreed = False
+        self.looking, self._keeping, self._answering = True, self._frame, self._lane.due
+        if self._answering:
+            self._lane.begin()
+        self._commands.reach(step, time)
+        effects = self._apply_commands() if self._commanding else NOTHING
         self._applied_at = (monotonic(), len(effects) > 1) if self._settled or effects else None
         return effects
 
     def publish(self, step: int, time: float) -> None:
-        if self._passed:
-            self._passed = step, time
-            if self._writer:
-                self._writer.ints[control.BALLOTS] += 1  # the agent's sign of life
-        else:
-            self._publish(step, time)
-        for it in self._objects.own.values():
-            it.touched()
-
-    def catch_up(self) -> None:
-        """Tell the rest of the rank about the boundaries that were skipped."""
-        if self._passed:
-            self._commands.pass_over(*self._passed)
-            self._costs.steps += self._passed_steps
-            self._costs.upkeep_s += self._passed_steps * _SKIPPED_S
-            self._unframed_steps += self._passed_steps
-            self._passed_steps = 0
-
-    def _publish(self, step: int, time: float) -> None:
-        costs, objects = self._costs, self._objects
+        objects = self._objects
         if self._applied_at:
-            costs.note_aftermath(monotonic() - self._applied_at[0], self._applied_at[1])
+            self._costs.note_aftermath(monotonic() - self._applied_at[0], self._applied_at[1])
             self._applied_at = None
-        news = self._commands.publish(time)
-        objects.check()
-        if self._settled or news or self._keeping or self._answering or objects.unshown:
+        if news := self._commands.publish(time):
+            self._commanding = True
+        if self._publisher.redeclared:
+            self._publisher.redeclared = False
+            objects.check()
+        if self._answering or self._keeping is not _NONE or news or self._settled or objects.unshown:
             self._show(step, time, news)
-        if self._skips:
-            self._idle = not self._is_due()
+        for it in objects.fielded:
+            it.touched()
 
     def close(self, step: int, time: float, begun: bool) -> None:
         voter, writer = self._voter, self._writer
-        self.catch_up()
         voter.finish()
         self._commands.close()
         self._objects.check()
@@ -183,25 +151,55 @@ class Boundary:
         if self._node:
             self._node.close()
 
+    def _skip(self, value: float) -> float:
+        value, overdue = self._voter.skip(value)
+        if overdue:  # steps have grown longer, so the last frame is no longer fresh
+            self._skips, self._frame = 0, self._frame or (_FRESH if self._grant.regular else _NONE)
+        self.looking = self._is_due()
+        return value
+
+    def _vote_alone(self, step: int) -> None:
+        if self._voter.vote_alone(step):
+            self._settle()
+        elif self._voter.in_step and self._grant.regular and self._frame is _NONE:
+            self._frame = _FRESH if self._unframed_steps >= self._grant.frame_steps else _NONE
+
     def _is_due(self) -> bool:
-        return (
-            self._frame is not _NONE or self._lane.due or self._last > self._ledger.applied or self._commands.expecting
-        )
+        if self._lane.due or self._frame is not _NONE:
+            return True
+        return self._commanding and (self._last > self._ledger.applied or self._commands.expecting)
 
     def _settle(self) -> None:
         """After a ballot."""
-        grant, applied, frontier = self._grant, self._ledger.applied, self._voter.ballot.frontier
-        self._settled |= self._voter.settled
-        self._idle = False
-        if frontier > applied:
-            self._last = min(frontier, applied + grant.commands_affordable)
+        grant, voter, applied = self._grant, self._voter, self._ledger.applied
+        if voter.eventful:
+            self._settled |= voter.settled
+            self._commanding |= voter.compare_due
+        if waiting := voter.ballot.frontier > applied:
+            self._last, self._commanding = min(voter.ballot.frontier, applied + grant.commands_affordable), True
         if grant.lasting_due:
             self._frame = _LASTING if self._gateways else _NONE
         elif grant.regular and (
             self._unframed_steps + 1 >= grant.frame_steps
-            or ((frontier > applied or self._commands.changes != self._shown) and grant.rich)
+            or ((waiting or self._commands.changes != self._shown) and grant.rich)
         ):
             self._frame = _FRESH
+
+    def _apply_commands(self) -> frozenset[str]:
+        commands, voter = self._commands, self._voter
+        if voter.compare_due:
+            voter.compare_due = False
+            self._objects.compare(self._comm)
+        changes, reductions_max = commands.changes, math.inf
+        if self._last > self._ledger.applied:
+            self._costs.frames_s += self._publisher.take_editing_s()
+            reductions_max = max(self._grant.commands_us, 0) / (1e6 * voter.collective_s + 1)
+        effects = commands.apply(self._last, reductions_max)
+        if commands.changes != changes:
+            self._publisher.take_editing_s()  # what commands copied is in their own time
+            self._charge_commands()
+        self._commanding = commands.busy or self._last > self._ledger.applied
+        return effects
 
     def _charge_commands(self) -> None:
         costs, spent = self._costs, self._commands.take_spent()
@@ -213,32 +211,37 @@ class Boundary:
 
     def _show(self, step: int, time: float, news: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
-        costs, writer, started = self._costs, self._writer, thread_time()
-        framing_s, listed = 0.0, False
+        costs, writer, node, keeping, started = self._costs, self._writer, self._node, self._keeping, thread_time()
         if news:
             self._charge_commands()
         if self._answering:
-            self._lane.answer(self._node, self._objects.by_query_key, int(step), time, self._ledger.applied)
-        if self._keeping:
-            framing_s = self._keep_frame(self._keeping, step, time)
-        regular_from = (self._regular_from or self._voter.published * bool(self._keeping)) * self._grant.regular
-        changed, self._regular_from, node = regular_from != self._regular_from, regular_from, self._node
-        if news := bool(news or changed or self._answering or self._keeping):
-            self._announced += 1
+            self._lane.answer(node, int(step), time, self._ledger.applied)
+            news = True
+        if keeping is not _NONE:
+            if self._answering:
+                answering_s = thread_time() - started
+                costs.add_answers(node, answering_s)
+                started += answering_s
+            aside_s = self._keep_frame(keeping, step, time)
+            news, node = True, self._node
+        changed = listed = False
+        if self._grant.regular != (self._regular_from > 0) and (self._regular_from or keeping):
+            self._regular_from, changed = self._voter.published * self._grant.regular, True
         if self._settled or changed or self._objects.unshown:
             listed = self._show_state(step, time)
+        if news := news or changed:
+            self._announced += 1
         if writer and (news or listed) and writer.announce(self._ledger.applied):
             if node and news:
                 node.finish(self._announced)
             if listed or not node:
                 writer.folder.ring()
-        spent_s = thread_time() - started - framing_s
-        if self._answering:
-            costs.add_answers(node, spent_s)
-        elif self._keeping:
-            costs.frames_s += spent_s
+        if keeping is not _NONE:
+            self._charge_frame(keeping is _LASTING, thread_time() - started, aside_s)
+        elif self._answering:
+            costs.add_answers(node, thread_time() - started)
         else:
-            costs.upkeep_s += spent_s
+            costs.upkeep_s += thread_time() - started
         self._settled, self._keeping, self._answering = False, _NONE, False
 
     def _show_state(self, step: int, time: float) -> bool:
@@ -253,32 +256,31 @@ class Boundary:
         return node is not None
 
     def _keep_frame(self, kind: Frame, step: int, time: float) -> float:
-        """Returns the time that it has taken, and charged."""
-        costs, voter, publisher, objects = self._costs, self._voter, self._publisher, self._objects.own.values()
-        pool = self._writer.pool if self._writer else None
-        started, allocating_s, lasting = thread_time(), pool.allocating_s if pool else 0.0, kind is _LASTING
+        """Returns the part of its time that does not recur with every frame."""
+        voter, pool, lasting = self._voter, self._writer.pool if self._writer else None, kind is _LASTING
+        allocating_s = pool.allocating_s if pool else 0.0
         voter.published += 1
-        kept = publisher.publish(voter.published, int(step), time, self._ledger.applied, objects, lasting)
-        self._shown, self._frame = self._commands.changes, _NONE
-        self._unframed_steps = 0
+        self._costs.cramped = not self._publisher.publish(
+            voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting
+        )
+        self._shown, self._frame, self._unframed_steps = self._commands.changes, _NONE, 0
         if lasting:
             self._grant.note_lasting_frame()
         if not self._node:
             self._join_node()
-        costs.cramped = not kept
-        own_s = thread_time() - started
-        spent_s = own_s + publisher.take_editing_s()
-        early = voter.published <= _FIRST_FRAMES
+        return pool.allocating_s - allocating_s if pool else 0.0
+
+    def _charge_frame(self, lasting: bool, spent_s: float, aside_s: float) -> None:
+        costs, publisher, objects = self._costs, self._publisher, self._objects.own
+        spent_s += publisher.take_editing_s()
+        early = self._voter.published <= _FIRST_FRAMES
         if early or (lasting and not self._grant.regular):  # a rare frame finds everything changed, and cold
-            costs.note_frame(publisher.estimate_s(objects), early)
-        elif not lasting or publisher.estimate_s(objects) == publisher.estimate_s(objects, lasting=True):
-            costs.note_frame(spent_s - (pool.allocating_s - allocating_s if pool else 0.0), first=False)
+            costs.note_frame(publisher.estimate_s(objects.values()), early)
+        elif not lasting or publisher.estimate_s(objects.values()) == publisher.estimate_s(objects.values(), True):
+            costs.note_frame(spent_s - aside_s, first=False)
             costs.frames_s, spent_s = costs.frames_s + spent_s, 0.0
         if lasting:
             costs.add_lasting_frame(0.0 if early else spent_s)
-        elif not early:
-            costs.frames_s += spent_s
-        return own_s
 
     def _join_node(self) -> None:
         writer, comm = self._writer, self._comm

@@ -6,30 +6,40 @@ from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.comm import Communicator
 from livesteer.rank.declare import compare
+from livesteer.rank.live import LiveMesh
 from livesteer.rank.node import Node
-from livesteer.rank.objects import Steerable
+from livesteer.rank.objects import Fielded, Mesh, Steerable
 from livesteer.wire import codec
 
 
 class Objects:
     """`own` is by name. `changed` calls for a comparison, which the ranks make after their next ballot."""
 
-    def __init__(self) -> None:
+    def __init__(self, rank: int) -> None:
         self.own: dict[str, Steerable] = {}
         self.by_query_key: dict[str, Steerable] = {}
+        self.live_meshes: dict[str, LiveMesh] = {}  # by query key
+        self.fielded: list[Fielded] = []
         self.changed = self.unshown = False
-        self._revision = 0
+        self._rank, self._revision = rank, 0
         self._compared: dict[str, tuple[str, bytes]] = {}  # each one's kind and declaration, by name
         self._shown: dict[str, ObjectSpec] = {}  # declarations that were listed before they had been compared
 
     def add(self, made: Steerable) -> None:
-        self.own[made.spec.name] = self.by_query_key[query_key(made.spec)] = made
+        key = query_key(made.spec)
+        self.own[made.spec.name] = self.by_query_key[key] = made
+        if isinstance(made, Fielded):
+            self.fielded.append(made)
+        if isinstance(made, Mesh):
+            self.live_meshes[key] = LiveMesh(made, self._rank)
         self.changed = True
 
     def remove(self, name: str) -> Steerable | None:
         """Every rank deletes an object, whether it has it or not."""
         self._compared.pop(name, None)
         self.by_query_key = {key: it for key, it in self.by_query_key.items() if it.spec.name != name}
+        self.live_meshes = {key: it for key, it in self.live_meshes.items() if key in self.by_query_key}
+        self.fielded = [it for it in self.fielded if it.spec.name != name]
         self.changed = self.unshown = True
         return self.own.pop(name, None)
 

@@ -59,7 +59,8 @@ class Commands:
         self.targets = self._applier.targets
         self._fates = Fates(comm, writer.control.receipts if writer else None, resumed.known_outcomes())
         self._schedules = Schedules(resumed.schedules)
-        self._before = self._now = Moment(resumed.step, resumed.time)
+        self._step = self._step_before = resumed.step
+        self._time = self._time_before = resumed.time
         self._saved_steps: deque[int] = deque()  # of the first pending entries
         self._skipped = set(resumed.skipped)
         self._reactions: dict[str, tuple[Callable[[], Any], int]] = {}
@@ -75,16 +76,28 @@ class Commands:
         """Whether something may run at the next boundary whatever the ballot says. It is the same on all ranks."""
         return bool(self._saved_steps or self._schedules.waiting)
 
+    @property
+    def busy(self) -> bool:
+        """Whether the next boundary needs `apply` even if no entry is due. Ranks may differ in this."""
+        return bool(self.expecting or self._effects or self._fates.unwritten or self._fates.under_way)
+
+    @property
+    def _now(self) -> Moment:
+        return Moment(self._step, self._time)
+
     def react(self, effect: str, reaction: Callable[[], Any], per_step: int) -> None:
         self._reactions[effect] = reaction, per_step
         self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.items())), 0)
 
-    def apply(self, step: int, time: float | None, last: int, reductions_max: float = math.inf) -> frozenset[str]:
-        """Run what is due, and the entries up to `last`, and return their effects. Collective, at every boundary.
+    def reach(self, step: int, time: float | None) -> None:
+        """Call it at every boundary, first."""
+        self._step_before, self._time_before, self._step, self._time = self._step, self._time, step, time
+
+    def apply(self, last: int, reductions_max: float = math.inf) -> frozenset[str]:
+        """Run what is due, and the entries up to `last`, and return their effects. Collective.
 
         It stops short of `last` once checks have taken more than `reductions_max`, or a reaction has had its turns.
         """
-        self._before, self._now = self._now, Moment(step, time)
         fates = self._fates
         if fates.unwritten:
             fates.write(None)
@@ -92,25 +105,21 @@ class Commands:
             started = thread_time()
             fates.settle(self.ledger.batches_everywhere)
             self._cpu_s += thread_time() - started
-        if self._schedules.due(self._now) or self._has_next(last):
+        if self._has_next(last) or self._due_actions():
             self._run_batch(last, reductions_max)
         if not self._effects:
             return NOTHING
         effects, self._effects = frozenset(self._effects), set()
         return effects
 
-    def pass_over(self, step: int, time: float | None) -> None:
-        """In place of `apply` and `publish`, for the last of some boundaries at which nothing was due."""
-        self._now = Moment(step, time)
-
     def publish(self, time: float) -> bool:
         """Call it in `publish`, before anything is shown. Collective. True if there are receipts for the agent.
 
         Actions for a model time run here if `apply` was not given the time. The next `apply` returns their effects.
         """
-        if self._now.time is None:
-            self._now = Moment(self._now.step, time)
-            if self._schedules.due(self._now):
+        if self._time is None:
+            self._time = time
+            if self._due_actions():
                 self._run_batch(0)
         if not self._fates.unwritten:
             return False
@@ -130,12 +139,12 @@ class Commands:
     def checkpoint(self, incarnations: dict[str, int], values: dict[str, dict[str, Any]]) -> bytes:
         if self._applying:
             raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
-        ledger, (step, time) = self.ledger, self._now
+        ledger = self.ledger
         self._fates.settle(ledger.batches)
         return codec.encode(
             Progress(
                 self.resumed.run_id,
-                int(step),
+                int(self._step),
                 ledger.applied,
                 ledger.applied_hash,
                 skipped=sorted(self._skipped),
@@ -143,18 +152,18 @@ class Commands:
                 values=values,
                 outcomes=self._fates.outcomes(),
                 schedules=self._schedules.waiting,
-                time=time,
+                time=self._time,
             )
         )
 
     def close(self) -> None:
         """Seal the log, and apply at the last boundary what has been acked. Collective."""
-        if self._attempt and self._now.step > self.resumed.step and (script := self._seal()):
+        if self._attempt and self._step > self.resumed.step and (script := self._seal()):
             self._sealed = True
             self._load(script)
             self._run_batch(self.ledger.have)
         self._fates.settle(self.ledger.batches)
-        self._fates.write(self._now.time)
+        self._fates.write(self._time)
         if self._saved_steps and self._comm.rank == 0:
             logger.warning(
                 "the run ends before step %d, so its state lacks command %d and those after; resume it to apply them",
@@ -189,7 +198,7 @@ class Commands:
 
     def _has_next(self, last: int) -> bool:
         """Whether the next entry is for this boundary. One that is skipped doesn't wait for its saved step."""
-        index, step = self.ledger.applied + 1, self._now.step
+        index, step = self.ledger.applied + 1, self._step
         if not self._saved_steps:
             return index <= last
         if index in self._payloads.skipped:
@@ -225,7 +234,7 @@ class Commands:
 
     def _apply_entry(self) -> None:
         entry = self.ledger.advance()
-        step = self._saved_steps.popleft() if self._saved_steps else self._now.step
+        step = self._saved_steps.popleft() if self._saved_steps else self._step
         index, command = entry.index, decode_command(entry.body)
         if index in self._payloads.skipped:
             self._skipped.add(index)
@@ -239,14 +248,14 @@ class Commands:
                 command, self._payloads.take(index, command.uploads) if command.blob or command.parts else {}
             )
         self._count += 1
-        self._fates.note(Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step), self._now.time, *result))
+        self._fates.note(Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step), self._time, *result))
         if not command.key:
             self._run_actions()
 
     def _schedule(self, index: int, schedule: Command) -> Result:
-        if reason := self._schedules.objection(schedule, self._before):
+        if reason := self._schedules.objection(schedule, Moment(self._step_before, self._time_before)):
             return Result("rejected", True, error=reason)
-        (action,), in_publish = schedule.parts, "at_time" in schedule.args and self._now.time is None
+        (action,), in_publish = schedule.parts, "at_time" in schedule.args and self._time is None
         if refusal := self._applier.vet(action.parts or [action], self._needs_apply if in_publish else lambda _: ""):
             return refusal
         self._schedules.add(index, schedule)
@@ -270,15 +279,18 @@ class Commands:
         self._note_action(index, Result("cancelled", True))
         return Result("applied", True)
 
+    def _due_actions(self) -> Sequence[int]:
+        return self._schedules.due(self._now) if self._schedules.waiting else ()
+
     def _run_actions(self) -> None:
-        for index in self._schedules.due(self._now):
+        for index in self._due_actions():
             if schedule := self._schedules.remove(index):
                 self._count += 1
                 self._note_action(index, self._applier.run(schedule.parts[0], {}))
 
     def _note_action(self, index: int, result: Result) -> None:
         self._actions += 1
-        self._fates.note(Receipt(ACTIONS, self._actions, index, 0, int(self._now.step), self._now.time, *result))
+        self._fates.note(Receipt(ACTIONS, self._actions, index, 0, int(self._step), self._time, *result))
 
     def _react(self, declared: Sequence[str]) -> None:
         self._effects.update(effects := ("applied", *declared))

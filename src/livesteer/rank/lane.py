@@ -11,74 +11,88 @@ really had, and never answers a batch at a later boundary. The gateway asks agai
 
 from __future__ import annotations
 
-import math
-from collections.abc import Mapping, Sequence
+from math import inf
 from typing import Any
 
+from livesteer.frames.board import LAST
 from livesteer.model.pieces import make_pieces
+from livesteer.rank.catalogue import Objects
 from livesteer.rank.node import Node
-from livesteer.rank.objects import Steerable
-from livesteer.views import batch
+from livesteer.views.batch import answer
 
 _PATIENCE_S = 0.1
+
+
+class _Gateway:
+    """The numbers of one gateway's batches. They are floats, as they are in the votes."""
+
+    __slots__ = ("answered", "awaited", "chosen", "high", "low", "now", "number", "patient_until", "staged")
+
+    def __init__(self, number: int, first_vote: int) -> None:
+        self.number, self.low, self.high = number, first_vote + 2 * number, first_vote + 2 * number + 1
+        self.staged = self.chosen = self.answered = 0.0
+        self.now = 0.0  # the last that this boundary answers, from its `apply` to its `publish`
+        self.awaited = self.patient_until = 0.0  # one that another node had, and how long this one holds it up
 
 
 class Lane:
     """`due` says that the next boundary has questions to answer. It is the same on all ranks."""
 
-    def __init__(self, gateways: int) -> None:
-        self.width = 2 * gateways
+    __slots__ = ("_gateways", "_made", "_objects", "_previous", "_step", "_time", "due", "end")
+
+    def __init__(self, gateways: int, first_vote: int, objects: Objects) -> None:
+        self.end = first_vote + 2 * gateways  # of its votes
         self.due = False
-        self.highest = [0] * gateways  # that any node has staged
-        self._answered, self._chosen = [0] * gateways, [0] * gateways
-        self._now: list[int] = []  # what this boundary answers, from its `apply` to its `publish`
-        self._staged = [0] * gateways
-        self._awaited = [(0, 0.0)] * gateways  # a batch that another node had, and since when this one has known
-        self._idle = [math.inf, 0.0] * gateways
-        self._pieces: dict[str, Any] = {}
+        self._gateways = [_Gateway(number, first_vote) for number in range(gateways)]
+        self._objects, self._step, self._time = objects, 0, 0.0
+        self._made: dict[str, Any] = {}  # pieces of other objects than meshes, at this boundary
+        self._previous: dict[str, Any] = {}  # and at earlier ones, for their tables
 
-    def cast(self, node: Node | None, ballot: int, now: float, in_use: bool) -> list[float]:
-        """Votes, to be combined by minimum. Unless the lane is `in_use`, the ranks don't work out who is last."""
-        if not node:
-            return self._idle
-        last = not in_use or node.votes_last(ballot)
-        votes: list[float] = []
-        self._staged = node.board.staged()
-        for staged, (awaited, since) in zip(self._staged, self._awaited, strict=True):
-            votes += (staged if last and (staged >= awaited or now < since + _PATIENCE_S) else math.inf, -staged)
-        return votes
+    def cast(self, votes: Any, node: Node | None, last: bool, now: float) -> None:
+        """Fill in its votes, to be combined by minimum. Only if this rank is `last` does it give the lowest."""
+        for it in self._gateways:
+            it.staged = staged = float(node.rings[it.number][LAST]) if node else 0.0
+            votes[it.low] = staged if last and (staged >= it.awaited or now < it.patient_until) else inf
+            votes[it.high] = -staged
 
-    def count(self, votes: Sequence[float], now: float) -> None:
-        for gateway, chosen in enumerate(self._chosen):
-            lowest, highest = votes[2 * gateway], int(-votes[2 * gateway + 1])
-            if highest > chosen:
-                if chosen < lowest < math.inf:
-                    self._chosen[gateway], self.due = int(lowest), True
-                if self._staged[gateway] >= self._awaited[gateway][0]:
-                    self._awaited[gateway] = (highest, now)
-                self.highest[gateway] = highest
+    def count(self, votes: Any, now: float) -> None:
+        for it in self._gateways:
+            if (highest := -votes[it.high]) > it.chosen:
+                if it.chosen < (lowest := votes[it.low]) < inf:
+                    it.chosen, self.due = lowest, True
+                if it.staged >= it.awaited:
+                    it.awaited, it.patient_until = highest, now + _PATIENCE_S
 
-    def begin(self) -> bool:
+    def begin(self) -> None:
         """At `apply`: settle what this boundary answers, since a later ballot may come before its `publish`."""
-        self._now = self._chosen[:] if self.due else []
-        return self.due
+        for it in self._gateways:
+            it.now = it.chosen
 
-    def answer(self, node: Node | None, objects: Mapping[str, Steerable], step: int, time: float, index: int) -> None:
-        """`objects` are by their query keys."""
-        pieces: dict[str, Any] = {}
+    def answer(self, node: Node | None, step: int, time: float, index: int) -> None:
+        self._step, self._time, self.due = step, time, False
+        for it in self._gateways:
+            if it.now > it.answered and node and (space := node.outbox.space()) is not None:
+                after, last = int(it.answered + 1.0), int(it.now)
+                first, through, questions = node.board.questions(it.number, after, last)
+                answers = answer(questions, self._pieces_of, space)
+                if not node.outbox.put((it.number, after, last, first, through, step, time, index), answers):
+                    node.outbox.put((it.number, after, last, 1, 0, step, time, index), b"")
+            it.answered = it.now
+            if it.chosen > it.now:
+                self.due = True
+        if self._made:
+            self._let_go()
 
-        def pieces_of(key: str) -> Any:
-            if key not in pieces and (it := objects.get(key)):
-                pieces[key] = make_pieces(it.spec, [it.live_part()], step, time, self._pieces.get(key))
-            return pieces.get(key)
+    def _pieces_of(self, key: str) -> Any:
+        if mesh := self._objects.live_meshes.get(key):
+            return mesh.at(self._step, self._time)
+        if key not in self._made and (it := self._objects.by_query_key.get(key)):
+            self._made[key] = make_pieces(it.spec, [it.live_part()], self._step, self._time, self._previous.get(key))
+        return self._made.get(key)
 
-        for gateway, (after, last) in enumerate(zip(self._answered, self._now, strict=True)):
-            if last > after and node and node.outbox.has_room:
-                first, through, questions = node.board.questions(gateway, after + 1, last)
-                answers = batch.answer(questions, pieces_of, node.outbox.space()) if questions else b""
-                if not node.outbox.put((gateway, after + 1, last, first, through, step, time, index), answers):
-                    node.outbox.put((gateway, after + 1, last, 1, 0, step, time, index), b"")
-        for it in pieces.values():
-            it.parts = []  # the next step needs only its tables, and the solver's arrays must be free to go
-        self._pieces = {key: it for key, it in (self._pieces | pieces).items() if key in objects}
-        self._answered, self.due = self._now, self._now != self._chosen
+    def _let_go(self) -> None:
+        """The solver's arrays must be free to go."""
+        for it in self._made.values():
+            it.parts = []
+        known, self._made = self._previous | self._made, {}
+        self._previous = {key: it for key, it in known.items() if key in self._objects.by_query_key}

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import contextlib
 
-from livesteer.frames import board, outbox
-from livesteer.frames.board import Board
-from livesteer.frames.outbox import Outbox
+from livesteer._native import arrive
+from livesteer.frames.board import CATALOGUE, PLACES, Board
+from livesteer.frames.outbox import PLACE, Outbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
 from livesteer.wire import codec
@@ -18,24 +18,25 @@ class Node:
         self._folder, self._attempt, self._rank, self._size = writer.folder, attempt, rank, size
         self.board = Board(self._folder.path, attempt, gateways)
         self.outbox = Outbox(self._folder.path, attempt, rank, create=True)
-        self._words = self.outbox.ints
+        self.ints, self.rings, self._words = self.board.ints, self.board.rings, self.outbox.ints
+        self._voted, self._finished = self.board.voted, self.board.finished
         self._catalogues = 0
         self._folder.ring(newcomer=True)
 
     @property
     def speaks(self) -> bool:
         """Whether it is for this rank to write the ranks' state on the board."""
-        return self._words[outbox.PLACE] <= 1
+        return self._words[PLACE] <= 1
 
     def votes_last(self, ballot: int) -> bool:
         """Whether every other rank of the node has reached this ballot. With no agent to list them, none has."""
-        place = self._words[outbox.PLACE]
-        return place > 0 and self.board.is_last(self.board.voted, place - 1, ballot)
+        place = self._words[PLACE]
+        return place > 0 and arrive(self._voted, self.ints[PLACES], place - 1, ballot)
 
     def finish(self, boundary: int) -> None:
         """Say that this rank has left its news of a boundary. The last to do so wakes the agent."""
-        place = self._words[outbox.PLACE]
-        if not place or self.board.is_last(self.board.finished, place - 1, boundary):
+        place = self._words[PLACE]
+        if not place or arrive(self._finished, self.ints[PLACES], place - 1, boundary):
             self._folder.ring()
 
     def show(self, catalogue: Catalogue) -> bool:
@@ -50,7 +51,7 @@ class Node:
                 draft.unlink()
             return False
         self._catalogues += 1
-        self.board.ints[board.CATALOGUE] = self._catalogues * self._size + self._rank
+        self.ints[CATALOGUE] = self._catalogues * self._size + self._rank
         return True
 
     def close(self) -> None:

@@ -40,6 +40,7 @@ class Publisher:
         self._contents = ContentsIndex(Block(0, 0, 0), {})
         self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
         self._revision = 0
+        self.redeclared = False  # since the caller cleared this
         self._problems: dict[str, str] = {}  # by subject
         self._logged: set[str] = set()
         self._copies = Sweep(_COPIES_BYTES_PER_S, self._lap_of(Showing.sweep_copies))
@@ -100,7 +101,7 @@ class Publisher:
         return spent_s
 
     def redeclare(self) -> None:
-        self._declared = True
+        self._declared = self.redeclared = True
 
     def forget(self, key: str) -> None:
         self._declared = True

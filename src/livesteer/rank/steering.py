@@ -56,7 +56,7 @@ class Steering:
     def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
         self._comm, self._source, self._run_id = comm, source, opening.script.run_id
         self._writer = self._open_writer(opening, node)
-        self._publisher, self._objects = Publisher(self._writer), Objects()
+        self._publisher, self._objects = Publisher(self._writer), Objects(comm.rank)
         self._commands = Commands(comm, opening, source, self._writer)
         self._ledger, progress = self._commands.ledger, self._commands.resumed
         self._boundary = Boundary(comm, opening, self._writer, self._publisher, self._commands, self._objects)
@@ -213,7 +213,6 @@ class Steering:
         values = self._saved_values | {
             it.key: it.values for it in self._objects.own.values() if isinstance(it, Parameters)
         }
-        self._boundary.catch_up()
         return self._commands.checkpoint(self._incarnations, values)
 
     def close(self) -> None:

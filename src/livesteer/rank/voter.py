@@ -1,21 +1,23 @@
 """One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
 
-Every reduction has the same words, but most steps have nothing to decide, and a rank's caches are cold by then. So the
-rest of the votes is filled in from a copy, and is read only if the first few words say so: the ballot when some rank
-has news of commands, and the costs when the reduction before has called for the accounts.
+Every reduction has the same words, but most steps have nothing to decide, and a rank's caches are cold by then. So only
+the first few words and the lane's are written and read at every step. One of them says whether any rank has news: of
+commands, of declarations, or that the accounts are due. With no news the ranks' ballots are all alike, so a reduction
+leaves them fit to be cast again.
 """
 
 from __future__ import annotations
 
-import math
 import struct
+from math import inf, nan
 from time import monotonic, thread_time
 from typing import Any
 
 import numpy as np
 
-from livesteer.frames import board, control, mailbox
-from livesteer.frames.mailbox import Mailbox
+from livesteer.frames.board import WANTED
+from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, PROVED, STEP_S, VOTING
+from livesteer.frames.mailbox import STAGED, Mailbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.grant import constants
 from livesteer.model.entries import ENTRY_BYTES_MAX
@@ -28,128 +30,120 @@ from livesteer.rank.costs import Costs
 from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 
-# The value, the least and the greatest step, the call, the news, new declarations, the step's work, the last frame;
-# then the wait in the reduction before, and that less its step's work. The lane's votes follow, and time blocked.
-_HEAD = 10
+# The value, the least and the greatest step, the last frame, the step's work, the wait in the reduction before, that
+# less its own step's work, time blocked, and whether there is news. The lane's votes follow, and then the news.
+_VALUE, _FIRST, _LAST, _KEPT, _WORK, _WAIT, _SLACK, _BLOCKED, _NEWS, _LANE = range(10)
+_TOPICS = struct.Struct("3d")  # a call for the accounts, commands and declarations
+_ACCOUNTS, _BALLOT = struct.Struct(f"{Costs.WIDTH}d"), struct.Struct(f"{Ballot.WIDTH}d")
+_ACCOUNTS_AT, _BALLOT_AT = _TOPICS.size, _TOPICS.size + _ACCOUNTS.size
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
 _DRIFT_STEPS_MAX = 64.0
 _IN_STEP_CALLS_MAX = 5
 
 
+def _disagreement(first: int, last: int) -> UsageError:
+    if first == last:
+        return UsageError("ranks have called react for different effects; call it alike on all of them")
+    return UsageError(f"ranks gave apply steps from {first} to {last} at one boundary")
+
+
 class Voter:
+    __slots__ = (
+        *("ballot", "blocked_s", "collective_s", "compare_due", "eventful", "lane", "node", "published", "settled"),
+        *("under_way", "voted", "_batches", "_call_at", "_called", "_calls", "_calls_left", "_cast_at", "_comm"),
+        *("_commands", "_copy", "_costs", "_drift_steps", "_have", "_ledger", "_news", "_objects", "_reductions"),
+        *("_relayed", "_request", "_short", "_short_votes", "_take_at", "_votes", "_wait_s", "_words", "_work_s"),
+        *("_proved", "_writer"),
+    )
+
     def __init__(
         self,
         commands: Commands,
         comm: Communicator,
         writer: FrameWriter | None,
         costs: Costs,
-        lane: Lane,
         objects: Objects,
+        gateways: int,
     ) -> None:
+        self.lane = Lane(gateways, _LANE, objects)
         self.ballot = Ballot(commands.ledger, comm)
         self.node: Node | None = None
         self.published = 0  # the serial of the newest frame
         self.voted = False  # a ballot has moved on, and the caller has not cleared this since
-        self.settled = False  # the last reduction has settled the accounts
+        self.eventful = self.settled = False  # the last reduction had news; and it has settled the accounts
         self.under_way = False  # one that `vote_alone` has begun
         self.compare_due = False  # some rank has declarations that the ranks have not compared
         self.collective_s = 0.0  # the least wait of any rank in a reduction, which is what one takes
         self.blocked_s = 0.0  # waits for other ranks since the last votes were cast
         self._commands, self._ledger, self._comm, self._writer = commands, commands.ledger, comm, writer
-        self._costs, self._lane, self._objects = costs, lane, objects
-        self._head = struct.Struct(f"{_HEAD + lane.width + 1}d")
-        self._accounts = struct.Struct(f"{Costs.WIDTH}d")
-        self._ballot = struct.Struct(f"{Ballot.WIDTH}d")
-        self._ballot_at = self._head.size + self._accounts.size
-        self._votes = np.zeros((self._ballot_at + self._ballot.size) // 8)
-        self._words: Any = self._votes.data.cast("B")
-        self._copy = bytearray(len(self._words))
+        self._costs, self._objects = costs, objects
+        self._copy = bytearray(_BALLOT_AT + _BALLOT.size)  # of this rank's last ballot, with no topics
+        self._votes = np.zeros(self.lane.end + len(self._copy) // 8)
+        self._words: Any = self._votes.data
+        self._news: Any = self._words[self.lane.end :].cast("B")
         self._short_votes = np.zeros(2)
         self._short: Any = self._short_votes.data
-        self._called, self._cast = True, (-1, -1)
+        self._called, self._have, self._batches = True, -1, -1  # the last two as in that ballot
         self._cast_at = self._call_at = monotonic()
-        self._wait_s = self._work_s = self._drift_steps = self._take_at = self._blocked_most_s = 0.0
+        self._wait_s = self._work_s = self._drift_steps = self._take_at = self._proved = 0.0
         self._reductions = self._relayed = self._calls = self._calls_left = 0
         self._request: Any = None
 
     def skip(self, value: float) -> tuple[float, bool]:
         """A reduction with no ballot. Returns the minimum, and whether some rank finds a ballot overdue. Collective."""
         short = self._short
-        short[0], short[1] = value if value == value else -math.inf, -(monotonic() > self._cast_at + constants.FRESH_S)
+        short[0], short[1] = value if value == value else -inf, -(monotonic() > self._cast_at + constants.FRESH_S)
         self._comm.minimum(self._short_votes)
-        return short[0] if short[0] > -math.inf else math.nan, short[1] < 0
+        return short[0] if short[0] > -inf else nan, short[1] < 0
 
     def cast(self, value: float, step: int) -> np.ndarray:
         """Fill in the votes, for the caller to reduce in place and then `count`."""
-        ledger, costs, node, now = self._ledger, self._costs, self.node, monotonic()
+        ledger, costs, node, words, now = self._ledger, self._costs, self.node, self._words, monotonic()
         if writer := self._writer:
-            if writer.mailbox.ints[mailbox.STAGED] > ledger.have:
+            writer.ints[VOTING] = 1
+            if writer.mailbox.ints[STAGED] > ledger.have:
                 self._take_staged(writer.mailbox, now)
-            writer.ints[control.HAVE], writer.ints[control.VOTING] = ledger.have, 1
-        if news := ledger.have > self.ballot.frontier or self._cast != (ledger.have, ledger.batches):
-            self._cast = ledger.have, ledger.batches
-            self._ballot.pack_into(self._copy, self._ballot_at, *self.ballot.cast())
-        self._words[:] = self._copy
-        before_s, self._work_s = self._work_s, costs.take_work_s(node) if node else 0.0
-        if self._called:
-            self._cast_accounts(now)
-        self._reductions += 1
-        place = step * _HABITS + self._commands.habits
-        self._head.pack_into(
-            self._words,
-            0,
-            value if value == value else -math.inf,  # a minimum over NaN depends on the order of the ranks
-            place,
-            -place,
-            -(now >= self._call_at or (node is not None and node.board.ints[board.WANTED] != costs.wanted)),
-            -news,
-            -self._objects.changed,
-            -self._work_s,
-            0 if costs.cramped else self.published,
-            self._wait_s,
-            self._wait_s - before_s,
-            *self._lane.cast(node, self._reductions, now, not costs.grant.regular),
-            -self.blocked_s,
-        )
+        words[_VALUE] = value if value == value else -inf  # a minimum over NaN depends on the order of the ranks
+        words[_FIRST] = place = step * _HABITS + self._commands.habits
+        words[_LAST] = -place
+        words[_KEPT] = 0 if costs.cramped else self.published
+        words[_WAIT], words[_SLACK] = self._wait_s, self._wait_s - self._work_s
+        self._work_s = costs.take_work_s(node) if node else 0.0
+        words[_WORK], words[_BLOCKED] = -self._work_s, -self.blocked_s
         self._cast_at, self.blocked_s = now, 0.0
+        self._reductions += 1
+        # While agents answer, the ranks don't work out who is last.
+        self.lane.cast(
+            words, node, node is not None and (costs.grant.regular or node.votes_last(self._reductions)), now
+        )
+        asked = node is not None and node.ints[WANTED] != costs.wanted
+        commanded = ledger.have > self.ballot.frontier or ledger.have != self._have or ledger.batches != self._batches
+        if asked or commanded or self._called or now >= self._call_at or self._objects.changed:
+            self._cast_news(commanded, now)
         return self._votes
 
     def count(self, blocking: bool = True) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
-        value, first, last, call, news, declared, work_s, kept, wait_s, slack_s, *lane = self._head.unpack_from(
-            self._words
-        )
-        self._wait_s, self.collective_s = monotonic() - self._cast_at if blocking else 0.0, wait_s
-        if first != -last:
-            first, last = int(first // _HABITS), int(-last // _HABITS)
-            raise UsageError(
-                "ranks have called react for different effects; call it alike on all of them"
-                if first == last
-                else f"ranks gave apply steps from {first} to {last} at one boundary"
-            )
-        self._blocked_most_s = -lane.pop()
-        self._costs.work_s -= work_s
-        self._costs.waited_s += self._wait_s
-        self._costs.beyond_slack_s += wait_s - slack_s
-        self._lane.count(lane, self._cast_at)
-        self.voted, self.settled, self._called = True, self._called, call < 0
-        self._costs.ballots += 1
-        if declared:
-            self.compare_due = True
-        if self.settled:
-            self._costs.count(self._accounts.unpack_from(self._words, self._head.size))
-        if news and self.ballot.count(self._ballot.unpack_from(self._words, self._ballot_at)):
-            self._relay()
+        costs, words = self._costs, self._words
+        self._wait_s, self.collective_s = monotonic() - self._cast_at if blocking else 0.0, words[_WAIT]
+        if words[_FIRST] != -words[_LAST]:
+            raise _disagreement(int(words[_FIRST] // _HABITS), int(-words[_LAST] // _HABITS))
+        costs.work_s -= words[_WORK]
+        costs.waited_s += self._wait_s
+        costs.beyond_slack_s += self.collective_s - words[_SLACK]
+        costs.ballots += 1
+        self.lane.count(words, self._cast_at)
+        self.voted, self.eventful = True, words[_NEWS] < 0.0
+        if self.eventful:
+            self._count_news()
         if writer := self._writer:
             ints = writer.ints
-            if news:
-                ints[control.HELD_ANYWHERE], ints[control.FORKED] = self.ballot.highest, self.ballot.forked
-            if kept:
-                ints[control.PROVED] = int(kept)
-            ints[control.VOTING] = 0
-            ints[control.BALLOTS] += 1  # the agent's sign of life
-        return value if value > -math.inf else math.nan
+            if (kept := words[_KEPT]) > self._proved:
+                self._proved, ints[PROVED] = kept, int(kept)
+            ints[VOTING] = 0
+            ints[BALLOTS] += 1  # the agent's sign of life
+        return value if (value := words[_VALUE]) > -inf else nan
 
     @property
     def in_step(self) -> bool:
@@ -172,7 +166,7 @@ class Voter:
             if self._request:
                 self._request.Test()
             if self._writer:
-                self._writer.ints[control.BALLOTS] += 1  # so that a long ballot doesn't look like a stall
+                self._writer.ints[BALLOTS] += 1  # so that a long ballot doesn't look like a stall
             return False
         if not start:
             self._comm.minimum(self._timed_cast(step))
@@ -189,13 +183,41 @@ class Voter:
             self._request, self.under_way = None, False
             self._timed_count(started, blocking=False)
 
+    def _cast_news(self, commanded: bool, now: float) -> None:
+        ledger, node = self._ledger, self.node
+        if commanded:
+            self._have, self._batches = ledger.have, ledger.batches
+            _BALLOT.pack_into(self._copy, _BALLOT_AT, *self.ballot.cast())
+            self._news[:] = self._copy
+            if self._writer:
+                self._writer.ints[HAVE] = ledger.have
+        if self._called:
+            self._cast_accounts(now)
+        call = now >= self._call_at or (node is not None and node.ints[WANTED] != self._costs.wanted)
+        _TOPICS.pack_into(self._news, 0, -call, -commanded, -self._objects.changed)
+        self._words[_NEWS] = -1.0
+
+    def _count_news(self) -> None:
+        call, commanded, declared = _TOPICS.unpack_from(self._news)
+        self.settled, self._called = self._called, call < 0
+        if declared:
+            self.compare_due = True
+        if self.settled:
+            self._costs.count(_ACCOUNTS.unpack_from(self._news, _ACCOUNTS_AT))
+        ballot = _BALLOT.unpack_from(self._news, _BALLOT_AT) if commanded else ()
+        self._news[:], self._words[_NEWS] = self._copy, 0.0
+        if commanded and self.ballot.count(ballot):
+            self._relay()
+        if commanded and self._writer:
+            self._writer.ints[HELD_ANYWHERE], self._writer.ints[FORKED] = self.ballot.highest, self.ballot.forked
+
     def _cast_accounts(self, now: float) -> None:
         """A call is for the reduction after its own, which is about a step later."""
         costs, grant = self._costs, self._costs.grant
-        self._accounts.pack_into(self._words, self._head.size, *costs.cast(self.node, now, self.collective_s))
+        _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *costs.cast(self.node, now, self.collective_s))
         self._call_at = now + grant.period_s - 1.5e-6 * grant.step_us * (grant.skipped_steps + 1)
         if self._writer:
-            self._writer.floats[control.STEP_S] = grant.step_us / 1e6
+            self._writer.floats[STEP_S] = grant.step_us / 1e6
 
     def _timed_cast(self, step: int) -> np.ndarray:
         started = thread_time()
@@ -209,7 +231,7 @@ class Voter:
         self.blocked_s += monotonic() - blocked_at
         self.count(blocking)
         spanned_us = grant.step_us * (grant.skipped_steps + 1) * self._calls
-        if 1e6 * self._blocked_most_s > 4 * constants.BALLOTS_SHARE * grant.budget * spanned_us:
+        if -1e6 * self._words[_BLOCKED] > 4 * constants.BALLOTS_SHARE * grant.budget * spanned_us:
             self._drift_steps = min(1.25 * self._drift_steps + 1, _DRIFT_STEPS_MAX)
         else:
             self._drift_steps *= 0.95

@@ -1,0 +1,52 @@
+"""A mesh as the boundary lane reads it, straight from the solver's arrays.
+
+Most questions touch few ranks. So the pieces last from step to step, and look at the solver's arrays only when a kernel
+has found a patch that it must read. Between boundaries they refer to none of those arrays.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+
+from livesteer.model.parts import Layout, MeshPart, Storage
+from livesteer.model.pieces import MeshPieces
+from livesteer.rank.objects import Mesh
+
+
+class LiveMesh(MeshPieces):
+    table: Any = None
+
+    def __init__(self, mesh: Mesh, rank: int) -> None:
+        self._mesh, self._rank, self._followed = mesh, rank, False
+        self._layout: Layout | None = None
+        self._lay_out(mesh.spec, [], [], 0, 0.0, None)
+
+    def at(self, step: int, time: float) -> LiveMesh:
+        """Call it before each batch of questions."""
+        self.step, self.time, self.memo, self._followed = step, time, {}, False
+        if (layout := self._mesh.layout) is not self._layout:
+            count = len(layout.level)
+            self.layouts, self.owners = ([layout], [self._rank]) if count else ([], [])
+            self.table, self._layout = self._make_table(count), layout
+        return self
+
+    @property
+    def parts(self) -> list[Any]:  # type: ignore[override]
+        part: MeshPart = self._mesh.live_part()  # type: ignore[assignment]
+        return [part] * len(self.layouts)
+
+    def storages(self, field: str) -> list[Storage]:
+        mesh = self._mesh
+        if not self._followed:
+            self._followed = True
+            mesh.follow()
+        array: Any = mesh.arrays.get(field, ())
+        if (array.shape if isinstance(array, np.ndarray) else len(array)) != mesh.fitting.get(field):
+            mesh.check(field)
+        return [array]
+
+    def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
+        given = self._mesh.bounds.get(field, (None, None))[side]
+        return [None if given is None else self._mesh.checked_bounds(field, given)]
