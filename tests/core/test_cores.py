@@ -1,4 +1,4 @@
-"""Where an agent runs and whether a core is spare, on a made-up machine."""
+"""Whether a core is spare, on a made-up machine."""
 
 from __future__ import annotations
 
@@ -15,7 +15,7 @@ from livesteer.agent.cores import Cores, cpu_quota
 
 @pytest.fixture
 def machine(monkeypatch):
-    """Gives an agent that has surveyed ranks on these cores, and the cores that it may use now."""
+    """Gives an agent that has surveyed ranks on these cores."""
 
     def make(own, ranks, threads=(1.0,), smt=1, quota=math.inf, others_on=None):
         allowed = {0: set(own)} | {pid: set(it) for pid, it in enumerate(ranks, 1)}
@@ -29,40 +29,17 @@ def machine(monkeypatch):
             return SimpleNamespace(threads=lambda: used)
 
         monkeypatch.setattr(os, "sched_getaffinity", allowed.__getitem__)
-        monkeypatch.setattr(os, "sched_setaffinity", allowed.__setitem__)
         monkeypatch.setattr(cores.psutil, "Process", process)
-        monkeypatch.setattr(cores, "_current_core", lambda: min(allowed[0]))
         monkeypatch.setattr(cores, "_siblings", lambda core: str(core // smt))
         monkeypatch.setattr(cores, "cpu_quota", lambda: quota)
         agent = Cores()
         agent.survey(range(1, len(ranks) + 1))
-        return agent, lambda: allowed[0]
+        return agent
 
     return make
 
 
 FOUR = [[0], [1], [2], [3]]
-
-
-def visits(agent, allowed, spell_s=0.002):
-    visited = []
-    for _ in range(12):
-        visited.append(min(allowed()))
-        agent.used(spell_s)
-    return visited
-
-
-def test_with_no_core_of_its_own_it_takes_turns_on_the_ranks(machine):
-    assert visits(*machine(range(4), FOUR)) == [0, 1, 2, 3] * 3
-
-
-def test_it_moves_only_once_it_has_taken_enough_to_be_worth_a_move(machine):
-    assert visits(*machine(range(4), FOUR), spell_s=2.6e-4) == [0] * 4 + [1] * 4 + [2] * 4
-
-
-def test_it_stays_put_with_a_spare_core_or_only_one(machine):
-    assert visits(*machine(range(5), FOUR)) == [0] * 12
-    assert visits(*machine([2], FOUR)) == [2] * 12
 
 
 CASES = {
@@ -94,7 +71,7 @@ CASES = {
 @pytest.mark.parametrize("case", CASES)
 def test_a_core_is_spare_only_on_evidence(machine, case):
     spare, own, ranks, options = CASES[case]
-    assert machine(own, ranks, **options)[0].spare == spare
+    assert machine(own, ranks, **options).spare == spare
 
 
 @pytest.mark.parametrize(

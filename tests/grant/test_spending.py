@@ -150,6 +150,7 @@ def test_each_kind_of_query_has_its_own_estimate():
 
 
 def test_batches_go_at_once_on_spare_cores_and_are_spaced_out_as_credit_runs_down():
-    assert pacing.frame_gap_s(0.025, False, 4, 0.0) == 0
-    assert 0 < pacing.frame_gap_s(0.025, True, 4, 0.0) < pacing.frame_gap_s(0.025, True, 4, 1.0) < 0.15
-    assert pacing.frame_gap_s(600.0, True, 1000, 1.0) < 0.15
+    assert pacing.frame_gap_s(0.025, False, 0.05, 4, 0.0) == 0
+    assert 0 < pacing.frame_gap_s(0.025, True, 0.15, 4, 0.0) < pacing.frame_gap_s(0.025, True, 1.0, 4, 0.0)
+    assert pacing.frame_gap_s(0.025, True, 1.0, 4, 0.0) < pacing.frame_gap_s(0.025, True, 1.0, 4, 1.0) < 0.15
+    assert pacing.frame_gap_s(600.0, True, 1.0, 1000, 1.0) < 0.15

@@ -114,14 +114,15 @@ def installed(world: World) -> Iterator[None]:
         return ranks.exchange(world.scheduler.running, *args)
 
     clocks, logger = _clocks(world), logging.getLogger("livesteer")
+    here = [0]  # the core
     patches = [
         *(patch.object(it, key, getattr(clocks, name) if name else clocks) for it, key, name in _clock_users()),
         patch("livesteer.wire.link.exchange", exchange),
         patch.multiple("livesteer.wire.secure", listen=_listen, connect=_connect),
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
-        patch("os.sched_setaffinity", lambda pid, cores: None),
-        patch("os.sched_setscheduler", lambda pid, policy, parameters: None),
+        patch("os.sched_setaffinity", lambda pid, cores: here.__setitem__(0, min(cores))),
+        *(patch(f"livesteer.{name}.current_core", lambda: here[0]) for name in ("agent.slack", "rank.costs")),
         patch.object(Cores, "_busy_threads", lambda *_: [frozenset(range(8))]),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),

@@ -29,6 +29,7 @@ _SURVEY_S_MIN, _SURVEY_S_MAX = (
     1.0,
     16.0,
 )  # a solver starts its threads early, so the cores are surveyed ever more rarely
+_HALO_S = 0.001  # ranks exchange halos straight after a boundary, when holding one of them up holds up all
 _STALLED_TICK_S = 0.1  # ranks that go on again may have nothing to ring for
 
 
@@ -78,6 +79,12 @@ class Agent:
     def _rung(self) -> None:
         if self.folder.answer_doorbell():
             self.frames.scan()
+        if self.meter.spares_halos:
+            self._loop.call_later(_HALO_S, self._follow_boundary)
+        else:
+            self._follow_boundary()
+
+    def _follow_boundary(self) -> None:
         if self._reporter.stall:
             self._reporter.watch(self._loop.time())
         self._look()
@@ -112,7 +119,7 @@ class Agent:
             if not self._reporter.report(self._uplink, in_full):
                 return self._look(in_full)
             self._want()
-        self.meter.charge(board.AGENT_S if answers else board.AGENT_UPKEEP_S, boundary=bool(answers))
+        self.meter.charge(board.AGENT_S if answers else board.AGENT_UPKEEP_S)
 
     def _want(self) -> None:
         stager = self._stager

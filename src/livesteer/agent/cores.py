@@ -2,20 +2,13 @@
 
 A core is spare only on evidence: no busy thread of a rank may run on it or on its SMT siblings, or else those that may
 are fewer than their cores; and no CPU quota makes the two compete anyway. In doubt, cores are shared.
-
-A step waits for the rank that lost the most time. So an agent with no core of its own takes a little from each rank in
-turn, where the kernel would leave it on one. It only rules out the cores that it has just used, and among the rest the
-kernel still prefers one that is idle. Nor does it take a core the moment that it wakes. The ranks ring just before they
-exchange halos, when holding one of them up holds up all; a little later, one may well have time to spare.
 """
 
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import math
 import os
-import threading
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import cache
@@ -23,23 +16,14 @@ from pathlib import Path
 
 import psutil
 
-_VISIT_S = 1e-3  # after a move its caches are cold, so shorter visits cost more than they spread
 _BUSY_SHARE = 0.1  # of the busiest thread's recent CPU time: a thread that has used more is busy too
 _CPUS, _CGROUPS = Path("/sys/devices/system/cpu"), Path("/sys/fs/cgroup")
-_current_core = ctypes.CDLL(None).sched_getcpu
-
-
-class _Round(threading.local):
-    visit_s = 0.0
-    left: frozenset[int] = frozenset()
 
 
 class Cores:
     def __init__(self) -> None:
         self.spare = False
-        self.count = 1  # how many the agent spreads its time over, if none is spare
-        self._own = frozenset(os.sched_getaffinity(0))
-        self._round = _Round()
+        self.own = frozenset(os.sched_getaffinity(0))
         self._threads_s: dict[int, float] = {}
 
     def survey(self, pids: Sequence[int]) -> list[frozenset[int]]:
@@ -47,24 +31,10 @@ class Cores:
         before, self._threads_s = self._threads_s, {}
         by_rank = [self._busy_threads(pid, before) for pid in pids]
         busy = Counter([_physical(cores) for threads in by_rank for cores in threads])
-        spare = min(busy.total(), len(frozenset().union(*busy))) + 1 <= cpu_quota() and any(
-            _is_left_over(core, busy) for core in _physical(self._own)
+        self.spare = min(busy.total(), len(frozenset().union(*busy))) + 1 <= cpu_quota() and any(
+            _is_left_over(core, busy) for core in _physical(self.own)
         )
-        if self.count > 1 and spare:
-            self._move(self._own)
-        with contextlib.suppress(OSError):  # a user has chosen a policy that can't be left
-            os.sched_setscheduler(0, os.SCHED_OTHER if spare else os.SCHED_BATCH, os.sched_param(0))
-        self.spare, self.count = spare, 1 if spare else len(self._own)
         return [frozenset().union(*threads) for threads in by_rank]
-
-    def used(self, cpu_s: float) -> None:
-        """Move the calling thread on, if it has taken enough from this core."""
-        if self.count > 1:
-            round_ = self._round
-            round_.visit_s += cpu_s
-            if round_.visit_s >= _VISIT_S:
-                round_.visit_s, round_.left = 0.0, (round_.left or self._own) - {_current_core()}
-                self._move(round_.left or self._own)
 
     def _busy_threads(self, pid: int, before: dict[int, float]) -> list[frozenset[int]]:
         """The cores of each thread that has been at work lately. MPI has an idle one that may go anywhere."""
@@ -76,12 +46,7 @@ class Cores:
             busy = [thread for thread, used_s in recent.items() if used_s > least_s] or [pid]
             return [frozenset(os.sched_getaffinity(thread)) for thread in busy]
         except (psutil.Error, OSError):
-            return [self._own] * len(self._own)
-
-    @staticmethod
-    def _move(cores: frozenset[int]) -> None:
-        with contextlib.suppress(OSError):  # the job's cpuset has shrunk
-            os.sched_setaffinity(0, cores)
+            return [self.own] * len(self.own)
 
 
 def _is_left_over(core: str, busy: Counter[frozenset[str]]) -> bool:

@@ -1,4 +1,4 @@
-"""Charges the agent's CPU time to the ranks' grant, at a fixed price, and tells bulk transfers when to wait.
+"""Charges the agent's CPU time to the ranks' grant, and tells bulk transfers when to wait.
 
 An agent never holds a query back, since its frames would expire and its bursts would miss those of other nodes.
 Gateways do that.
@@ -12,18 +12,27 @@ from time import monotonic, thread_time
 
 from livesteer.agent.cores import Cores
 from livesteer.agent.ranks import NodeRanks
+from livesteer.agent.slack import Slack, move
 from livesteer.frames import board, control, outbox
 from livesteer.frames.reader import RankReader
 from livesteer.grant import constants
 
+_HALO_STEP_S_MIN = 0.005
+_SLACK_PRICE, _BULK_SURCHARGE = 0.15, 0.05
+
 
 class Meter:
+    """`price` is what a second of the agent's time has lately cost the step."""
+
     def __init__(self, ranks: NodeRanks, shared: bool | None) -> None:
         self.shared = shared is not False
-        self.price = self._boundary_price = 1.0
+        self.price = self._fixed_price = 1.0
+        self.spares_halos = False  # ranks with cores to themselves would be held up by a wake just after a boundary
         self.free = False  # the step is stuck or the run is over, so there is nothing to slow down
         self._ranks, self._setting = ranks, shared
-        self._cores = Cores()
+        self._cores, self._crowded = Cores(), False
+        self._slack: Slack | None = None
+        self._heard_at = self._recent_s = self._recent_cost_s = 0.0
         self._lock = threading.Lock()  # bulk streams charge from threads
         self._thread = threading.local()
         self._bulk = (0, 0.0)  # a ballot, and what bulk transfers have been charged since
@@ -34,25 +43,29 @@ class Meter:
         cores = self._cores
         affinities = cores.survey([reader.ints[control.PID] for reader in readers])
         self.shared = not cores.spare if self._setting is None else self._setting
-        self.price = constants.SPARE_PRICE
-        if self.shared:
-            self.price = constants.ONE_CORE_PRICE if cores.count == 1 and not cores.spare else constants.SHARED_PRICE
-        self._boundary_price = constants.BOUNDARY_PRICE if self.shared and cores.count > 2 else self.price
+        if self.shared and len(cores.own) > 1:
+            self._slack, self._fixed_price = self._slack or Slack(cores.own), _SLACK_PRICE
+        else:
+            if self._slack:
+                move(cores.own)
+            self._slack, self.spares_halos = None, False
+            self.price = self._fixed_price = constants.ONE_CORE_PRICE if self.shared else constants.SPARE_PRICE
         sharers = Counter(affinities)
+        self._crowded = any(count > len(affinity) for affinity, count in sharers.items())
         for reader, affinity in zip(readers, affinities, strict=True):
             group = affinities.index(affinity)
             if (box := self._ranks.outboxes.get(reader.rank)) and group < board.RANKS_MAX:
                 box.ints[outbox.CORES], box.ints[outbox.SHARERS] = len(affinity), sharers[affinity]
                 box.ints[outbox.GROUP] = group + 1 if sharers[affinity] > len(affinity) else 0
 
-    def charge(self, total: int = board.AGENT_S, boundary: bool = False) -> None:
+    def charge(self, total: int = board.AGENT_S) -> None:
         """Add this thread's CPU time since its last charge to one of the board's totals."""
-        self._add(total, self._spent_s() * (self._boundary_price if boundary else self.price))
+        self._add(total, self._cost_s(self._spent_s(), self._fixed_price))
 
     def charge_bulk(self, least_s: float = 0.0) -> None:
         """From any thread: charge its CPU time since its last charge, or `least_s` if that is more."""
-        price = self.price if self.shared else constants.SPARE_BULK_PRICE
-        cost_s, funds = max(self._spent_s(), least_s) * price, self._ranks.state().funds
+        price = self._fixed_price + _BULK_SURCHARGE
+        cost_s, funds = self._cost_s(max(self._spent_s(), least_s), price), self._ranks.state().funds
         self._add(board.AGENT_S, cost_s)
         if funds.ballot and not self.free:
             with self._lock:
@@ -73,8 +86,25 @@ class Meter:
     def _spent_s(self) -> float:
         now_s = thread_time()
         spent_s, self._thread.cpu_s = now_s - getattr(self._thread, "cpu_s", now_s), now_s
-        self._cores.used(spent_s)
         return spent_s
+
+    def _cost_s(self, cpu_s: float, price: float) -> float:
+        if not (slack := self._slack):
+            return cpu_s * price
+        if (now := monotonic()) > self._heard_at + constants.PERIOD_S:
+            self._heard_at = now
+            self._hear(slack)
+        cost_s = cpu_s * price + slack.use(cpu_s)
+        self._recent_s, self._recent_cost_s = self._recent_s + cpu_s, self._recent_cost_s + cost_s
+        return cost_s
+
+    def _hear(self, slack: Slack) -> None:
+        step_s, boxes = self._ranks.state().step_s, list(self._ranks.outboxes.values())
+        slack.hear([(it.ints[outbox.CORE], it.ints[outbox.SLACK_US] / 1e6) for it in boxes], step_s)
+        self.spares_halos = step_s > _HALO_STEP_S_MIN and not self._crowded
+        if self._recent_s:
+            self.price = round(self._recent_cost_s / self._recent_s * 20) / 20  # each change is reported
+        self._recent_s, self._recent_cost_s = self._recent_s * 0.75, self._recent_cost_s * 0.75
 
     def _add(self, total: int, cost_s: float) -> None:
         if not self.free and (shared := self._ranks.board):

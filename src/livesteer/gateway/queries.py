@@ -262,10 +262,10 @@ class Queries:
         shortage = self._spending.shortage(self._spending.saved_s(now, step_s))
         if lane:
             due_at = pacing.boundary_due_at(
-                self._sent_at[1], run_state.answered_at, step_s, run_state.shortest_s, shortage
+                self._sent_at[1], run_state.answered_at, step_s, run_state.shortest_s, run_state.price, shortage
             )
         else:
-            self._gap_s = pacing.frame_gap_s(step_s, run_state.vitals.shared, self._nodes, shortage)
+            self._gap_s = pacing.frame_gap_s(step_s, run_state.vitals.shared, run_state.price, self._nodes, shortage)
             due_at = self._sent_at[0] + self._gap_s
         if due_at < now + 0.0005:
             self._timers[lane] = self._loop.call_soon(self._send_batch, lane)

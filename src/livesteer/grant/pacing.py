@@ -14,7 +14,8 @@ from livesteer.model.view import Plan
 _KINDS_MAX, _SAVED_TURNS = 1024, 3
 _SCALE_FIRST, _SCALE_MIN, _KEPT = 0.1, 0.03, 0.75
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.125
-_FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 4, 0.012  # in a step, and the least gap, where cores are shared
+_FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 4, 0.012  # in a step, and the least gap, where agents are dear
+_DEAR_PRICE, _GAP_SHARE_MIN = 0.5, 0.25  # at lower prices the gaps shrink in proportion
 _BOUNDARY_GAP_S_MAX, _SHORT_GAP_S = 0.125, 0.08  # the second is added when no savings are left
 _BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
 _EARLY = 0.55  # of the shortest recent step: no boundary is expected so soon after the last, so nothing is sent
@@ -94,11 +95,11 @@ class Spending:
         self._ratios[kind] = usual_time + (time_ratio - usual_time) / 4, usual_size + (size_ratio - usual_size) / 4
 
 
-def frame_gap_s(step_s: float, shared: bool, nodes: int, shortage: float) -> float:
+def frame_gap_s(step_s: float, shared: bool, price: float, nodes: int, shortage: float) -> float:
     """The least time between two batches for the agents."""
     gap_s = min(nodes * _GAP_S_PER_NODE, _GAP_S_LARGE)
     if shared:
-        gap_s = min(max(step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
+        gap_s = max(min(max(step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX) * _gap_share(price), gap_s)
     gap_s = min(gap_s + shortage * _SHORT_GAP_S, _GAP_S_MAX)
     return gap_s if gap_s >= _GAP_S_MIN else 0.0
 
@@ -108,10 +109,16 @@ def frame_turn(last_turn: float, gap_s: float, now: float) -> float:
     return min(max(last_turn + gap_s, now - _SAVED_TURNS * gap_s), now)
 
 
-def boundary_due_at(sent_at: float, answered_at: float, step_s: float, shortest_s: float, shortage: float) -> float:
+def boundary_due_at(
+    sent_at: float, answered_at: float, step_s: float, shortest_s: float, price: float, shortage: float
+) -> float:
     """When the next batch for the ranks may go. Any time before the boundary is as good, so it waits for company."""
     gap_s = _SHARED_GAP_S if step_s < _SHARED_GAP_S else min(step_s / _BOUNDARY_BATCHES, _BOUNDARY_GAP_S_MAX)
-    gap_s = max(gap_s, step_s / _BOUNDARY_BATCHES_MAX)
+    gap_s = max(gap_s * _gap_share(price), step_s / _BOUNDARY_BATCHES_MAX)
     return max(
         sent_at + gap_s + shortage * max(_SHORT_GAP_S, step_s / 2), answered_at + _EARLY * min(shortest_s, step_s)
     )
+
+
+def _gap_share(price: float) -> float:
+    return min(max(price / _DEAR_PRICE, _GAP_SHARE_MIN), 1.0)

@@ -1,0 +1,55 @@
+"""Where an agent with no core of its own runs, and what the step loses by it, on a made-up machine."""
+
+from __future__ import annotations
+
+import os
+
+import pytest
+
+from livesteer.agent import slack
+from livesteer.agent.slack import Slack
+
+STEP_S = 0.1
+
+
+class Machine:
+    def __init__(self, monkeypatch, waits):
+        self.now, self.core = 0.0, 0
+        monkeypatch.setattr(slack, "monotonic", lambda: self.now)
+        monkeypatch.setattr(slack, "current_core", lambda: self.core)
+        monkeypatch.setattr(os, "sched_setaffinity", lambda _, cores: setattr(self, "core", min(cores)))
+        self.slack = Slack(frozenset(range(4)))
+        self.slack.hear(waits, STEP_S)
+
+    def step(self, spells, spell_s):
+        """The core of each spell of work, and how much longer the step has become."""
+        self.now += STEP_S
+        used = [(self.core, self.slack.use(spell_s)) for _ in range(spells)]
+        return [core for core, _ in used], sum(longer_s for _, longer_s in used)
+
+
+def test_it_goes_to_the_core_that_waits_and_then_costs_the_step_nothing(monkeypatch):
+    machine = Machine(monkeypatch, [(0, 0.0), (1, 0.001), (2, 0.008), (3, 0.0)])
+    assert machine.step(4, 0.001) == ([0, 2, 2, 2], pytest.approx(0.001))
+    assert machine.step(4, 0.001) == ([2, 2, 2, 2], 0.0)
+
+
+def test_with_no_slack_it_takes_turns_and_the_step_loses_one_cores_share(monkeypatch):
+    machine = Machine(monkeypatch, [(core, 0.0) for core in range(4)])
+    cores, longer_s = machine.step(12, 0.002)
+    assert (sorted(cores), longer_s) == (sorted([0, 1, 2, 3] * 3), pytest.approx(0.006))
+
+
+def test_it_moves_only_once_it_has_taken_enough_to_be_worth_a_move(monkeypatch):
+    machine = Machine(monkeypatch, [])
+    assert machine.step(12, 2.6e-4)[0] == [0] * 4 + [1] * 4 + [2] * 4
+
+
+def test_work_beyond_all_slack_is_charged(monkeypatch):
+    machine = Machine(monkeypatch, [(0, 0.004), (1, 0.004), (2, 0.0), (3, 0.0)])
+    assert 0.005 <= machine.step(56, 0.0005)[1] <= 0.0065
+
+
+def test_a_core_has_the_slack_of_its_last_rank_and_an_unseen_one_that_of_the_slowest(monkeypatch):
+    machine = Machine(monkeypatch, [(0, 0.05), (0, 0.0), (2, 0.06), (2, 0.01)])
+    assert machine.step(3, 0.001)[0] == [0, 2, 2]
