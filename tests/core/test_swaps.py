@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from livesteer import Region, UsageError
-from livesteer.rank import swaps
+from livesteer.rank import places, swaps
 from tests.core.scene import DOMAIN, Scene, field
 
 STEPS = 24
@@ -285,3 +285,18 @@ def test_a_steady_solver_is_neither_searched_nor_read_again(tmp_path, monkeypatc
 
     monkeypatch.setattr("livesteer.rank.objects.Mesh.forbid", staticmethod(forbidden), raising=False)
     assert run(tmp_path, set_up, [*each_step, forbid]) == ["right"] * STEPS
+
+
+@pytest.mark.parametrize("every", [1, 2, 3, STEPS + 1])
+def test_a_compiled_solver_whose_array_changes_at_every_other_step_is_warned_until_it_binds(
+    tmp_path, monkeypatch, every
+):
+    monkeypatch.setattr(places, "_solver_frames", list)
+    scene = Scene(tmp_path, cells=4)
+    h = scene.water["level"] = np.zeros(scene.shape)
+    for step in range(1, STEPS + 1):
+        h[3, 2, 1] += not step % every
+        assert field(scene.publish(), "level").sum() == step // every
+    assert ("every other step" in scene.frames.problem()) == bool(scene.water.swaps) == (every == 2)
+    scene.water["level"] = h
+    assert not scene.frames.problem() and not scene.water.swaps

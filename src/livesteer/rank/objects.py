@@ -90,6 +90,8 @@ class Frames(Protocol):
 
     def redeclare(self) -> None: ...
 
+    def report(self, subject: str, problem: str) -> None: ...
+
     def writing(self, arrays: Sequence[np.ndarray]) -> None: ...
 
     def withdraw(self, owner: Fielded, field: str, rows: Any) -> None: ...
@@ -199,6 +201,7 @@ class Fielded(Steerable):
         self.swaps: dict[str, Swaps] = {}  # of arrays that are not bound at every step
         self.handling = False  # one of the simulation's own commands is running
         self._dropped: set[str] = set()  # those that the solver has let go of
+        self._set_up: set[str] = set()  # those that aren't watched afresh after `unbind`, which may come at every step
         self._swaps_due = False  # some must see this boundary, even if nothing uses their arrays
         self._failures: dict[str, str] = {}  # of functions
         self._lone_ndim = spec.dim if spec.kind == "mesh" else -1  # of one patch that is not in a stack
@@ -245,8 +248,9 @@ class Fielded(Steerable):
 
     def unbind(self, field: str) -> None:
         """Forget a field's array, whose memory is about to be freed."""
-        for known in (self.arrays, self.functions, self.fitting, self._failures, self.swaps):
+        for known in (self.arrays, self.functions, self.fitting, self._failures):
             known.pop(field, None)
+        self._take_swaps(field)
         self.unchanged.discard(field)
         self._trust(field)
 
@@ -275,6 +279,8 @@ class Fielded(Steerable):
             for field, swaps in self.swaps.items():
                 if swaps.steps_left:
                     swaps.pass_boundary(self.arrays[field])
+                    if swaps.doubt:
+                        self._publisher.report(f"{self.key} swaps {field}", str(self.misfit(field, swaps.doubt)))
             self._swaps_due = any([it.steps_left for it in self.swaps.values()])
 
     def part(self) -> Part:
@@ -325,7 +331,7 @@ class Fielded(Steerable):
                 self.fitting.pop(field, None)
                 self._swaps_due = True
             elif swaps.ended:
-                del self.swaps[field]
+                self._take_swaps(field)
 
     def is_stale(self, field: str) -> bool:
         """Whether the solver has moved on from the field's array, as far as `follow` could tell."""
@@ -401,9 +407,16 @@ class Fielded(Steerable):
         self.watches.pop(field, None)
         self._dropped.discard(field)
 
+    def _take_swaps(self, field: str) -> Swaps | None:
+        if (swaps := self.swaps.pop(field, None)) and swaps.doubt:
+            self._publisher.report(f"{self.key} swaps {field}", "")
+        if swaps and not swaps.setting_up:
+            self._set_up.add(field)
+        return swaps
+
     def _watch_swaps(self, field: str, first: bool) -> None:
-        swaps, bound = self.swaps.pop(field, None), self.arrays.get(field)
-        if field in self.functions or field in self.static:
+        swaps, bound = self._take_swaps(field), self.arrays.get(field)
+        if field in self.functions or field in self.static or (first and field in self._set_up):
             return
         if first or (swaps and swaps.setting_up):
             owners = self._publisher.owners.values()

@@ -154,8 +154,8 @@ class Showing:
         while self._held:
             self._pool.drop(self._held.popitem()[1])
         for field in self._owner.stored:
-            self._report(f"{self._owner.key} reads {field}", "")
-            self._report(f"{self._owner.key} writes {field}", "")
+            for verb in ("reads", "writes", "swaps"):
+                self._report(f"{self._owner.key} {verb} {field}", "")
 
     def _check(self, field: str) -> bool:
         owner, problem = self._owner, ""

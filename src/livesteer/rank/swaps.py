@@ -8,6 +8,9 @@ unless the solver shows that it still uses the array, by fetching it or by writi
 With `u[step % 2]` no place changes. So for the first few steps the array's contents are also compared with those of
 the twins beside it, to see whether they are written in turns.
 
+A compiled solver's variables can't be seen, nor its other array. One that changes at only every other step may just
+as well be a diagnostic, so that gives a `doubt`, which fails nothing.
+
 A binding that is made during a step is trusted for that step, whatever the solver then does with its variables.
 """
 
@@ -30,12 +33,17 @@ _REBOUND_STEPS = 4  # a solver that binds at so many in a row is trusted from th
 _OVERLAP_WORK: Any = 1000  # enough to tell interleaved arrays apart
 _EFFORT = 64  # searches and digests, after which a new binding ends the watch
 
+_DOUBT = (
+    "changes at only every other step. If the solver swaps two arrays, then half of the replies are stale. Bind the "
+    "current array at every step, which also ends this warning"
+)
+
 
 class Swaps:
     """Of one field. Each method takes what is bound to it. `steps_left` boundaries must still call `pass_boundary`."""
 
     def __init__(self, field: str, bound: Any, ghosts: int, others: Iterable[tuple[Swaps, Any]], restarts: int) -> None:
-        self.restarts = restarts
+        self.restarts, self.doubt = restarts, ""
         self.steps_left, self.problem, self.ended = _CLOSE_STEPS, "", False
         self._field, self._ghosts, self._solver = field, ghosts, Solver()
         self._steps = self._rebound_steps = 0
@@ -52,7 +60,6 @@ class Swaps:
                 holding = [it for it in other._known if isinstance(other._solver.read(it), np.ndarray)]
                 other._forget([it for it in holding if not other._is_home(it, _first(theirs))])
                 self._forget([it for it in self._known if it in other._scratch])
-        self.ended = not self._solver.in_python
 
     def _begin(self, bound: Any) -> None:
         self._bound = ref(bound) if isinstance(bound, np.ndarray) else None
@@ -64,9 +71,9 @@ class Swaps:
 
     def rebind(self, bound: Any) -> None:
         self._begin(bound)
-        self.steps_left, self._digests = 1, None
+        self.steps_left, self._digests, self.doubt = 1, None, ""
         self._rebound_steps += 1
-        self.ended = self._rebound_steps >= _REBOUND_STEPS or self._effort <= 0
+        self.ended = self._rebound_steps >= _REBOUND_STEPS or self._effort <= 0 or not self._solver.in_python
 
     @property
     def setting_up(self) -> bool:
@@ -79,7 +86,9 @@ class Swaps:
 
     def look(self, bound: Any) -> None:
         """At a boundary, before the array is used. It brings `problem` and `ended` up to date."""
-        if self._bound and self._bound() is not bound:  # `edit` has replaced a lent array
+        if not self._solver.in_python:
+            self.ended = self._digests is None and not self.doubt
+        elif self._bound and self._bound() is not bound:  # `edit` has replaced a lent array
             self.ended, self.problem = True, ""
         elif not self._certain:
             for place, held in self._steady:
@@ -97,7 +106,8 @@ class Swaps:
         if self._away and not self._certain and array is not None:
             self._weigh_absences(array)
         if self._digests is not None and not self._certain and array is not None:
-            self._weigh_turns(array, stacked=self._bound is not None)
+            weigh = self._weigh_turns if self._solver.in_python else self._weigh_rhythm
+            weigh(array, self._bound is not None)
         self._rebound_steps *= self._just_bound
         self._steps, self._fetched = self._steps + 1, False
         self.steps_left = 0 if self._certain else max(self.steps_left - 1, self._just_bound)
@@ -176,6 +186,15 @@ class Swaps:
             self._certain, self.problem = True, "is bound to one of several arrays that are written in turns"
         elif self.steps_left == 1:
             self._digests = None
+
+    def _weigh_rhythm(self, array: np.ndarray, stacked: bool) -> None:
+        assert self._digests is not None
+        self._digests.append({0: self._digest(array, stacked)})
+        changes = [old != new for old, new in pairwise(self._digests)]
+        if any(old == new for old, new in pairwise(changes)):
+            self._digests = None
+        elif self.steps_left == 1:
+            self._digests, self.doubt = None, _DOUBT
 
     def _neighbours(self, array: np.ndarray) -> list[np.ndarray]:
         """Twins that are where it has been, in the same short list, or in the same array with one more axis."""
