@@ -300,3 +300,12 @@ def test_a_compiled_solver_whose_array_changes_at_every_other_step_is_warned_unt
     assert ("every other step" in scene.frames.problem()) == bool(scene.water.swaps) == (every == 2)
     scene.water["level"] = h
     assert not scene.frames.problem() and not scene.water.swaps
+
+
+@pytest.mark.parametrize("array", ["new()", "np.zeros((0, 4, 4))"])
+def test_binding_arrays_that_no_place_holds_leads_to_few_and_short_searches(tmp_path, monkeypatch, array):
+    visits = []
+    monkeypatch.setattr(places.Solver, "find", lambda self, wanted, most: visits.append(most) or [])
+    each_step = [f"if step % 2: water['level'] = {array}", "for _ in range(20): show(step)"]
+    run(tmp_path, ["water['level'] = new()"], each_step, used=lambda step: False)
+    assert sum(visits) < 11_000

@@ -202,7 +202,8 @@ class Fielded(Steerable):
         self.handling = False  # one of the simulation's own commands is running
         self._dropped: set[str] = set()  # those that the solver has let go of
         self._set_up: set[str] = set()  # those that aren't watched afresh after `unbind`, which may come at every step
-        self._swaps_due = False  # some must see this boundary, even if nothing uses their arrays
+        self._running = False  # it has passed a boundary
+        self._swaps_due = True  # some must see this boundary, even if nothing uses their arrays
         self._failures: dict[str, str] = {}  # of functions
         self._lone_ndim = spec.dim if spec.kind == "mesh" else -1  # of one patch that is not in a stack
         self._commanded = False  # a stock command has looked at it during this boundary
@@ -276,6 +277,7 @@ class Fielded(Steerable):
     def touched(self) -> None:
         self.bounds, self._commanded = {}, False
         if self._swaps_due:
+            self._running = True
             for field, swaps in self.swaps.items():
                 if swaps.steps_left:
                     swaps.pass_boundary(self.arrays[field])
@@ -421,7 +423,8 @@ class Fielded(Steerable):
         if first or (swaps and swaps.setting_up):
             owners = self._publisher.owners.values()
             others = [(it, owner.arrays[name]) for owner in owners for name, it in owner.swaps.items()]
-            swaps = Swaps(field, bound, self.spec.ghosts, others, swaps.restarts + 1 if swaps else 0)
+            mid_run = bool(self.spec.incarnation) or any([owner._running for owner in owners])
+            swaps = Swaps(field, bound, self.spec.ghosts, others, swaps.restarts + 1 if swaps else 0, mid_run)
         elif swaps:
             swaps.rebind(bound)
         if swaps and not swaps.ended:

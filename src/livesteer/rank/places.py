@@ -20,7 +20,7 @@ import numpy as np
 
 from livesteer._native import variable
 
-_FRAMES_MAX, _KEYS_MAX, _VISITS_MAX, _FOUND_MAX = 6, 5, 3000, 16
+_FRAMES_MAX, _KEYS_MAX, _FOUND_MAX = 6, 5, 16
 _ITEMS_MAX, _SLOTS_MAX = 500, 8  # of one mapping or object, and of one sequence
 _LEAVES = frozenset([int, float, bool, str, bytes, type(None), type(len), np.float64, np.ufunc])
 _SEQUENCES = (list, tuple, deque)
@@ -70,11 +70,11 @@ class Solver:
             value = _item(value, key)
         return value
 
-    def find(self, wanted: Callable[[np.ndarray], bool]) -> list[Place]:
-        """The nearest places that hold such an array."""
+    def find(self, wanted: Callable[[np.ndarray], bool], visits: int) -> list[Place]:
+        """The nearest places that hold such an array, from among so many."""
         found: list[Place] = []
         queues, seen = self._roots(), set()
-        for _ in range(_VISITS_MAX):
+        for _ in range(visits):
             if not any(queues) or len(found) == _FOUND_MAX:
                 break
             scope, keys, value = (queues[0] or queues[1]).popleft()

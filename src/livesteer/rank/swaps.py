@@ -31,7 +31,9 @@ _CLOSE_STEPS = 10  # every boundary is looked at for so long after the first bin
 _RING_MAX = 4
 _REBOUND_STEPS = 4  # a solver that binds at so many in a row is trusted from then on
 _OVERLAP_WORK: Any = 1000  # enough to tell interleaved arrays apart
-_EFFORT = 64  # searches and digests, after which a new binding ends the watch
+_VISITS, _VISITS_MID_RUN = 3000, 100  # places that a search looks at, in about a microsecond each
+_BINDINGS = 3  # and so is one that has bound so often, and never swapped in between
+_SEARCHES, _DIGESTS = 6, 48  # for the life of the field
 
 _DOUBT = (
     "changes at only every other step. If the solver swaps two arrays, then half of the replies are stale. Bind the "
@@ -42,12 +44,16 @@ _DOUBT = (
 class Swaps:
     """Of one field. Each method takes what is bound to it. `steps_left` boundaries must still call `pass_boundary`."""
 
-    def __init__(self, field: str, bound: Any, ghosts: int, others: Iterable[tuple[Swaps, Any]], restarts: int) -> None:
+    def __init__(
+        self, field: str, bound: Any, ghosts: int, others: Iterable[tuple[Swaps, Any]], restarts: int, mid_run: bool
+    ) -> None:
+        self._visits = _VISITS_MID_RUN if mid_run else _VISITS
         self.restarts, self.doubt = restarts, ""
         self.steps_left, self.problem, self.ended = _CLOSE_STEPS, "", False
         self._field, self._ghosts, self._solver = field, ghosts, Solver()
         self._steps = self._rebound_steps = 0
-        self._effort = _EFFORT
+        self._searches_left, self._digests_left = _SEARCHES, _DIGESTS
+        self._bindings, self._has_swapped = 1, False
         self._fetched = self._fetches = False  # during this step, and during any
         self._known: dict[Place, tuple[Any, ...]] = {}  # the shape and type of what each held
         self._scratch: set[Place] = set()
@@ -70,10 +76,13 @@ class Swaps:
         self.problem, self._certain, self._just_bound = "", False, True
 
     def rebind(self, bound: Any) -> None:
+        self._has_swapped |= bool(self.problem)
         self._begin(bound)
         self.steps_left, self._digests, self.doubt = 1, None, ""
-        self._rebound_steps += 1
-        self.ended = self._rebound_steps >= _REBOUND_STEPS or self._effort <= 0 or not self._solver.in_python
+        self._rebound_steps, self._visits = self._rebound_steps + 1, _VISITS_MID_RUN
+        self._bindings += 1
+        trusted = self._rebound_steps >= _REBOUND_STEPS or (self._bindings >= _BINDINGS and not self._has_swapped)
+        self.ended = trusted or not self._solver.in_python
 
     @property
     def setting_up(self) -> bool:
@@ -95,7 +104,7 @@ class Swaps:
                 if self._solver.read(place) is not held() or held() is None:
                     break
             else:
-                if self._steady:
+                if self._steady or self._speakers == []:
                     return
             self._judge(_first(bound))
             self._steady = self._steady if self._bound else []  # a list's patches may change
@@ -163,7 +172,7 @@ class Swaps:
     def _weigh_absences(self, array: np.ndarray) -> None:
         """In a ring of three a place is away twice in a row, and the array may be touched in those steps."""
         self._away = {place: steps + 1 for place, steps in self._away.items()}
-        if max(self._away.values()) >= 2:
+        if max(self._away.values()) >= 2 and self._digests_left > 0:
             before, self._digest_away = self._digest_away, self._digest(array, self._bound is not None)
             if before is not None and before != self._digest_away:
                 self._forget([place for place, steps in self._away.items() if steps >= 3])
@@ -213,13 +222,17 @@ class Swaps:
         return [it.reshape(array.shape) for it in alike if it.shape == shape and not _overlap(it, array)]
 
     def _search(self, array: np.ndarray | None) -> list[Place]:
-        self._effort -= 1
-        found = [it for it in self._solver.find(lambda it: _overlap(it, array)) if it not in self._scratch]
+        if array is None or not array.size or not self._searches_left:
+            return []
+        self._searches_left -= 1
+        found = [
+            it for it in self._solver.find(lambda it: _overlap(it, array), self._visits) if it not in self._scratch
+        ]
         self._known |= {it: _kind(self._solver.read(it)) for it in found}
         return found
 
     def _digest(self, array: np.ndarray, stacked: bool) -> int:
-        self._effort -= 1
+        self._digests_left -= 1
         return digest(interior(array, self._ghosts, stacked), b"") if array.ndim else 0
 
     def _forget(self, places: Iterable[Place]) -> None:
