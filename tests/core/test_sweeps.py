@@ -34,7 +34,7 @@ def settled(tmp_path, clock, form, cells=CELLS):
     scene = Scene(tmp_path, ghosts=1, cells=cells)
     scene.water["level"] = np.zeros(scene.shape)
     bed = scene.water["bed"] = scene.filled(0.0) if form == "lent" else FORMS[form](np.zeros(scene.shape))
-    for _ in frames(clock, 1.3):
+    for _ in frames(clock, 2.2):
         scene.publish()
     return scene, bed
 
@@ -50,7 +50,7 @@ def total(frame, name):
 def test_one_write_to_one_static_cell_is_shown_within_the_stated_time(tmp_path, clock, form, row, y, x, gap_s):
     scene, bed = settled(tmp_path, clock, form)
     bed[row][y, x] = 7
-    for _ in frames(clock, BYTES / 4e6 + FRAME_S, gap_s):
+    for _ in frames(clock, BYTES / 4e6 + 0.5, gap_s):
         frame = scene.publish()
     assert total(frame, "bed") == 7 and "is static" in scene.frames.problem()
     bed[2][9, 9] = 1
@@ -68,7 +68,7 @@ def test_a_small_static_field_is_right_in_the_next_frame(tmp_path, clock, cells)
 def test_one_write_to_a_lent_static_field_is_reported(tmp_path, clock):
     scene, bed = settled(tmp_path, clock, "lent")
     bed[5, 3, 3] = 7
-    for _ in frames(clock, 1.0):
+    for _ in frames(clock, 6 * sweep.STRETCH_BYTES / 1e6 + 0.5):
         assert total(scene.publish(), "bed") == 7
     assert "after it was published" in scene.frames.problem()
 
@@ -77,7 +77,7 @@ def test_one_write_to_a_lent_static_field_is_reported(tmp_path, clock):
 def test_a_static_list_whose_patch_is_replaced_never_raises(tmp_path, clock, patch):
     scene, bed = settled(tmp_path, clock, "list")
     bed[5:] = [] if patch is None else [patch]
-    for _ in frames(clock, 0.4):
+    for _ in frames(clock, BYTES / 4e6 + 0.5):
         scene.publish()
     assert "is static" in scene.frames.problem()
 
@@ -105,7 +105,7 @@ def test_the_same_small_write_at_every_step_is_found_within_the_stated_time(tmp_
     level = scene.water["level"] = scene.filled(0.0, in_place=kind != "lent")
     for _ in frames(clock, 1.0):
         scene.publish()
-    for _ in frames(clock, 6 * sweep.STRETCH_BYTES / 2e6 + 2 * FRAME_S):
+    for _ in frames(clock, 6 * sweep.STRETCH_BYTES / 1e6 + 0.5):
         scene.water["level"][5, 100, 100] += 1
         if kind == "lent":
             scene.compute()
@@ -124,7 +124,7 @@ def test_the_sweeps_read_no_more_than_their_rates_and_their_time_is_set_apart(tm
     monkeypatch.setattr(showing, "digest", lambda cells, rows: read.append(cells.nbytes) or 0)
     for _ in frames(clock, 5.0, 0.01):
         scene.advance()
-    assert 2 * 4e6 * 5 < sum(read) <= 2 * (4e6 + 2e6) * 5 and scene.writer.pool.allocating_s > spent_s
+    assert 2 * 4e6 * 5 < sum(read) <= 2 * (4e6 + 1e6) * 5 and scene.writer.pool.allocating_s > spent_s
 
 
 @pytest.mark.parametrize("shape", [(1,), (70_000,), (70_000, 3), (3, 300, 301), (1, 2, 40_000), (900, 9, 9, 2)])

@@ -22,7 +22,7 @@ from livesteer.rank.sweep import Sweep
 from livesteer.wire import codec
 
 _FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 2e-6, 3e9  # the last with all of a node's ranks copying at once
-_COPIES_BYTES_PER_S, _NAMED_BYTES_PER_S = 4e6, 2e6  # how fast unannounced writes are looked for
+_COPIES_BYTES_PER_S, _NAMED_BYTES_PER_S = 4e6, 1e6  # how fast unannounced writes are looked for
 _encode = msgpack.Encoder().encode
 logger = logging.getLogger(__name__)
 
@@ -184,7 +184,7 @@ class Publisher:
             objects = list(objects)
             self._store_catalogue(serial, objects)
         fleeting, showings, now = False, self._showings, monotonic()
-        if self._copies.due_at <= now:
+        if self._copies.due_at <= now and self._copies.suits(now, serial, lasting):
             self._aside(self._copies.advance, now)
         for it in objects:
             if showing := showings.get(it.key):
@@ -196,7 +196,7 @@ class Publisher:
                 fleeting |= showing.fleeting
             else:
                 self._head.shares[it.key].values = self._values(it)  # type: ignore[arg-type]
-        if self._named.due_at <= now:
+        if self._named.due_at <= now and self._named.suits(now, serial, lasting):
             self._aside(self._named.advance, now)
         if self._changed:
             self._head.contents, self._changed = Raw(_encode(self._contents)), False

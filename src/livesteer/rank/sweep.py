@@ -9,6 +9,7 @@ import numpy as np
 STRETCH_BYTES = 1 << 18
 CALL_BYTES = 1 << 15  # what is read in the time that it takes to begin a stretch
 _REST_S = 0.5  # after a lap with nothing to check
+_TOGETHER_FRAMES, _LATE_S = 8, 0.4
 Index = tuple[slice, ...]
 
 
@@ -19,14 +20,19 @@ class Sweep:
         self.due_at = 0.0  # when all that has been read will have been earned
         self._bytes_per_s, self._new_lap = bytes_per_s, lap
         self._lap: Iterator[int] = iter(())
+        self._long = False  # the last lap took more than one frame
+
+    def suits(self, now: float, serial: int, lasting: bool) -> bool:
+        """A step waits for its slowest rank, so all ranks go on with long laps at the same frames."""
+        return not self._long or lasting or not serial % _TOGETHER_FRAMES or now > self.due_at + _LATE_S
 
     def advance(self, now: float) -> None:
         """Spend what has been earned, but on no more than the rest of this lap and one whole one."""
-        self.due_at = self.due_at or now
+        self.due_at, self._long = self.due_at or now, True
         if self._finish_lap(now):
             self._lap, began_at = self._new_lap(), self.due_at
             if self._finish_lap(now):
-                self.due_at = now + _REST_S * (self.due_at == began_at)
+                self.due_at, self._long = now + _REST_S * (self.due_at == began_at), False
 
     def _finish_lap(self, now: float) -> bool:
         while self.due_at <= now:
