@@ -43,8 +43,37 @@ member's earlier etcd is dead.
 - Killing the leader five times in 3 s made a healthy member conclude that the quorum was lost. Each election failed
   the one read that had waited for it, and the next read ran into the next election. The result was a needless but safe
   restart of all three. A failed read is now repeated at once.
-- Not fixed: a joining etcd sometimes answers nothing for 5.8 s. That is etcd's request timeout here, so I believe its
-  first proposal is dropped and retried. If it is the first joiner after a restart of all three, commands wait that much longer.
+- A joining etcd sometimes answered nothing for 5.8 s. I believed that its first proposal was dropped. The next section has the cause.
+
+## How soon a member is back
+
+`python -m experiments.log_faults FOLDER kill` hits each member in turn while three gateways take 20 commands a second. All
+runs had two cores, and 2 ms round trips from `experiments/delayed.py`.
+
+| Members are hit | Slowest ack when the leader goes; a follower, s | Votes again after, s |
+|---|---|---|
+| Before: killed 6 s apart, with a log of 1,000 to 3,000 Raft entries | 0.65 to 0.74; 0.10 to 0.25 | 1.2, growing with the log to 1.8 |
+| Before: frozen for 3 s | 0.65 to 0.81; 0.10 to 0.22 | 0.1 from the thaw |
+| Before, with a snapshot every 500 entries: killed 4 s apart | Up to 49 | 5 to 53 |
+| Now: killed 4 s apart | 0.47 to 0.84; 0.08 to 0.19 | 1.1 to 1.3 for the leader; 0.6 to 0.8 |
+| Now: killed and wiped 3 s apart | 0.66 to 1.0; 0.21 to 0.25 | 0.9 to 1.3 |
+| Now, with elections after 200 ms in place of 400 | 0.48 to 0.63; 0.20 to 0.24 | 0.8 to 1.2 |
+
+The third row was meant to shorten the replay, and showed the 5.8 s pause on demand. etcd serves only once it has applied the
+entry that announces it. A joiner proposes that entry just as the leader is making its snapshot, so the snapshot often holds it,
+and the joiner waits for a timeout that no setting shortens. The next kill then finds one voter. Any log of more than 5,000 entries,
+or ten minutes of steering, was open to this, though three kills at that length on busy cores did not meet it.
+
+So the supervisor now starts a joiner's etcd again as soon as the snapshot is installed. It is still a learner on its own new
+disk, and has never voted. With that, frequent snapshots keep the time to rejoin from growing with the log's entries, and the path is used daily.
+
+A returning supervisor also parsed its whole write-ahead log, in Python, before it asked the others. It now does that only when
+they don't both answer as running, or take 3 s to let it in. This was found by reading, and its gain was not timed.
+
+Shorter elections gained about 0.15 s and would still miss the aim of 250 ms. They double the heartbeats, and an election needs two syncs within
+the timeout, which a shared file system may not give. So they were not kept.
+
+Killing a member every 0.8 s takes two at once. The log was closed throughout, and took commands 4.7 s after the last of nine kills.
 
 ## Soak
 

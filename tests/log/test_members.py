@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from livesteer.log import Submission, export_run, open_log, read_script, wal
 from livesteer.log.certificates import AUTHORITY, CERTIFICATE, KEY, write_certificates
 from livesteer.log.etcd_client import NoSpace
+from livesteer.log.etcd_process import _SETTINGS
 from livesteer.log.member import require_etcd
 from livesteer.model.cluster import LogPlace
 from livesteer.model.entries import Outcome
@@ -102,6 +103,21 @@ async def test_every_disk_is_wiped_or_rolled_back_in_turn(members):
             await progress()
             members.start(index)
             assert (await members.whole())[index] not in ids
+
+
+async def test_a_member_that_joins_by_a_snapshot_does_not_wait_for_etcd_to_time_out(members):
+    log = await open_log(members.cluster, members.folder)
+    for _ in range(_SETTINGS["snapshot-count"]):
+        await log.store.etcd.call("kv/put", {"key": b"filler"})
+    await log.close()
+    async with load(members) as progress:
+        for index in range(3):
+            ids = await members.whole()
+            members.signal(index, signal.SIGKILL)
+            await progress()
+            assert (await members.whole())[index] not in ids
+            assert any(members.disk(index).glob("data-*/member/snap/*.snap"))
+    assert not any("failed to publish" in members.said(index) for index in range(3))
 
 
 async def test_an_old_disk_and_a_lagging_one_wait_for_the_third(members):

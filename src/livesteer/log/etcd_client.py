@@ -8,6 +8,7 @@ takes the first answer. Every request must therefore be safe to repeat.
 from __future__ import annotations
 
 import asyncio
+import logging
 import re
 import ssl
 from collections.abc import AsyncIterator
@@ -29,6 +30,8 @@ WATCH_SILENCE_S = 5.0
 _PERMISSION_DENIED, _RESOURCE_EXHAUSTED, _UNAUTHENTICATED = 7, 8, 16
 _NETWORK_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 _TLS_REFUSAL = re.compile(r"ALERT_(BAD_CERTIFICATE|CERTIFICATE_\w+|UNKNOWN_CA)|WRONG_VERSION_NUMBER")
+
+logger = logging.getLogger(__name__)
 
 
 class NoSpace(Unavailable):
@@ -143,7 +146,8 @@ class Etcd:
         body = msgspec.json.encode(request)
         resend_s = RESEND_S + len(body) / RESEND_BYTES_PER_S
         loop = asyncio.get_running_loop()
-        deadline, why = loop.time() + DEADLINE_S + 2 * resend_s, "no answer"
+        began = loop.time()
+        deadline, why = began + DEADLINE_S + 2 * resend_s, "no answer"
         tries: dict[asyncio.Task[bytes], int] = {}
         endpoint, rejected = self._preferred, set()
         try:
@@ -154,6 +158,8 @@ class Etcd:
                     source, error = tries.pop(task), task.exception()
                     if error is None:
                         self._prefer(source)
+                        if (took_s := loop.time() - began) > resend_s:
+                            logger.info("the command log took %.2f s to answer, at %s", took_s, self.endpoints[source])
                         return task.result()
                     if type(error) is Rejected:
                         rejected.add(source)

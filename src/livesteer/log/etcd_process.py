@@ -37,7 +37,7 @@ _SETTINGS = {
     "quota-backend-bytes": QUOTA_BYTES,
     "auto-compaction-mode": "revision",
     "auto-compaction-retention": 1000,
-    "snapshot-count": 5000,
+    "snapshot-count": 500,  # a joining member copies a snapshot much sooner than it replays thousands of entries
     "max-wals": 2,
     "max-snapshots": 2,
     "enable-v2": "false",
@@ -131,6 +131,10 @@ class Disk:
         data.mkdir(mode=0o700)
         (data / "catching-up").touch()
         return data
+
+    def has_snapshot(self, data: Path) -> bool:
+        """A snapshot's database arrives first, and is renamed once the rest is on the disk."""
+        return any(data.glob("member/snap/*.snap")) and not any(data.glob("member/snap/*.snap.db"))
 
     def trust(self, data: Path) -> None:
         (data / "catching-up").unlink(missing_ok=True)

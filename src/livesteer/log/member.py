@@ -21,7 +21,7 @@ import re
 import signal
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Container
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import urlsplit
@@ -91,6 +91,7 @@ class Member:
         self._etcd = EtcdProcess(cluster, index, self._disk.home, listen)
         self._now = asyncio.get_running_loop().time
         self._said = ""
+        self._report = MemberReport("unreachable")
         self._deferred = 0
 
     async def start(self) -> None:
@@ -121,12 +122,15 @@ class Member:
 
     async def _live(self) -> None:
         """One life of the etcd process."""
-        async with self._waiting() as (report, best):
-            self._deferred = 0
+        async with self._waiting():
+            best, unread, read_at, self._deferred = None, True, self._now() + QUORUM_LOST_S, 0
             while True:
                 reports = await self._reports()
-                if all(other.state == "waiting" for other in (report, *reports.values())):
-                    reports[self._url] = report
+                # Reading a long log takes seconds, and the disk doesn't matter while the others have a quorum.
+                if unread and (self._now() > read_at or any(other.state != "running" for other in reports.values())):
+                    best, unread = await self._read_disk(), False
+                elif all(other.state == "waiting" for other in (self._report, *reports.values())):
+                    reports[self._url] = self._report
                     furthest = max(self._cluster.log.endpoints, key=lambda url: (reports[url].term, reports[url].index))
                     if furthest == self._url:
                         members = None
@@ -138,29 +142,32 @@ class Member:
                         f"waits for a quorum of the others, or for all of them; unreachable: {', '.join(missing)}"
                     )
                 await asyncio.sleep(TICK_S)
-        if members:
-            await self._join(members)
-        else:
-            await self._found(best, term=1 + max(max(other.term, other.term_seen) for other in reports.values()))
+        if not members:
+            return await self._found(best, 1 + max(max(other.term, other.term_seen) for other in reports.values()))
+        if sum(not member.learner for member in members) >= 2:  # they committed this member, so they hold all before it
+            await asyncio.to_thread(self._disk.keep_only, None)
+        elif unread:
+            await self._read_disk()  # which keeps a folder that may have voted
+        await self._join(members)
 
-    @asynccontextmanager
-    async def _waiting(self) -> AsyncIterator[tuple[MemberReport, tuple[Path, wal.Tail] | None]]:
-        """Holds etcd's client port, which also shows that no earlier etcd of this member is alive."""
-        self._disk.home.mkdir(mode=0o700, parents=True, exist_ok=True)
+    async def _read_disk(self) -> tuple[Path, wal.Tail] | None:
         try:
             best = await asyncio.to_thread(self._disk.best)
-            report = (
-                MemberReport("waiting", best[1].term, best[1].index, best[1].term_seen)
-                if best
-                else MemberReport("waiting")
-            )
         except wal.UnknownFormat as error:  # it may be the furthest disk, so only a quorum of the others can go on
             logger.error("log member %d: %s; move its data folder away to do without it", self._index, error)
-            best, report = None, MemberReport("unreachable")
+            return None
+        self._report = MemberReport("waiting", *((best[1].term, best[1].index, best[1].term_seen) if best else ()))
+        return best
+
+    @asynccontextmanager
+    async def _waiting(self) -> AsyncIterator[None]:
+        """Holds etcd's client port, which also shows that no earlier etcd of this member is alive."""
+        self._disk.home.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._report = MemberReport("unreachable")  # until its disk has been read
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if request.path == REPORT_PATH:
-                return web.Response(body=msgspec.json.encode(report), headers={"Connection": "close"})
+                return web.Response(body=msgspec.json.encode(self._report), headers={"Connection": "close"})
             return web.Response(status=503, text="this member is waiting for the others")
 
         runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=TICK_S)
@@ -168,7 +175,7 @@ class Member:
         try:
             url, tls = urlsplit(self._url), tls_context(self._cluster, self._etcd.hosts, server=True)
             await web.TCPSite(runner, self._listen or url.hostname, url.port, ssl_context=tls).start()
-            yield report, best
+            yield
         finally:
             await runner.cleanup()
 
@@ -228,19 +235,37 @@ class Member:
     async def _join(self, members: list[ListedMember]) -> None:
         self.state = "joining"
         self._say("joins with an empty disk")
-        if sum(not member.learner for member in members) >= 2:  # they committed this member, so they hold all before it
-            await asyncio.to_thread(self._disk.keep_only, None)
         data, peers = self._disk.fresh(), self._cluster.log.peers
         me = next(member.id for member in members if self._peer in member.peers)
         listed = ",".join(f"member{peers.index(member.peers[0])}={member.peers[0]}" for member in members)
-        async with self._etcd.running(data, {"initial-cluster-state": "existing", "initial-cluster": listed}):
-            await self._until(lambda: self._serves(self._url), lambda: self._is_listed(me))
+        options = {"initial-cluster-state": "existing", "initial-cluster": listed}
+        async with AsyncExitStack() as life:
+            await life.enter_async_context(self._etcd.running(data, options))
+            if not await self._serves_with_no_snapshot(data, me):
+                await life.aclose()
+                await life.enter_async_context(self._etcd.running(data, options))
+                await self._until(lambda: self._serves(self._url), lambda: self._is_listed(me))
             self._disk.sync(data)
             await self._until(lambda: self._promote(me), lambda: self._is_listed(me))
             await self._until(self._is_voter, lambda: self._is_listed(me))
             self._disk.trust(data)
             await asyncio.to_thread(self._disk.keep_only, data)
             await self._vote()
+
+    async def _serves_with_no_snapshot(self, data: Path, me: str) -> bool:
+        """Waits until etcd serves, or has installed the leader's snapshot and must be started again.
+
+        The snapshot usually swallows the entry that announces this member, and etcd would wait 5 s or more for it.
+        """
+        serving = asyncio.create_task(self._until(lambda: self._serves(self._url), lambda: self._is_listed(me)))
+        try:
+            while not self._disk.has_snapshot(data):
+                if (await asyncio.wait([serving], timeout=TICK_S / 5))[0]:
+                    await serving
+                    return True
+            return False
+        finally:
+            await cancel(serving)
 
     async def _serves(self, url: str) -> bool:
         """etcd answers only once it has applied the entry that announces it, so it has all that came before."""
