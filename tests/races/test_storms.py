@@ -9,9 +9,10 @@ from collections import Counter
 import pytest
 
 from livesteer.front import tokens
+from livesteer.grant import constants
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded
-from tests.races.support import acked, outcome
+from tests.races.support import acked, outcome, steer
 from tests.races.test_commands import Heavy
 from tests.simulator.checks import logged
 from tests.simulator.toy import Knobbed
@@ -109,3 +110,24 @@ def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot):
     assert sent.acked_at - sent.began < WAIT_FOR_TURN_S / 10
     thaw()
     outcome(world, sent)
+
+
+def test_with_long_steps_two_rare_costs_hold_up_no_later_command(boot):
+    # The first becomes a loan. The second is five times the savings, and takes ten seconds to earn.
+    world = boot(toy=Heavy, step_s=0.35)
+    user = world.user("ann").ready()
+    for _ in range(2):
+        steer(user, "row", "toil", cpu_s=0.3)
+        world.run(1.5)
+    for _ in range(4):
+        step, burst = world.job.step, [user.send(), user.send()]
+        assert all(outcome(world, sent).step <= step + 2 for sent in burst)
+        assert all(sent.acked_at - sent.began < WAIT_FOR_TURN_S / 10 for sent in burst)
+
+
+def test_with_long_steps_dear_commands_are_still_held_to_the_budget(boot):
+    world = boot(toy=Heavy, step_s=0.35)
+    user, began, count = world.user("ann").ready(), world.now, 40
+    for _ in range(count):
+        steer(user, "row", "toil", cpu_s=0.05, timeout=30)
+    assert count * 0.05 < world.cluster.budget * (world.now - began + constants.OVERDRAFT_S_MAX)

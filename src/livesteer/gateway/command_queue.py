@@ -13,6 +13,7 @@ refused, with those behind it, and nothing is logged: the client may send them a
 from __future__ import annotations
 
 import asyncio
+import logging
 import math
 from collections import Counter, deque
 from collections.abc import Callable
@@ -23,6 +24,7 @@ from weakref import WeakKeyDictionary
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.run_state import RunState
 from livesteer.grant import constants
+from livesteer.grant.grant import overdraft_s
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded, SteeringError
 
@@ -36,6 +38,9 @@ _OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
 _TICK_S, _RETRY_AFTER_S, _PRESSING_S, _BURST_GAP_S = 0.01, 0.05, 1.0, 0.1
 _TOO_FAST = "commands are coming faster than the budget lets them apply, and many are waiting"
+_SAY_EVERY_S = 5.0
+
+logger = logging.getLogger(__name__)
 
 
 class Request(NamedTuple):
@@ -77,7 +82,7 @@ class CommandQueue:
         self._unsaved: deque[tuple[int, _Share]] = deque()  # by index
         self._committing = self._turns = self._waiting = self._waiting_bytes = 0
         self._recent, self._head = _Recent(), log.head  # the commands of all gateways, counted up to this index
-        self._burst_at = -math.inf
+        self._burst_at = self._said_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 
     def offer(self, caller: Caller, request: Request) -> None:
@@ -112,12 +117,13 @@ class CommandQueue:
         if now < share.pressing_until and _TICK_S <= now - self._burst_at < _BURST_GAP_S:
             return False
         balance_s = funds.commands_s + (now - run_state.funds_at) * funds.income * constants.COMMANDS_SHARE
-        reserve_s = funds.full_s / 2 if share.open >= _FEW_OPEN or now < share.pressing_until else 0.0
+        below_s = overdraft_s(funds.income, run_state.vitals.step_s)
+        reserve_s = (funds.full_s + below_s) / 2 if share.open >= _FEW_OPEN or now < share.pressing_until else 0.0
         if now < share.pressing_until:
             own = share.recent.read(now)
             others = max(self._recent.read(now) - own, 0.0)  # a caller that is alone leaves no more
-            reserve_s += min(min(own, others) * funds.command_s, funds.full_s * _LEFT_MAX)
-        return count < _OPEN_MAX and count * funds.command_s + reserve_s < min(balance_s, funds.full_s)
+            reserve_s += min(min(own, others) * funds.command_s, (funds.full_s + below_s) * _LEFT_MAX)
+        return count < _OPEN_MAX and count * funds.command_s + reserve_s < min(balance_s, funds.full_s) + below_s
 
     def _serve(self) -> None:
         """One command at a time, from the user who has gone longest without, and their caller that has had fewest."""
@@ -169,7 +175,18 @@ class CommandQueue:
         self._timer, now = None, self._loop.time()
         for caller in [caller for caller, share in self._queued.items() if share.waiting[0][0] <= now + _TICK_S]:
             self._turn_away(caller)
+            self._say_why(now)
         self._serve()
+
+    def _say_why(self, now: float) -> None:
+        if now >= self._said_at + _SAY_EVERY_S:
+            self._said_at, funds = now, self._run_state.funds
+            logger.info(
+                "commands are waiting for the budget: their balance is %.0f ms, one costs %.1f ms, and %d are open",
+                1e3 * funds.commands_s,
+                1e3 * funds.command_s,
+                self._log.head + self._committing - self._log.saved,
+            )
 
     def _turn_away(self, caller: Caller) -> None:
         self._queued[caller].refused_until = self._loop.time() + _RETRY_AFTER_S

@@ -7,6 +7,8 @@ UPKEEP_SHARE = 0.6  # of the income, at most, with fresh frames: they must never
 COMMANDS_SHARE = 0.5  # of what is left after upkeep and the loan; queries get the remainder
 LOAN_SHARE = 0.1  # of what is left after upkeep, while there is a loan to repay; and whatever the balances can't hold
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of a second, or of four steps or periods
+# Four long steps hold few commands, whose costs vary widely. So commands may overdraw their balance.
+OVERDRAFT_FROM_S, OVERDRAFT_STEPS, OVERDRAFT_S_MAX = 0.1, 60, 15.0  # see `overdraft_s`
 
 # What the ranks spend unasked.
 BALLOTS_SHARE = 0.1  # if steps are too short for a ballot each, some boundaries are skipped

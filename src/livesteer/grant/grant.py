@@ -6,7 +6,7 @@ ranks take the same decisions about commands and frames with no further collecti
 Income is a fixed share of the time that passes. Upkeep and fresh frames are paid first. The rest fills two balances,
 one for commands and one for queries, and what one can't hold goes to the other. A copy of the whole state, or any
 charge that is more than a balance can ever hold, becomes a loan. That is repaid from part of the income, so that it
-doesn't stop everybody's work.
+doesn't stop everybody's work. Where steps are long, commands may also overdraw their balance by a fixed amount.
 """
 
 from __future__ import annotations
@@ -56,11 +56,17 @@ class Funds(Struct, frozen=True, array_like=True, gc=False):
     spent_s: float = 0.0  # on queries, since the attempt began
 
 
+def overdraft_s(income: float, step_s: float) -> float:
+    """How far below 0 the commands' balance may go. journal/commands-overdraft.md has the reasons."""
+    beyond_s = max(step_s - constants.OVERDRAFT_FROM_S, 0.0)
+    return income * min(constants.OVERDRAFT_STEPS * beyond_s, constants.OVERDRAFT_S_MAX)
+
+
 class Grant:
     def __init__(self, budget: float) -> None:
         self.budget = budget
         self.ballots = self.step_us = self.frame_us = self.lasting_us = self.loan_us = 0
-        self.queries_us = self.commands_us = self.full_us = int(budget * constants.EARNED_SHARE * 1e6)
+        self.queries_us = self._commands_us = self.full_us = int(budget * constants.EARNED_SHARE * 1e6)
         self.command_us = _FIRST_COMMAND_US
         self.regular = True  # fresh frames are kept, so agents answer; otherwise the ranks do
         self.frame_steps = 1  # how many steps apart they are
@@ -84,6 +90,11 @@ class Grant:
         return 2 * self.queries_us >= self.full_us and not self.loan_us
 
     @property
+    def commands_us(self) -> int:
+        """What commands may still spend."""
+        return self._commands_us + int(1e6 * overdraft_s(self.budget * constants.EARNED_SHARE, self.step_us / 1e6))
+
+    @property
     def commands_affordable(self) -> int:
         """How many the next boundary may apply. An acked command never waits behind a debt, so it is at least 1."""
         return max((self.commands_us - self._promised_us) // self.command_us, 1)
@@ -101,7 +112,7 @@ class Grant:
             self.budget * constants.EARNED_SHARE,
             self.full_us / 1e6,
             self.queries_us / 1e6,
-            self.commands_us / 1e6,
+            self._commands_us / 1e6,
             self.loan_us / 1e6,
             self.command_us / 1e6,
             self._spent_us / 1e6,
@@ -141,15 +152,15 @@ class Grant:
         )
         grown_us, self.full_us = max(full_us - self.full_us, 0), full_us
         if self.ballots <= _FIRST_PERIODS:  # a run starts with full savings, however long its steps prove to be
-            self.queries_us, self.commands_us = self.queries_us + grown_us, self.commands_us + grown_us
+            self.queries_us, self._commands_us = self.queries_us + grown_us, self._commands_us + grown_us
         earned_us = int(elapsed_us * share)
         income_us = earned_us - min(upkeep_us, int(earned_us * constants.UPKEEP_SHARE))
         repaid_us = min(int(income_us * constants.LOAN_SHARE), self.loan_us)
         for_commands_us = int((income_us - repaid_us) * constants.COMMANDS_SHARE)
-        commands_us = self.commands_us + for_commands_us
+        commands_us = self._commands_us + for_commands_us
         queries_us = self.queries_us + income_us - repaid_us - for_commands_us + max(commands_us - full_us, 0)
         commands_us = min(commands_us, full_us) + max(queries_us - full_us, 0)
-        self.queries_us, self.commands_us = min(queries_us, full_us), min(commands_us, full_us)
+        self.queries_us, self._commands_us = min(queries_us, full_us), min(commands_us, full_us)
         self.loan_us = max(self.loan_us - repaid_us - max(commands_us - full_us, 0), 0)
 
     def _charge(self, commands_us: int, queries_us: int, lasting_us: int) -> None:
@@ -158,7 +169,7 @@ class Grant:
         if commands_us > self.full_us and not owing:
             self.loan_us = commands_us
         else:
-            self.commands_us -= commands_us
+            self._commands_us -= commands_us
         if 8 * lasting_us > self.full_us:
             self.loan_us += lasting_us
         else:
