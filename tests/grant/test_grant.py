@@ -117,3 +117,11 @@ def test_boundaries_are_skipped_only_while_steps_are_too_short_to_pay_for_a_ball
     assert skipped(STEP_US) == 0
     assert 50 / (500 * (skipped(500) + 1)) < 0.15 * BUDGET and 500 * grant.skipped_steps <= 20_000
     assert skipped(1_000_000, periods=1) == 0
+
+
+def test_queries_get_most_of_the_income_while_commands_have_savings_and_spend_little(grant):
+    settle(grant, commands_us=grant.full_us // 2, answers_us=grant.full_us)
+    settle(grant, 4, commands_us=500)
+    income_us = 4 * STEPS * STEP_US * BUDGET * 0.85
+    assert 0.75 * income_us < grant.queries_us < income_us
+    assert grant.commands_us > grant.full_us // 2

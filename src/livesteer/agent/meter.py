@@ -18,7 +18,6 @@ from livesteer.frames.reader import RankReader
 from livesteer.grant import constants
 
 _HALO_STEP_S_MIN = 0.005
-_SLACK_PRICE, _BULK_SURCHARGE = 0.15, 0.05
 
 
 class Meter:
@@ -44,7 +43,7 @@ class Meter:
         affinities = cores.survey([reader.ints[control.PID] for reader in readers])
         self.shared = not cores.spare if self._setting is None else self._setting
         if self.shared and len(cores.own) > 1:
-            self._slack, self._fixed_price = self._slack or Slack(cores.own), _SLACK_PRICE
+            self._slack, self._fixed_price = self._slack or Slack(cores.own), constants.SLACK_PRICE
         else:
             if self._slack:
                 move(cores.own)
@@ -64,7 +63,7 @@ class Meter:
 
     def charge_bulk(self, least_s: float = 0.0) -> None:
         """From any thread: charge its CPU time since its last charge, or `least_s` if that is more."""
-        price = self._fixed_price + _BULK_SURCHARGE
+        price = self._fixed_price + constants.BULK_SURCHARGE
         cost_s, funds = self._cost_s(max(self._spent_s(), least_s), price), self._ranks.state().funds
         self._add(board.AGENT_S, cost_s)
         if funds.ballot and not self.free:

@@ -4,7 +4,7 @@
 PERIOD_S, ACCOUNTS_SHARE = 0.2, 0.03  # the accounts are settled this often, or less if that would cost over this share
 EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
 UPKEEP_SHARE = 0.6  # of the income, at most, with fresh frames: they must never shut everybody out
-COMMANDS_SHARE = 0.5  # of what is left after upkeep and the loan; queries get the remainder
+COMMANDS_SHARE = 0.5  # of what is left after upkeep and the loan, at most; queries get the remainder
 LOAN_SHARE = 0.1  # of what is left after upkeep, while there is a loan to repay; and whatever the balances can't hold
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of a second, or of four steps or periods
 # Four long steps hold few commands, whose costs vary widely. So commands may overdraw their balance.
@@ -19,10 +19,9 @@ FRESH_S = 0.05  # frames this far apart are fresh, however short the steps
 
 # What a second of an agent's CPU time costs the step.
 SPARE_PRICE = 0.05  # on a core of its own, it still shares caches and memory with the ranks
-SPARE_BULK_PRICE = 0.1  # and a gather uses more of both
-SHARED_PRICE = 0.5  # spread over several of the ranks' cores
+BULK_SURCHARGE = 0.05  # and a gather uses more of both
+SLACK_PRICE = 0.15  # on the ranks' cores, besides all that the step has to wait for once their slack is used up
 ONE_CORE_PRICE = 2.0  # on a single one it costs the whole second, and the kernel's work on its traffic as much again
-BOUNDARY_PRICE = 0.35  # the same for the ranks' questions and answers, which come at one moment on all nodes
 
 # The least that the busiest core's work is charged, however much slack it has. A rank that is late holds up its
 # neighbours, so it is charged in full while the slowest rank may well be one of those.

@@ -129,7 +129,7 @@ class Grant:
             self.step_us, self._stepless_us = _follow(self.step_us, self._stepless_us // steps + 1, 3), 0
         if commands:
             self.command_us = _follow(self.command_us, usage.commands_us // commands + 1, 4)
-        self._earn(elapsed_us, usage.upkeep_us + usage.frames_us)
+        self._earn(elapsed_us, usage.upkeep_us + usage.frames_us, usage.commands_us)
         self._charge(usage.commands_us, usage.answers_us + usage.agents_us, usage.lasting_us)
         step_us = max(usage.elapsed_us // (steps or 1) + 1, self.step_us)  # as soon as steps lengthen, none is left out
         self._plan_ballots(usage.upkeep_us // (ballots or 1), step_us)
@@ -145,7 +145,7 @@ class Grant:
     def note_lasting_frame(self) -> None:
         self._unlasting_us, self.lasting_due = 0, False
 
-    def _earn(self, elapsed_us: int, upkeep_us: int) -> None:
+    def _earn(self, elapsed_us: int, upkeep_us: int, commanded_us: int) -> None:
         share = self.budget * constants.EARNED_SHARE
         full_us = int(
             share * max(constants.SAVED_S * 1e6, constants.SAVED_STEPS * max(self.step_us, 1e6 * self.period_s))
@@ -157,6 +157,8 @@ class Grant:
         income_us = earned_us - min(upkeep_us, int(earned_us * constants.UPKEEP_SHARE))
         repaid_us = min(int(income_us * constants.LOAN_SHARE), self.loan_us)
         for_commands_us = int((income_us - repaid_us) * constants.COMMANDS_SHARE)
+        if 4 * self._commands_us > full_us:  # savings that nobody is asking for must not starve the queries
+            for_commands_us = min(commanded_us + for_commands_us // 4, for_commands_us)
         commands_us = self._commands_us + for_commands_us
         queries_us = self.queries_us + income_us - repaid_us - for_commands_us + max(commands_us - full_us, 0)
         commands_us = min(commands_us, full_us) + max(queries_us - full_us, 0)
