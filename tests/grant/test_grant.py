@@ -125,3 +125,13 @@ def test_queries_get_most_of_the_income_while_commands_have_savings_and_spend_li
     income_us = 4 * STEPS * STEP_US * BUDGET * 0.85
     assert 0.75 * income_us < grant.queries_us < income_us
     assert grant.commands_us > grant.full_us // 2
+
+
+def test_a_run_that_has_to_copy_makes_its_first_two_copies_at_once():
+    grant, made = Grant(BUDGET), []
+    for _ in range(6):
+        made.append(grant.lasting_due)
+        if grant.lasting_due:
+            grant.note_lasting_frame()
+        settle(grant, frame_us=20_000)
+    assert made == [True, True, False, False, False, False]

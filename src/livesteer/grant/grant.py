@@ -23,6 +23,7 @@ _PAUSE_STEPS, _PAUSE_US_MIN = 3, 200_000  # a period that is longer than usual b
 _BALLOT_GAP_US_MAX, _SKIPPED_MAX = 20_000, 200
 _FRAME_GAP_US = 15_000  # frames that came faster would be gone before a query reached them
 _SPARE_FRAME_GAP_US, _WANTED_US = 500_000, 1_000_000
+_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS, _PERIOD_S_MAX = 1.25, 0.7
 _FIRST_COMMAND_US, _FIRST_PERIODS = 200, 4
 
@@ -76,7 +77,7 @@ class Grant:
         self._stepless_us = 0  # periods in which the solver only tried steps belong to the next that it accepts
         self._spent_us = 0
         self._promised_us = 0  # to commands, in this period
-        self._unlasting_us = 0  # since the last lasting frame
+        self._unlasting_us = self._lasting_frames = 0  # since the last lasting frame, and how many there have been
         self._recent_us = [0] * (1 + len(KINDS))  # time passed and time spent, both fading
 
     @property
@@ -144,6 +145,7 @@ class Grant:
 
     def note_lasting_frame(self) -> None:
         self._unlasting_us, self.lasting_due = 0, False
+        self._lasting_frames += 1
 
     def _earn(self, elapsed_us: int, upkeep_us: int, commanded_us: int) -> None:
         share = self.budget * constants.EARNED_SHARE
@@ -211,7 +213,8 @@ class Grant:
         spare = (
             self._unlasting_us >= _SPARE_FRAME_GAP_US and earned_us * constants.SPARE_FRAMES_SHARE >= self.lasting_us
         )
-        self.lasting_due = bool(self.lasting_due or wanted or spare)
+        starting = self._lasting_frames < _COPIES and not self.regular
+        self.lasting_due = bool(self.lasting_due or wanted or spare or starting)
 
 
 def _follow(usual: int, reading: int, slowness: int) -> int:
