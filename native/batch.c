@@ -74,7 +74,7 @@ static int run_kernel(Mesh *mesh, int view, const Span *body, Output *out, uint6
         [PROBE] = answer_probe, answer_line, answer_window, answer_reduction, answer_layout};
     if (view > LAYOUT || body->size < sizeof(QuestionBody)) return malformed();
     if (!mesh->table) {
-        Py_XSETREF(mesh->table_owner, PyObject_GetAttrString(mesh->pieces, "table"));
+        Py_XSETREF(mesh->table_owner, attribute(mesh->pieces, NAME("table")));
         if (!mesh->table_owner || !(mesh->table = table_of(mesh->table_owner))) return -1;
     }
     Box reach = LOAD(Box, body->data);

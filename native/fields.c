@@ -28,7 +28,7 @@ struct Field {
 static Field *new_field(Mesh *mesh, PyObject *name) {
     size_t size = sizeof(Field) + mesh->table->parts * sizeof(Storage);
     Field *field = scratch_take(&mesh->scratch, 1, size);
-    PyObject *derived = field ? PyObject_GetAttrString(mesh->pieces, "derived") : NULL;
+    PyObject *derived = field ? attribute(mesh->pieces, NAME("derived")) : NULL;
     PyObject *recipe = derived ? PyObject_GetItem(derived, name) : NULL, *derive = NULL, *inputs = NULL;
     bool known = recipe && (recipe == Py_None || PyArg_ParseTuple(recipe, "OO!", &derive, &PyTuple_Type, &inputs));
     if (known) {
@@ -73,6 +73,12 @@ void mesh_close(Mesh *mesh) {
     Py_XDECREF(mesh->pieces);
 }
 
+/* Calls a method with the field's name, and with `side` unless that is negative. */
+static PyObject *ask_pieces(const Field *field, PyObject *method, int side) {
+    PyObject *args[] = {field->mesh->pieces, field->name, side ? Py_True : Py_False};
+    return method ? PyObject_VectorcallMethod(method, args, side < 0 ? 2 : 3, NULL) : NULL;
+}
+
 /* An agent finds a part's arrays only when they are looked up. */
 static PyObject *of_part(PyObject *by_part, int part) {
     PyObject *number = PyLong_FromLong(part), *item = number ? PyObject_GetItem(by_part, number) : NULL;
@@ -103,7 +109,7 @@ static int open_flat(const Field *field, Storage *storage, PyObject *packed) {
 }
 
 static int open_storage(Field *field, int part) {
-    if (!field->storages) field->storages = PyObject_CallMethod(field->mesh->pieces, "storages", "O", field->name);
+    if (!field->storages) field->storages = ask_pieces(field, NAME("storages"), -1);
     Storage *storage = &field->parts[part];
     PyObject *given = field->storages ? of_part(field->storages, part) : NULL;
     if (!given) return -1;
@@ -189,8 +195,7 @@ int field_derive(Field *field, Gather *gather, void *task, size_t count, Py_buff
 
 static int open_bounds(Field *field, int part, int side) {
     Array *array = &field->parts[part].bounds[side];
-    if (!field->bounds[side])
-        field->bounds[side] = PyObject_CallMethod(field->mesh->pieces, "bounds", "Oi", field->name, side);
+    if (!field->bounds[side]) field->bounds[side] = ask_pieces(field, NAME("bounds"), side);
     PyObject *given = field->bounds[side] ? of_part(field->bounds[side], part) : NULL;
     if (!given) return -1;
     bool unbounded = field->parts[part].unbounded[side] = given == Py_None;
@@ -224,8 +229,8 @@ int field_bound(Field *field, const Patch *patch, int sign, double *bound) {
 char *field_memo(Field *field, int sign, size_t cleared, size_t size) {
     PyObject **memo = &field->memos[sign + 1];
     if (*memo) return PyByteArray_AS_STRING(*memo);
-    PyObject *memos = PyObject_GetAttrString(field->mesh->pieces, "memo");
-    PyObject *key = memos ? Py_BuildValue("Oi", field->name, sign) : NULL;
+    PyObject *memos = attribute(field->mesh->pieces, NAME("memo"));
+    PyObject *key = memos ? PyTuple_Pack(2, field->name, sign ? sign > 0 ? Py_True : Py_False : Py_None) : NULL;
     PyObject *found = key ? Py_XNewRef(PyDict_GetItemWithError(memos, key)) : NULL;
     if (!found && !PyErr_Occurred() && (found = PyByteArray_FromStringAndSize(NULL, size))) {
         memset(PyByteArray_AS_STRING(found), 0, cleared);

@@ -55,6 +55,15 @@ PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given)
 PyObject *py_digest(PyObject *module, PyObject *args);
 PyObject *py_variable(PyObject *module, PyObject *args);
 
+/* An attribute's name, made once. Python finds an interned one in its caches, with no hashing. NULL on failure. */
+#define NAME(text)                                                                                                     \
+    ({                                                                                                                 \
+        static PyObject *kept;                                                                                         \
+        kept ? kept : (kept = PyUnicode_InternFromString(text));                                                       \
+    })
+
+INLINE PyObject *attribute(PyObject *object, PyObject *name) { return name ? PyObject_GetAttr(object, name) : NULL; }
+
 /* ---- arrays.c ---- */
 
 typedef enum { F8, F4, I8, U8, I4, I2, I1, U4, U2, U1, KINDS } Kind;
