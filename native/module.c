@@ -48,6 +48,7 @@ static PyMethodDef functions[] = {
     {"cover_points", shielded_cover_points, METH_VARARGS},
     {"cut", shielded_cut, METH_VARARGS},
     {"digest", py_digest, METH_VARARGS},
+    {"extent", (PyCFunction)(void (*)(void))py_extent, METH_FASTCALL},
     {"fingerprint", py_fingerprint, METH_O},
     {"grid", py_grid, METH_VARARGS},
     {"join", shielded_join, METH_O},

@@ -151,6 +151,31 @@ PyObject *py_table(PyObject *module, PyObject *args) {
     return capsule;
 }
 
+/* How many rows a layout needs, and the shape of its patches with their ghosts, or None if they differ. */
+PyObject *py_extent(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+    if (given != 4) return PyErr_Format(PyExc_TypeError, "extent(lo, hi, row, int)");
+    Array columns[3];
+    int opened = 0;
+    int64_t margin = PyLong_AsLong(args[3]), rows = 0, count = -1, sizes[3] = {0}, differences = 0;
+    for (; opened < 3 && !PyErr_Occurred(); opened++) {
+        if (array_open_as(&columns[opened], args[opened], I8, opened < 2 ? 2 : 1, count)) break;
+        count = columns[0].view.shape[0];
+    }
+    int dim = opened == 3 ? least(least(columns[0].view.shape[1], columns[1].view.shape[1]), 3) : 0;
+    for (int64_t at = 0; dim && at < count; at++) {
+        rows = most(rows, entry(&columns[2], at, 0) + 1);
+        for (int axis = 0; axis < dim; axis++) {
+            int64_t size = entry(&columns[1], at, axis) - entry(&columns[0], at, axis) + margin;
+            differences |= at ? size ^ sizes[axis] : 0, sizes[axis] = size;
+        }
+    }
+    while (opened) PyBuffer_Release(&columns[--opened].view);
+    if (PyErr_Occurred()) return NULL;
+    if (differences) return Py_BuildValue("LO", (long long)rows, Py_None);
+    long long z = sizes[2], y = sizes[1], x = sizes[0];
+    return dim == 3 ? Py_BuildValue("L(LLL)", (long long)rows, z, y, x) : Py_BuildValue("L(LL)", (long long)rows, y, x);
+}
+
 /* Each row of a cover is one word. It marks every tile that the box touches. */
 void cover_mark(uint64_t *rows, const Grid *grid, const Box *box) {
     int64_t width = grid->count[0], height = grid->count[1];

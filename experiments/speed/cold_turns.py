@@ -142,7 +142,7 @@ def describe(case, rows):
 
 def compare(case, seconds, trees):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as shm_dir:
-        ranks, work = [], max(STEP_MS / 2.6 / len(trees), 1)
+        ranks, work = [], max(STEP_MS / 5 / len(trees), 1)
         for tree in trees:
             command = [sys.executable, "-m", __spec__.name, "rank", case, str(work), tempfile.mkdtemp(dir=shm_dir)]
             env = os.environ | {"PYTHONPATH": f"{tree}:{os.environ.get('WRAP_PATH', '')}"}

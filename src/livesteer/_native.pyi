@@ -20,6 +20,9 @@ def table(name: str, grid: object, ghosts: int, patches: int, layouts: list[Any]
 def check(pieces: Any, field: str, /) -> None:
     """Raises UsageError unless every patch fits its array of a stored field."""
 
+def extent(lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: int, /) -> tuple[int, tuple[int, ...] | None]:
+    """The rows that a layout needs, and its patches' shape plus the margin, with x last, or None if they differ."""
+
 def cover(table: object, /) -> bytes: ...
 def cover_points(ids: np.ndarray, positions: np.ndarray, keep: np.ndarray, low: _Floats, high: _Floats, /) -> bytes: ...
 def answer(

@@ -47,7 +47,7 @@ class Gauges:
     def __init__(self, patches: Patches, candidates: np.ndarray, all_ids: set[int]) -> None:
         self._patches = patches
         self.all_ids = all_ids
-        self.revision = 0
+        self.table, self.revision = candidates, 1
         self.settle(candidates)
 
     @property
@@ -65,7 +65,8 @@ class Gauges:
     def settle(self, candidates: np.ndarray) -> None:
         """Keep the candidates that stand in this rank's patches, and find their cells."""
         patches = self._patches
-        self.revision += 1
+        if len(candidates) or len(self.table):
+            self.revision += 1
         if not len(candidates):
             self.table, self.patch = candidates, np.zeros(0, np.int64)
             return

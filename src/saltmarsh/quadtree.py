@@ -59,6 +59,13 @@ def corners_of(key: np.ndarray) -> np.ndarray:
     return corner
 
 
+@njit(cache=True)
+def _find_first_cells(key: np.ndarray, level: np.ndarray, size: int, first: np.ndarray) -> None:
+    for i in range(len(key)):
+        first[i, 0] = (_squeeze(key[i]) >> (FINEST - level[i])) * size
+        first[i, 1] = (_squeeze(key[i] >> 1) >> (FINEST - level[i])) * size
+
+
 def span(level: np.ndarray) -> np.ndarray:
     """How many keys a patch of each level covers."""
     return 1 << 2 * (FINEST - level)
@@ -129,7 +136,9 @@ class Grid:
 
     def first_cells(self, key: np.ndarray, level: np.ndarray) -> np.ndarray:
         """Each patch's lower corner (n, 2), in cells of its own level."""
-        return (corners_of(key) >> (FINEST - level)[:, None]) * self.patch_size
+        first = np.empty((len(key), 2), np.int64)
+        _find_first_cells(key, level, self.patch_size, first)
+        return first
 
     def axes(self, key: np.ndarray, level: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The x of each patch's columns of cells and the y of its rows, each shaped (n, size)."""

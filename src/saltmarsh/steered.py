@@ -216,7 +216,7 @@ class Steered:
             model.refresh_dt(noted=True)
         model.gauges.record(model.step)
         if looking and self._bounded:
-            self._water.set_bounds("speed", high=model.speed_bounds())
+            self._water.set_bounds("speed", high=model.speed_bounds)
         self._steering.publish(model.step, model.time)
 
     def close(self) -> None:

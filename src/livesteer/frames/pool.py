@@ -20,7 +20,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from time import monotonic, thread_time
-from typing import Any
+from typing import Any, cast
 from weakref import WeakSet, WeakValueDictionary
 
 import numpy as np
@@ -54,6 +54,7 @@ class Buffer:
 
     __slots__ = (
         *("committed", "first", "free", "freed_at", "generation", "in_place"),
+        *("form", "form_shape", "kind"),
         *("last", "lent", "memory", "offset", "slot", "span"),
     )
 
@@ -64,6 +65,8 @@ class Buffer:
         self.committed = self.generation = self.first = self.last = self.freed_at = 0
         self.in_place = False
         self.lent: np.ndarray | None = None
+        self.kind: Any = None  # of the array that it was last lent as
+        self.form, self.form_shape = b"", cast(Any, None)  # how frames describe that, while it has this shape
 
     def offset_of(self, view: np.ndarray) -> int:
         """Of a view of the lent array."""
@@ -124,14 +127,17 @@ class Pool:
 
     def lend(self, shape: Any, dtype: Any, in_place: bool = False) -> np.ndarray:
         try:
-            shape, dtype, size, span = self._kinds[shape, dtype]
+            kind = self._kinds[shape, dtype]
         except (KeyError, TypeError):
-            shape, dtype, size, span = self._weigh(shape, dtype)
+            kind = self._weigh(shape, dtype)
+        shape, dtype, size, span = kind
         if self._forked:
             return np.empty(shape, dtype)
         self.kept.in_place |= in_place
         buffer = self.take(size, span)
         buffer.in_place = in_place
+        if buffer.kind is not kind:
+            buffer.kind, buffer.form_shape = kind, None
         buffer.lent = array = np.ndarray(shape, dtype, buffer.memory)
         self.lent[id(array)] = buffer
         return array
@@ -145,6 +151,7 @@ class Pool:
         if _is_named(buffer, needed) or self._pins[buffer.slot] > monotonic():
             return None
         self._renew(buffer)
+        buffer.kind = buffer.form_shape = None
         buffer.lent = array = np.ndarray(like.shape, like.dtype, buffer.memory)
         self.lent[id(array)] = buffer
         return array
@@ -235,7 +242,7 @@ class Pool:
         committed = pages[buffer.slot] = arena.commit(buffer.offset, buffer.committed, wanted)
         if committed > len(buffer.memory):  # mapping it again costs a fault for each page, so leave some room
             buffer.memory = arena.map(buffer.offset, min(buffer.span, committed + committed // 2))
-        buffer.committed = committed
+        buffer.committed, buffer.kind = committed, None
 
     def _reclaim(self, buffer: Buffer, needed: tuple[int, ...]) -> Buffer | None:
         """While a single frame is asked for, one that only the older frame needs, if it has more pages than this."""

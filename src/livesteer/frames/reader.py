@@ -59,7 +59,7 @@ class RankFrame(Struct, eq=False, gc=False):
     step: int
     time: float
     index: int
-    fleeting: bool  # it names arrays that the solver will write to again
+    fleeting: int  # it names arrays that the solver will write to again
     revision: int
     slot: int
     generation: int

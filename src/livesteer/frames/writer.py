@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from livesteer.frames import control, mailbox
-from livesteer.frames.control import FRAME_RING, FRAME_ROW, Control
+from livesteer.frames.control import APPLIED, FRAME_RING, FRAME_ROW, NEWEST, PROVED, STEADY, Control
 from livesteer.frames.fence import fence
 from livesteer.frames.folder import NodeFolder
 from livesteer.frames.mailbox import Mailbox
@@ -49,11 +49,14 @@ class FrameWriter:
             raise
         self.pool = Pool(self._fd, self.control)
         self.ints, self.floats = self.control.ints, self.control.floats
+        width = FRAME_ROW.size // 8  # with cold caches, storing each word is quicker than packing them
+        self._rows = [self.control.ring.cast("q")[at * width :][:width] for at in range(FRAME_RING)]
+        self._times = self.control.ring.cast("d")[2::width]
         self.ints[control.SIZE], self.ints[control.PID] = size, os.getpid()
 
     def appear(self, have: int, applied: int) -> None:
         """Let the agent find this rank."""
-        self.ints[control.HAVE], self.ints[control.APPLIED] = have, applied
+        self.ints[control.HAVE], self.ints[APPLIED] = have, applied
         if self._error:
             logger.warning(_HIDDEN, self.rank, os.strerror(self._error))
         self._name_file()
@@ -65,39 +68,42 @@ class FrameWriter:
             if not self._share():
                 stand_in.close()
                 self._name_file()
-        self.pool.kept.begin(serial, self.ints[control.PROVED])
+        self.pool.kept.begin(serial, self.ints[PROVED])
 
-    def publish(self, serial: int, row: tuple[int, float, int, bool, int], head: bytes, lasting: bool) -> None:
-        """`row` is a FRAME_ROW from the step to the revision. Raises OSError."""
-        pool, serials, at = self.pool, self.control.serials, serial % FRAME_RING
-        buffer = pool.store(head)
+    def publish(
+        self, serial: int, step: int, time: float, index: int, fleeting: bool, revision: int, head: bytes, lasting: bool
+    ) -> None:
+        """Raises OSError."""
+        pool, serials, at, size = self.pool, self.control.serials, serial % FRAME_RING, len(head)
+        buffer, kept = pool.store(head), pool.kept
         buffer.first = buffer.last = serial
         pool.drop(buffer)
-        while serials[at] in pool.kept.unproved and serials[at] not in (0, serial):
+        while serials[at] in kept.unproved and serials[at] not in (0, serial):
             at = (at + 1) % FRAME_RING
-        serials[at] = 0
+        serials[at], row = 0, self._rows[at]
         fence()
-        FRAME_ROW.pack_into(self.control.ring, at * FRAME_ROW.size, 0, *row, buffer.slot, buffer.generation, len(head))
+        row[1], self._times[at], row[3], row[4], row[5] = step, time, index, fleeting, revision
+        row[6], row[7], row[8] = buffer.slot, buffer.generation, size
         fence()
         serials[at] = serial
-        if row[3:] != self._steady or serial != pool.kept.newest + 1:
-            self.ints[control.STEADY], self._steady = serial, row[3:]
+        if (fleeting, revision) != self._steady or serial != kept.newest + 1:
+            self.ints[STEADY], self._steady = serial, (fleeting, revision)
         fence()
-        self.ints[control.NEWEST] = serial
-        pool.kept.finish(serial, lasting)
+        self.ints[NEWEST] = serial
+        kept.finish(serial, lasting)
         pool.trim()
 
     def sit_out(self, serial: int) -> None:
         """This rank has no such frame. Its earlier ones stay."""
         self.pool.kept.abandon()
-        self.ints[control.STEADY], self._steady = serial + 1, ()
+        self.ints[STEADY], self._steady = serial + 1, ()
         fence()
-        self.ints[control.NEWEST] = serial
+        self.ints[NEWEST] = serial
 
     def announce(self, applied: int) -> bool:
         """Show how far commands have applied. False if this job is superseded, and must leave the agent alone."""
         fence()
-        self.ints[control.APPLIED] = applied
+        self.ints[APPLIED] = applied
         if not self.mailbox.superseded:
             return True
         if not self._warned:

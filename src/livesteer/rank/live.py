@@ -38,14 +38,10 @@ class LiveMesh(MeshPieces):
         return [part] * len(self.layouts)
 
     def storages(self, field: str) -> list[Storage]:
-        mesh = self._mesh
         if not self._followed:
             self._followed = True
-            mesh.follow()
-        array: Any = mesh.arrays.get(field, ())
-        if (array.shape if isinstance(array, np.ndarray) else len(array)) != mesh.fitting.get(field):
-            mesh.check(field)
-        return [array]
+            self._mesh.follow()
+        return [self._mesh.live_array(field)]
 
     def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
         given = self._mesh.bounds.get(field, (None, None))[side]

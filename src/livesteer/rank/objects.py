@@ -12,6 +12,7 @@ from typing import Any, ClassVar, NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer._native import extent
 from livesteer.commands import stock_commands
 from livesteer.model import params
 from livesteer.model.errors import UsageError
@@ -29,12 +30,23 @@ _DROPPED = (
     "bind each one, or a function that returns the current one: {} = lambda: u. Declare a constant as static"
 )
 _CURE = ". Bind the current array at every step, or a function that returns it: {} = lambda: u"
+_FLOAT64, _INT64 = np.dtype(np.float64), np.dtype(np.int64)
+Bounds = np.ndarray | Callable[[], np.ndarray] | None
 _SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every frame copies
 
 
-def _in_rows(given: Any, dtype: type, count: int, dim: int) -> np.ndarray:
+def _copy(given: Any, dtype: np.dtype) -> np.ndarray:
+    return given.copy() if type(given) is np.ndarray and given.dtype is dtype else np.array(given, dtype, order="C")
+
+
+def _flat(given: Any) -> np.ndarray:
+    array = _copy(given, _INT64)
+    return array if array.ndim == 1 else array.reshape(-1)
+
+
+def _in_rows(given: Any, dtype: np.dtype, count: int, dim: int) -> np.ndarray:
     """A copy as (count, dim). Raises ValueError for (dim, count), which reshaping would scramble."""
-    array: np.ndarray = np.array(given, dtype, order="C")
+    array = _copy(given, dtype)
     if array.shape == (count, dim):
         return array
     if count and array.ndim > 1 and array.shape[-1] != dim:
@@ -200,6 +212,7 @@ class Fielded(Steerable):
         self.watches: dict[str, Watch] = {}  # of arrays that have been bound only once
         self.swaps: dict[str, Swaps] = {}  # of arrays that are not bound at every step
         self.handling = False  # one of the simulation's own commands is running
+        self._trusted: dict[str, np.dtype] = {}  # fields that are bound to arrays, and need no watching
         self._dropped: set[str] = set()  # those that the solver has let go of
         self._set_up: set[str] = set()  # those that aren't watched afresh after `unbind`, which may come at every step
         self._running = False  # it has passed a boundary
@@ -210,6 +223,8 @@ class Fielded(Steerable):
         publisher.enrol(self)
 
     def __getitem__(self, field: str) -> Any:
+        if field in self._trusted:
+            return self.arrays[field]
         if self.handling and (field in self.watches or field in self.swaps):
             self.follow()
             if self.is_stale(field):
@@ -224,14 +239,14 @@ class Fielded(Steerable):
 
     def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray] | Callable[[], Any]) -> None:
         """A rank with one patch may bind its array as it is. It is then a stack of one, and still not a copy."""
-        usual = type(array) is np.ndarray and array.dtype is self.dtypes.get(field) and array.ndim != self._lone_ndim
-        if usual and field in self.arrays and not (self.functions or self.watches or field in self.swaps):
+        if type(array) is np.ndarray and array.dtype is self._trusted.get(field) and array.ndim != self._lone_ndim:
             self.arrays[field] = array
             self.unchanged.discard(field)
             return
         held, first = getrefcount(array) > UNHELD_COUNT, field not in self.arrays
         if field not in self.stored:
             raise UsageError(f"{self.spec.name} stores no field {field!r}; it has {', '.join(self.stored)}")
+        self._trusted.pop(field, None)
         if callable(array):
             self.functions[field] = array
         else:
@@ -246,10 +261,12 @@ class Fielded(Steerable):
             if not callable(array) and watched:
                 self.watches[field] = Watch(sys._getframe(1))
         self._watch_swaps(field, first)
+        if not (field in self.functions or field in self.watches or field in self.swaps):
+            self._trusted[field] = self.dtypes[field]
 
     def unbind(self, field: str) -> None:
         """Forget a field's array, whose memory is about to be freed."""
-        for known in (self.arrays, self.functions, self.fitting, self._failures):
+        for known in (self.arrays, self.functions, self.fitting, self._failures, self._trusted):
             known.pop(field, None)
         self._take_swaps(field)
         self.unchanged.discard(field)
@@ -291,21 +308,20 @@ class Fielded(Steerable):
         return self._part(self.arrays, self.bounds)
 
     def live_part(self) -> Part:
-        if self.functions or self.watches or self.swaps:
-            self.follow()
-        arrays: Mapping[str, Any] = self.arrays
-        bounds, fitting = self.bounds, self.fitting
-        for field in self.stored if len(self.columns()[0]) else ():
-            array: Any = self.arrays.get(field, ())
-            if (array.shape if isinstance(array, np.ndarray) else len(array)) != fitting.get(field):
-                try:
-                    self.check(field)
-                except UsageError:
-                    arrays = _Checked(self.arrays, self._checked_array)
-        return self._part(arrays, _Checked(bounds, self._checked_sides) if bounds else bounds)
+        self.follow()
+        return self._part(_Checked(self.arrays, self.live_array), _Checked(self.bounds, self._live_sides))
+
+    def live_array(self, field: str) -> Any:
+        """After `follow`. Raises UsageError as `check` does, which it spares an array that is known to fit."""
+        array: Any = self.arrays.get(field, ())
+        if (array.shape if isinstance(array, np.ndarray) else len(array)) != self.fitting.get(field):
+            self.check(field)
+        return array
 
     def follow(self) -> None:
         """Catch up with a solver that has moved to other arrays, or notice that it has."""
+        if not (self.functions or self.watches or self.swaps):
+            return
         for field, function in self.functions.items():
             try:
                 self._bind(field, function())
@@ -354,8 +370,15 @@ class Fielded(Steerable):
         self.fitting[field] = array.shape if isinstance(array, np.ndarray) else len(array)
 
     def checked_bounds(self, field: str, bounds: Any) -> np.ndarray:
+        if callable(bounds):
+            try:
+                bounds = bounds()
+            except Exception as error:
+                raise self.misfit(field, f"has bounds from a function that failed: {error!r}") from error
+        if type(bounds) is np.ndarray and bounds.dtype is _FLOAT64 and bounds.ndim == 1:
+            return bounds
         if type(bounds) is np.ndarray and bounds.dtype.kind in "fiub" and bounds.shape[:1] in ((), (bounds.size,)):
-            return bounds if bounds.ndim == 1 and bounds.dtype == np.float64 else bounds.astype(np.float64).reshape(-1)
+            return bounds.astype(np.float64).reshape(-1)
         raise UsageError(
             f"rank {self._rank} must give set_bounds a NumPy array with one number for each row of "
             f"{self.spec.name}[{field!r}], not {brief(bounds)}"
@@ -375,11 +398,7 @@ class Fielded(Steerable):
     def _part(self, arrays: Any, bounds: Any) -> Part:
         raise NotImplementedError
 
-    def _checked_array(self, field: str) -> Any:
-        self.check(field)
-        return self.arrays[field]
-
-    def _checked_sides(self, field: str) -> tuple[np.ndarray | None, ...]:
+    def _live_sides(self, field: str) -> tuple[np.ndarray | None, ...]:
         return tuple([None if it is None else self.checked_bounds(field, it) for it in self.bounds[field]])
 
     def _check_fit(self, field: str, array: Any) -> None:
@@ -461,12 +480,13 @@ class Mesh(Fielded):
         `row` says where each patch lies in the fields' arrays; by default they are in the same order.
         For one patch, the arguments need no lists around them: `set_layout(0, (x0, y0), (x1, y1))`.
         """
-        given = (lo, hi)
-        level = np.array(level, np.int64).reshape(-1)
+        given, level = (lo, hi), _flat(level)
         count, dim = len(level), self.spec.dim
         try:
-            lo, hi = (_in_rows(corner, np.int64, count, dim) for corner in (lo, hi))
-            row = np.arange(count) if row is None else np.array(row, np.int64).reshape(count)
+            lo, hi = _in_rows(lo, _INT64, count, dim), _in_rows(hi, _INT64, count, dim)
+            row = np.arange(count) if row is None else _flat(row)
+            if len(row) != count:
+                raise ValueError(f"there are {len(row)} rows for {count} patches")
         except ValueError as error:
             raise UsageError(f"{self.spec.name} needs a level, a row and two {dim}-D corners a patch") from error
         layout = Layout(level, lo, hi, row)
@@ -477,8 +497,11 @@ class Mesh(Fielded):
         self._extent: tuple[int, tuple[int, ...] | None] | None = None
         self._set_table(layout)
 
-    def set_bounds(self, field: str, high: np.ndarray | None = None, low: np.ndarray | None = None) -> None:
-        """Hand over bounds of a field, by row, that the solver has anyway. They hold for the next publish only."""
+    def set_bounds(self, field: str, high: Bounds = None, low: Bounds = None) -> None:
+        """Hand over bounds of a field, by row, that the solver has anyway. They hold for the next publish only.
+
+        A function that returns them is called only if they are needed.
+        """
         if field not in self.spec.fields:
             raise UsageError(f"{self.spec.name} has no field {field!r}; it has {', '.join(self.spec.fields)}")
         self.bounds[field] = (low, high)
@@ -505,10 +528,7 @@ class Mesh(Fielded):
         if not len(layout.row):
             return
         if self._extent is None:
-            sizes = layout.hi - layout.lo
-            alike = sizes.tobytes() == sizes[0].tobytes() * len(sizes)
-            shape = tuple([size + ghosts for size in sizes[0].tolist()[::-1]]) if alike else None
-            self._extent = (layout.row.item(layout.row.argmax()) + 1, shape)
+            self._extent = extent(layout.lo, layout.hi, layout.row, ghosts)
         rows, shape = self._extent
         if len(array) < rows:
             raise self.misfit(field, f"has {len(array)} rows, and the layout needs {rows}")
@@ -544,7 +564,7 @@ class Points(Fielded):
         except (ValueError, OverflowError) as error:
             raise UsageError(f"the ids of {self.spec.name} must be whole numbers below 2^63: {error}") from error
         try:
-            positions = _in_rows(positions, np.float64, len(ids), self.spec.dim)
+            positions = _in_rows(positions, _FLOAT64, len(ids), self.spec.dim)
             ghost = np.zeros(len(ids), bool) if ghost is None else np.array(ghost, bool).reshape(len(ids))
         except ValueError as error:
             raise UsageError(
@@ -581,6 +601,7 @@ class Parameters(Steerable):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
         self.values: dict[str, Any] = dict.fromkeys(spec.params)
+        self.encoded: Any = None  # what frames have made of the values, for as long as they can't have changed
         self._declared = spec.params  # in which arrays still have their types
         self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
         for name, param in spec.params.items():
@@ -599,7 +620,7 @@ class Parameters(Steerable):
                 value = None if value is None else self._held(name, value)
             except codec.ENCODE_ERRORS as error:
                 raise UsageError(f"{self.spec.name}[{name!r}] cannot hold {brief(value)}: {error}") from error
-        self.values[name] = value
+        self.values[name], self.encoded = value, None
 
     def shown(self) -> dict[str, Any]:
         """The values for a frame, with a few words in place of each array that there is no room for."""

@@ -23,6 +23,7 @@ from livesteer.wire import codec
 
 _FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 2e-6, 3e9  # the last with all of a node's ranks copying at once
 _COPIES_BYTES_PER_S, _NAMED_BYTES_PER_S = 4e6, 1e6  # how fast unannounced writes are looked for
+_IMMUTABLE = (float, int, bool, str, type(None))
 _encode = msgpack.Encoder().encode
 logger = logging.getLogger(__name__)
 
@@ -167,7 +168,7 @@ class Publisher:
         try:
             writer.begin(serial)
             fleeting = self._update(serial, objects, lasting)
-            writer.publish(serial, (step, time, index, fleeting, self._revision), _encode(self._head), lasting)
+            writer.publish(serial, step, time, index, fleeting, self._revision, _encode(self._head), lasting)
         except BaseException as error:
             writer.sit_out(serial)
             if not isinstance(error, OSError):
@@ -195,7 +196,7 @@ class Publisher:
                     self._contents.tables[it.key], self._changed = showing.table, True
                 fleeting |= showing.fleeting
             else:
-                self._head.shares[it.key].values = self._values(it)  # type: ignore[arg-type]
+                self._head.shares[it.key].values = it.encoded or self._values(it)  # type: ignore[arg-type, attr-defined]
         if self._named.due_at <= now and self._named.suits(now, serial, lasting):
             self._aside(self._named.advance, now)
         if self._changed:
@@ -236,6 +237,8 @@ class Publisher:
             values = codec.encode(problem)
         if problem or self._problems:
             self.report(owner.key, problem)
+        if all([type(it) in _IMMUTABLE for it in owner.values.values()]) and not problem:
+            owner.encoded = Raw(values)
         return Raw(values)
 
     def _lack_room(self, error: OSError) -> None:

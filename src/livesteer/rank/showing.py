@@ -33,7 +33,7 @@ INLINE_BYTES = 1 << 14
 NOTHING = Raw(msgpack.encode(None))
 _SAMPLED_ROWS = 64
 _THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
-_FLOAT64, _to_bytes = np.dtype(np.float64), np.ndarray.tobytes  # some subclasses refuse their own
+_to_bytes = np.ndarray.tobytes  # some subclasses refuse their own
 
 
 class Sample(Struct, gc=False):
@@ -82,8 +82,9 @@ class Showing:
         A field that can't be read raises UsageError in the object's first frame. Later, clients get the error instead.
         """
         owner, fields, lent = self._owner, self.share.fields, self._pool.lent
-        if owner.functions or owner.watches or owner.swaps:
-            owner.follow()
+        if not self._fields and owner.table is self.shown_table:
+            return
+        owner.follow()
         self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
             self.verify(None, self._thorough)
@@ -170,8 +171,15 @@ class Showing:
         return not problem
 
     def _name(self, field: str, array: np.ndarray, buffer: Buffer, serial: int) -> Ref:
-        offset = 0 if array is buffer.lent else buffer.offset_of(array)
-        form = encode_form(buffer.slot, buffer.committed, offset, array.dtype, array.shape, array.strides)
+        if array is not buffer.lent:
+            form = encode_form(
+                buffer.slot, buffer.committed, buffer.offset_of(array), array.dtype, array.shape, array.strides
+            )
+        elif buffer.form_shape == array.shape:
+            form = buffer.form
+        else:
+            form = encode_form(buffer.slot, buffer.committed, 0, array.dtype, array.shape, array.strides)
+            buffer.form, buffer.form_shape = form, array.shape
         buffer.first = buffer.first or serial
         if buffer.last < serial:
             buffer.last = serial
@@ -183,7 +191,7 @@ class Showing:
             self._settle(field, array, buffer, None)
         elif self._thorough or buffer.first != serial:  # a solver that publishes it twice may mean to write to it
             self._sample(field, array, buffer)
-        return Ref(buffer.slot, buffer.generation, form, lent=True)
+        return Ref(buffer.slot, buffer.generation, form, b"", None, None, True)
 
     def _copy(self, field: str, array: Any, serial: int) -> Ref:
         owner, buffer, starts = self._owner, None, None
@@ -323,9 +331,7 @@ class Showing:
         self._report(f"{owner.key} writes {field}", str(problem))
 
     def _bytes(self, field: str, bounds: Any) -> bytes | str:
-        if type(bounds) is not np.ndarray or bounds.dtype is not _FLOAT64 or bounds.ndim != 1:
-            try:
-                bounds = self._owner.checked_bounds(field, bounds)
-            except UsageError as error:
-                return str(error)
-        return bounds.tobytes()
+        try:
+            return self._owner.checked_bounds(field, bounds).tobytes()
+        except UsageError as error:
+            return str(error)
