@@ -228,9 +228,10 @@ def test_a_solver_that_is_right_raises_no_alarm(tmp_path, solver, where):
     assert run(tmp_path, *RIGHT[solver], where) == ["right"] * STEPS
 
 
-def test_a_solver_that_binds_only_when_it_is_looked_at_raises_no_alarm(tmp_path):
-    each_step = [*SWAP, "if not step % 5: water['level'] = h"]
-    assert run(tmp_path, BOUND, each_step, used=lambda step: not step % 5) == ["right"] * 4
+def test_a_solver_that_binds_only_when_it_is_looked_at_raises_no_alarm_and_is_never_read(tmp_path, monkeypatch):
+    monkeypatch.setattr(swaps, "digest", None)
+    each_step = [*SWAP, "if step % 5 == 1: water['level'] = h", "assert step < 12 or not water.swaps"]
+    assert run(tmp_path, BOUND, each_step, used=lambda step: step % 5 == 1) == ["right"] * 5
 
 
 def test_a_variable_that_is_reused_is_excused_once_the_array_is_seen_to_change(tmp_path):

@@ -29,10 +29,11 @@ from livesteer.rank.sweep import interior
 
 _CLOSE_STEPS = 10  # every boundary is looked at for so long after the first binding, or after a place has gone away
 _RING_MAX = 4
-_REBOUND_STEPS = 4  # a solver that binds at so many in a row is trusted from then on
 _OVERLAP_WORK: Any = 1000  # enough to tell interleaved arrays apart
 _VISITS, _VISITS_MID_RUN = 3000, 100  # places that a search looks at, in about a microsecond each
-_BINDINGS = 3  # and so is one that has bound so often, and never swapped in between
+_BINDINGS = (
+    3  # a solver that has bound so often, and was never in error when the field was used, is trusted from then on
+)
 _SEARCHES, _DIGESTS = 6, 48  # for the life of the field
 
 _DOUBT = (
@@ -51,9 +52,10 @@ class Swaps:
         self.restarts, self.doubt = restarts, ""
         self.steps_left, self.problem, self.ended = _CLOSE_STEPS, "", False
         self._field, self._ghosts, self._solver = field, ghosts, Solver()
-        self._steps = self._rebound_steps = 0
+        self._steps = 0
         self._searches_left, self._digests_left = _SEARCHES, _DIGESTS
-        self._bindings, self._has_swapped = 1, False
+        self._bindings, self._in_step = 1, False
+        self._met = False  # something has used the field while it was in error
         self._fetched = self._fetches = False  # during this step, and during any
         self._known: dict[Place, tuple[Any, ...]] = {}  # the shape and type of what each held
         self._scratch: set[Place] = set()
@@ -73,21 +75,19 @@ class Swaps:
         self._steady: list[tuple[Place, ref[np.ndarray]]] = []  # what they held when none was away
         self._away: dict[Place, int] = {}  # for how many boundaries
         self._digest_away: int | None = None
-        self.problem, self._certain, self._just_bound = "", False, True
+        self.problem, self._certain = "", False
 
     def rebind(self, bound: Any) -> None:
-        self._has_swapped |= bool(self.problem)
         self._begin(bound)
         self.steps_left, self._digests, self.doubt = 1, None, ""
-        self._rebound_steps, self._visits = self._rebound_steps + 1, _VISITS_MID_RUN
+        self._visits = _VISITS_MID_RUN
         self._bindings += 1
-        trusted = self._rebound_steps >= _REBOUND_STEPS or (self._bindings >= _BINDINGS and not self._has_swapped)
-        self.ended = trusted or not self._solver.in_python
+        self.ended = (self._bindings >= _BINDINGS and not self._met) or not self._solver.in_python
 
     @property
     def setting_up(self) -> bool:
         """Whether a new binding should be watched as if it were the first."""
-        return not self._steps and self.restarts < _REBOUND_STEPS
+        return not self._steps and self.restarts < _BINDINGS
 
     def note_fetch(self) -> None:
         self._fetches = bool(self._steps)
@@ -95,6 +95,11 @@ class Swaps:
 
     def look(self, bound: Any) -> None:
         """At a boundary, before the array is used. It brings `problem` and `ended` up to date."""
+        self._look(bound)
+        if self.problem:
+            self._met = True
+
+    def _look(self, bound: Any) -> None:
         if not self._solver.in_python:
             self.ended = self._digests is None and not self.doubt
         elif self._bound and self._bound() is not bound:  # `edit` has replaced a lent array
@@ -110,17 +115,18 @@ class Swaps:
             self._steady = self._steady if self._bound else []  # a list's patches may change
 
     def pass_boundary(self, bound: Any) -> None:
-        self.look(bound)
+        """A solver that binds during its steps may do so only when it is looked at, so its arrays are not read."""
+        self._look(bound)
         array = _first(bound)
-        if self._away and not self._certain and array is not None:
+        if self._in_step:
+            self._digests = None
+        if self._away and not self._certain and array is not None and (self._met or not self._in_step):
             self._weigh_absences(array)
         if self._digests is not None and not self._certain and array is not None:
             weigh = self._weigh_turns if self._solver.in_python else self._weigh_rhythm
             weigh(array, self._bound is not None)
-        self._rebound_steps *= self._just_bound
         self._steps, self._fetched = self._steps + 1, False
-        self.steps_left = 0 if self._certain else max(self.steps_left - 1, self._just_bound)
-        self._just_bound = False
+        self.steps_left = 0 if self._certain else self.steps_left - 1
 
     def _judge(self, array: np.ndarray | None) -> None:
         if self._speakers is None:
@@ -143,7 +149,7 @@ class Swaps:
 
     def _choose_speakers(self, array: np.ndarray | None) -> list[Place]:
         solver = self._solver
-        in_step = self._steps or solver.was_in_time_loop()
+        in_step = self._in_step = bool(self._steps) or solver.was_in_time_loop()
         lost = [it for it in self._known if self._is_named(it)]
         places = [
             it for it in self._known if self._is_home(it, array) or (not in_step and self._is_twin(it, solver.read(it)))
