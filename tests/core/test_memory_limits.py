@@ -1,4 +1,7 @@
-"""Memory limits of control groups, on a made-up /proc and /sys."""
+"""Memory limits of control groups, on a made-up /proc and /sys, and what a rank loads."""
+
+import subprocess
+import sys
 
 import psutil
 import pytest
@@ -31,3 +34,8 @@ def test_a_limit_on_the_whole_job_counts_and_its_cache_does_not(
 
 def test_with_no_groups_the_machine_is_the_limit(tmp_path):
     assert available_bytes(tmp_path) == pytest.approx(psutil.virtual_memory().available, rel=0.5)
+
+
+def test_a_rank_loads_no_networking_unless_it_talks_to_the_log():
+    code = "import sys, livesteer.rank.steering; assert not {'asyncio', 'ssl'} & set(sys.modules)"
+    subprocess.run([sys.executable, "-c", code], check=True)

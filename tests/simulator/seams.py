@@ -66,7 +66,7 @@ class _NoBulk:
 @cache
 def _clock_users() -> list[tuple[Any, str, str]]:
     """(module, its attribute, the clock's name), wherever a simulated module has imported a clock or `time`."""
-    for name in (*_SIMULATED, "rank.steering", "aio"):
+    for name in (*_SIMULATED, "rank.steering", "rank.log_client", "wire.blobs", "aio"):
         importlib.import_module(f"livesteer.{name}")
     real = {id(getattr(time, name)): name for name in _CLOCKS} | {id(time): ""}
     prefixes = tuple(f"livesteer.{name}" for name in _SIMULATED)

@@ -11,7 +11,7 @@ import tempfile
 import weakref
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import IO
+from typing import IO, TYPE_CHECKING
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -20,9 +20,10 @@ from livesteer.model.cluster import Cluster, LogPlace, load_cluster
 from livesteer.model.entries import Blob, Command, Outcome, Progress, Script, genesis
 from livesteer.model.errors import SteeringError, UsageError
 from livesteer.rank.comm import Communicator, from_first
-from livesteer.rank.log_client import LogClient
 from livesteer.wire import codec
-from livesteer.wire.blobs import download_blob, read_blob_beside
+
+if TYPE_CHECKING:
+    from livesteer.rank.log_client import LogClient
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +41,10 @@ class AttemptStart(Struct, frozen=True):
 
 
 class LogSource:
-    """Where rank 0 gets the log from: the run's gateways, a file to replay, or nowhere."""
+    """Where rank 0 gets the log from: the run's gateways, a file to replay, or nowhere.
+
+    It imports what it needs late, since asyncio and TLS would cost every other rank 3 MB.
+    """
 
     def __init__(self, folder: str | Path | None, replay: str | Path | None) -> None:
         self._folder, self._replay = folder, replay
@@ -65,6 +69,8 @@ class LogSource:
             return AttemptStart(self._with_blobs(script), progress)
         if not self._folder:
             return AttemptStart(Script(progress.run_id if progress else ""), progress)
+        from livesteer.rank.log_client import LogClient
+
         cluster = load_cluster(self._folder)
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.run_id)
@@ -85,6 +91,8 @@ class LogSource:
 
     def read_blob(self, blob: Blob) -> bytes:
         if not self._spool:
+            from livesteer.wire.blobs import read_blob_beside
+
             return read_blob_beside(Path(self._replay or ""), blob)
         start, size = self._spooled[blob.digest]
         self._spool.seek(start)
@@ -92,6 +100,8 @@ class LogSource:
 
     def _with_blobs(self, script: Script) -> Script:
         """Make sure of the script's arrays now, while a failure can still be told to all ranks."""
+        from livesteer.wire.blobs import download_blob
+
         decode, skipped = codec.decoder(Command).decode, set(script.skipped)
         needed = [decode(entry.body).uploads for entry in script.entries if entry.index not in skipped]
         for blob in {blob.digest: blob for blobs in needed for blob in blobs}.values():
