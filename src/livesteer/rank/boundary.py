@@ -12,10 +12,11 @@ from __future__ import annotations
 import math
 from enum import IntEnum
 from time import monotonic, thread_time
+from typing import Any
 
 import numpy as np
 
-from livesteer.frames import control
+from livesteer.frames.control import BALLOTS, ENDED, PROVED
 from livesteer.frames.writer import FrameWriter
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
@@ -27,7 +28,7 @@ from livesteer.rank.publisher import Publisher
 from livesteer.rank.voter import Voter
 
 # What `apply` and `publish` are charged when they have nothing to do, and when skipped. Timing that would double it.
-_CALLS_S, _SKIPPED_S = 1e-5, 2e-6
+_CALLS_S, _SKIPPED_S = 1e-5, 4e-6
 _FIRST_FRAMES = 3  # they fault their pages in, which is part of starting up, and says nothing of those to come
 
 
@@ -49,7 +50,7 @@ class Boundary:
         *("looking", "_agreed", "_announced", "_answering", "_applied_at", "_attempt", "_comm", "_commanding"),
         *("_commands", "_costs", "_frame", "_gateways", "_grant", "_keeping", "_lane", "_last", "_ledger", "_node"),
         *("_objects", "_publisher", "_regular_from", "_settled", "_shown", "_skips", "_unframed_steps", "_voter"),
-        "_writer",
+        *("_idle", "_life", "_passed", "_passed_before", "_writer"),
     )
 
     def __init__(
@@ -78,15 +79,21 @@ class Boundary:
         self._shown = 0  # the commands' changes, as the last frame had them
         self._regular_from = self._announced = self._unframed_steps = 0
         self._skips = 0  # boundaries until the next with a ballot
+        self._idle = 0  # how many were left when it was found that nothing is due at them, or 0
+        self._passed: tuple[int, float | None] | None = None  # the last of those, until the rest of the rank is told
+        self._passed_before = self._passed
+        self._life: Any = writer.ints[BALLOTS:] if writer else [0]  # a count by which the agent sees that steps go on
         self._join_node()
 
     def agree(self, value: float, step: int) -> float:
         voter, self._agreed = self._voter, True
+        if self._skips and not voter.under_way:
+            return self._skip(value)
+        if self._idle:
+            self.catch_up()
         if voter.under_way:
             voter.finish()
             self._settle()
-        elif self._skips:
-            return self._skip(value)
         started = thread_time()
         votes = voter.cast(value, step)
         cast_s = thread_time() - started
@@ -99,14 +106,20 @@ class Boundary:
         return value
 
     def apply(self, step: int, time: float | None) -> frozenset[str]:
+        if self._idle and self._skips:
+            self._skips -= 1
+            self._life[0] += 1
+            self._passed_before, self._passed, self._agreed, self.looking = self._passed, (step, time), False, True
+            return NOTHING
+        if self._idle:
+            self.catch_up()
         voter = self._voter
         self._costs.steps += 1
         self._unframed_steps += 1
         if self._skips:
             self._skips -= 1
-            self._costs.upkeep_s += _SKIPPED_S
-            if self._writer:
-                self._writer.ints[control.BALLOTS] += 1  # the agent's sign of life
+            self._life[0] += 1
+            self._costs.upkeep_s += _CALLS_S
         else:
             if not self._agreed:
                 self._vote_alone(step)
@@ -121,6 +134,43 @@ class Boundary:
         return effects
 
     def publish(self, step: int, time: float) -> None:
+        if self._passed:
+            self._passed = step, time
+        else:
+            self._publish(step, time)
+        for it in self._objects.fielded:
+            it.touched()
+
+    def catch_up(self) -> None:
+        """Tell the rest of the rank about the boundaries at which nothing was due."""
+        if self._passed_before:
+            self._commands.reach(*self._passed_before)
+        if self._passed:
+            self._commands.reach(*self._passed)
+            steps = self._idle - self._skips
+            self._costs.steps += steps
+            self._costs.upkeep_s += steps * _SKIPPED_S
+            self._unframed_steps += steps
+        self._idle, self._passed, self._passed_before = 0, None, None
+
+    def close(self, step: int, time: float, begun: bool) -> None:
+        voter, writer = self._voter, self._writer
+        self.catch_up()
+        voter.finish()
+        self._commands.close()
+        self._objects.check()
+        if begun and self._attempt:
+            self._keep_frame(_LASTING, step, time)
+            self._comm.minimum(np.zeros(1))
+        if writer:
+            self._show_state(step, time)
+            writer.ints[PROVED], writer.ints[ENDED] = voter.published, 1
+            if writer.announce(self._ledger.applied):
+                writer.folder.ring()
+        if self._node:
+            self._node.close()
+
+    def _publish(self, step: int, time: float) -> None:
         objects = self._objects
         if self._applied_at:
             self._costs.note_aftermath(monotonic() - self._applied_at[0], self._applied_at[1])
@@ -132,30 +182,15 @@ class Boundary:
             objects.check()
         if self._answering or self._keeping is not _NONE or news or self._settled or objects.unshown:
             self._show(step, time, news)
-        for it in objects.fielded:
-            it.touched()
-
-    def close(self, step: int, time: float, begun: bool) -> None:
-        voter, writer = self._voter, self._writer
-        voter.finish()
-        self._commands.close()
-        self._objects.check()
-        if begun and self._attempt:
-            self._keep_frame(_LASTING, step, time)
-            self._comm.minimum(np.zeros(1))
-        if writer:
-            self._show_state(step, time)
-            writer.ints[control.PROVED], writer.ints[control.ENDED] = voter.published, 1
-            if writer.announce(self._ledger.applied):
-                writer.folder.ring()
-        if self._node:
-            self._node.close()
+        if self._skips and not self._commanding and not self._is_due():
+            self._idle = self._skips
 
     def _skip(self, value: float) -> float:
         value, overdue = self._voter.skip(value)
         if overdue:  # steps have grown longer, so the last frame is no longer fresh
+            self.catch_up()
             self._skips, self._frame = 0, self._frame or (_FRESH if self._grant.regular else _NONE)
-        self.looking = self._is_due()
+        self.looking = not self._idle and self._is_due()
         return value
 
     def _vote_alone(self, step: int) -> None:

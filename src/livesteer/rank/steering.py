@@ -213,6 +213,7 @@ class Steering:
         values = self._saved_values | {
             it.key: it.values for it in self._objects.own.values() if isinstance(it, Parameters)
         }
+        self._boundary.catch_up()
         return self._commands.checkpoint(self._incarnations, values)
 
     def close(self) -> None:
