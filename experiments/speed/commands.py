@@ -43,6 +43,8 @@ def cost_us(command: Command, count: int) -> float:
         if step % 2:
             owner.ledger.take(entries[owner.ledger.have : owner.ledger.have + count])
             due.extend([step] * count)
+            if hasattr(steering, "_boundary"):
+                steering._boundary._commanding = True
         steering.apply(step)
         steering.publish(step, 0.0)
         spent_s.append(time.thread_time() - started)

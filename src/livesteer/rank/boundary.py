@@ -81,7 +81,7 @@ class Boundary:
         self._skips = 0  # boundaries until the next with a ballot
         self._idle = 0  # how many were left when it was found that nothing is due at them, or 0
         self._passed: tuple[int, float | None] | None = None  # the last of those, until the rest of the rank is told
-        self._passed_before = self._passed
+        self._passed_before: tuple[int, float | None] | None = None
         self._life: Any = writer.ints[BALLOTS:] if writer else [0]  # a count by which the agent sees that steps go on
         self._join_node()
 
