@@ -25,6 +25,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [What a kept frame costs](frames-cost.md)
 - [Which frames a rank keeps, and where](frames-memory.md)
 - [Solvers that swap their arrays](binding.md)
+- [Finding small writes that the solver didn't announce](frames-sweeps.md)
 - [Ballots for ranks that drift](codes-drift.md)
 - [Real codes: what tripped, and what steering costs them](codes-real.md)
 - [Where the step time goes with lent frames and a spare core](speed-overhead.md)

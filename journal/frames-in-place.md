@@ -19,7 +19,7 @@ frames that name them are a step old by then.
 We first meant to compare a sample only in the rank, at its next call. By then the agent has given a wrong answer. So the header
 carries the checksum, and the agent compares it along with the generation. The rank compares it too, and then copies that field
 for good, or every query would lose its frame. The generation seeds the choice of 64 cells, so a quiet corner can't hide a habit for long.
-One small unannounced write can still be missed.
+[Sweeps](frames-sweeps.md) look for the small writes that it misses.
 
 Writing to a static field, or to a lent one, used to raise in the rank. It now has the same cure, and the status says so.
 

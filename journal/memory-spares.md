@@ -23,3 +23,32 @@ its spares, since commands write to live rows. Older frames would also need a ge
 write. It was not built. Even with no spares, the third buffers and the library come to 4.1, so **the target of 4 is missed**.
 
 Catching a spare up now copies runs of rows, not single ones. In a storm that took a batch's copy from 420 to 260 µs.
+
+## The floor, at 488 patches a rank
+
+The aims are 5 copies with lent memory, and two frames with the solver's own. We listed every buffer of two ranks on two cores, and who asked for it.
+A field is 4.0 MB. Saltmarsh's arrays have a tenth more rows, and a buffer 3% to grow into, so each buffer is 1.15 copies.
+
+| Copies of one field | Lent | Own |
+|---|---|---|
+| Two frames of five fields | | 11.5 |
+| A third buffer for each of three fields | 3.4 | |
+| A spare for each of two static fields | 2.3 | |
+| Second spares, after commands | Up to 2.3 | |
+| The outbox, which grows with the largest answers | | 0.4 to 0.7 |
+| The library in each rank, before the change below | About 2 | About 2 |
+
+With commands, ranks in their own memory also held 2 copies more of private memory in one of two runs, which we didn't trace. When the agent was short of a core, it
+pinned a frame for long enough that lent memory took a fourth set of buffers, or 3.4 copies.
+
+So own memory holds exactly two frames, and the rest is the library. With lent memory, the third buffers and the library come to about 5 before any spare, and **that
+aim is missed**. Without the third buffer a frame would be overwritten before it was known to be whole on all ranks.
+
+Only rank 0 talks to the log, but every rank imported asyncio and TLS for it. That was 2.7 of the 5.8 MB that importing the library took, and the other ranks now leave it out.
+
+## First frames
+
+Each of a rank's first two copied frames took about 100 ms, mostly in asking for huge pages, so we tried small ones. For ten buffers, allocating and
+first filling them took 18 to 23 ms in huge pages and 55 to 66 in small. The 100 ms is therefore probably this virtual machine's price for memory that it has never touched.
+
+A later frame also stopped to allocate. The first two had shared one copy of each static field, and the first regrid needed another. A mesh with several levels now copies those in its second frame too.

@@ -17,12 +17,12 @@ DOMAIN = (0, 0, 6, 1)
 class Scene:
     """A mesh of six patches. They are too large to go in a header, unless `cells` is small."""
 
-    def __init__(self, folder, ghosts=0, cells=32, rank=0):
+    def __init__(self, folder, ghosts=0, cells=32, rank=0, levels=1):
         self.writer = FrameWriter(folder / "node", 1, rank, 2)
         self.writer.appear(0, 0)
         self.publisher, self.frames = Publisher(self.writer), NodeFrames(folder / "node")
         fields = {"level": "m", "bed": Field("m", static=True)}
-        shape = {"cells": (6 * cells, cells), "levels": 1, "ratio": 2, "ghosts": ghosts}
+        shape = {"cells": (6 * cells, cells), "levels": levels, "ratio": 2, "ghosts": ghosts}
         self.water = Mesh(spatial_spec("water", "mesh", DOMAIN, fields, None, **shape), 0, self.publisher)
         self.lo = np.stack([np.arange(6) * cells, np.zeros(6, int)], axis=1)
         self.water.set_layout(np.zeros(6), self.lo, self.lo + cells)

@@ -209,6 +209,18 @@ def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_one_for_an_edite
     assert scene.copies == 3 + 2
 
 
+@pytest.mark.parametrize(("levels", "copies"), [(1, 3), (2, 4)])
+def test_a_mesh_that_may_regrid_has_all_its_buffers_after_two_frames(tmp_path, levels, copies):
+    scene = Scene(tmp_path, cells=160, levels=levels)
+    scene.water["level"], scene.water["bed"] = np.zeros(scene.shape), np.ones(scene.shape)
+    for frames in range(1, 7):
+        if frames > 2 and levels > 1:
+            scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + 160)
+        scene.prove()
+        assert field(scene.publish(lasting=True), "bed").all()
+        assert frames < 2 or scene.copies == 1 + copies  # the first is the lent bed that a scene starts with
+
+
 def test_buffers_that_lie_idle_lose_their_pages(tmp_path, monkeypatch):
     scene = Scene(tmp_path, cells=160)
     for array in [scene.filled(0.0) for _ in range(9)]:

@@ -90,6 +90,8 @@ class Showing:
             self.verify(None, self._thorough)
         if owner.table is not self.shown_table:
             self._store_table(serial)
+        if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
+            owner.unchanged -= self._copies.keys()
         self.fleeting = False
         arrays, fitting, unchanged = owner.arrays, owner.fitting, owner.unchanged
         for field in self._fields:
