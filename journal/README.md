@@ -44,6 +44,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 
 - [Holding commands before the ack](commands-admission.md)
 - [Commands that waited 19 s for their ack](commands-overdraft.md)
+- [Entries that ride in the ballot](commands-carry.md)
 - [From a command to its outcome](commands-latency.md)
 - [One way to write cells](commands-writes.md)
 - [Groups and schedules](commands-schedules.md)

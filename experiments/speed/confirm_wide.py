@@ -20,14 +20,14 @@ from tests.simulator.toy import Knobbed
 from tests.simulator.world import Shape, World
 
 WARM_UP_S, CLIENTS, RATE = 10.0, 40, 4.0
-REGRID_FACTOR, REFINE_S, DT_S, COMMAND_S, UPKEEP_SHARE = 1.7, 0.35, 0.022, 0.002, 0.017
+REGRID_FACTOR, DT_S, COMMAND_S, UPKEEP_SHARE = 1.7, 0.022, 0.002, 0.017
 
 
-def _solver(hiccup_s: float, hiccup_chance: float) -> type[Knobbed]:
+def _solver(refine_s: float, hiccup_s: float, hiccup_chance: float) -> type[Knobbed]:
     class Solver(Knobbed):
         def declare(self) -> None:
             super().declare()
-            self.steering.react("regrid", lambda: self.process.sleep(REFINE_S), per_step=REFINES_PER_STEP)
+            self.steering.react("regrid", lambda: self.process.sleep(refine_s), per_step=REFINES_PER_STEP)
 
         def _advance(self) -> None:
             job, shape, step = self.job, self.shape, self.step
@@ -85,6 +85,7 @@ def _trial(seed: int, shape: Shape, duration: float) -> tuple[np.ndarray, float]
 @click.option(
     "--unevenness", default=0.7, help="How much sooner than the slowest a rank may vote, as a part of a step."
 )
+@click.option("--refine-ms", default=350.0, help="The solver's own regrid for each refine.")
 @click.option("--hiccup-ms", default=300.0, help="A hold-up of the solver while it finds its new dt.")
 @click.option("--hiccup-chance", default=0.0, help="For each step that has a refine.")
 @click.option("--duration", default=200.0)
@@ -92,7 +93,7 @@ def _trial(seed: int, shape: Shape, duration: float) -> tuple[np.ndarray, float]
 def main(
     step_ms: float, reduction_ms: float, unevenness: float, duration: float, seeds: list[int], **more: float
 ) -> None:
-    toy = _solver(more["hiccup_ms"] / 1e3, more["hiccup_chance"])
+    toy = _solver(more["refine_ms"] / 1e3, more["hiccup_ms"] / 1e3, more["hiccup_chance"])
     times = {"step_s": step_ms / 1e3, "collective_s": reduction_ms / 1e3, "delay_s": 1e-3, "log_s": 4e-3}
     shape = Shape(3, 2, 4, 8, unevenness=unevenness, toy=toy, checkpoint_every=1 << 30, **times)
     trials = [_trial(seed, shape, duration) for seed in seeds]

@@ -3,8 +3,9 @@
 The frontier is the highest index that every rank is known to hold with the same hash. It moves when all ranks
 hold the same last entry. Ranks vote at different moments, though, so under a steady stream they rarely do. The
 ballot therefore also compares hashes at the lowest and the highest index of the ballot before, and at a few rungs
-above that. If a rank still lacks entries that another held a ballot ago, its agent is probably silent, and the
-holder relays them over the simulation's communicator.
+above that. A few small entries also ride in the ballot itself (carry.py), so one rank that holds them is enough.
+If a rank still lacks entries that another held a ballot ago, its agent is probably silent, and the holder relays them
+over the simulation's communicator.
 
 The ballot also compares how far the ranks have applied, so that nothing else has to be right for them to stay alike.
 
@@ -17,8 +18,11 @@ import math
 from bisect import bisect_right
 from collections.abc import Sequence
 
+import numpy as np
+
 from livesteer.model.entries import Entry
 from livesteer.model.errors import UsageError
+from livesteer.rank import carry
 from livesteer.rank.comm import Communicator
 from livesteer.rank.ledger import Ledger
 from livesteer.wire import codec
@@ -38,6 +42,7 @@ class Ballot:
         self._ledger, self._comm = ledger, comm
         self.frontier = self.highest = self._lowest = ledger.have
         self.forked = False
+        self.carried = np.zeros(0)  # further words of the reduction, which are infinite but between `cast` and `count`
         self._holder = 0
         self._behind = self._relays = self._cast_batches = 0
 
@@ -49,6 +54,7 @@ class Ballot:
             for index in self._rungs_up_to(have):
                 there = ledger.short_hash_at(index)
                 votes += (there, -there)
+            carry.write(self.carried, ledger.after(self.frontier, self.carried.nbytes))
         return votes + _ABSTAIN[len(votes) :]
 
     def count(self, votes: Sequence[float]) -> bool:
@@ -60,6 +66,9 @@ class Ballot:
             )
         lowest, self._ledger.batches_everywhere = int(votes[0]), self._cast_batches
         highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
+        known = self.frontier
+        entries = carry.read(self.carried, known, self._ledger.hash_at(known)) if lowest < highest else []
+        self.carried.fill(math.inf)
         if lowest > self.frontier:
             agreed, at = lowest, 4
             if lowest < highest:
@@ -71,6 +80,9 @@ class Ballot:
                 self.highest = self._lowest = self.frontier
                 return False
             self.frontier = agreed
+        if entries:
+            self._ledger.take(entries)
+            self.frontier, lowest = max(self.frontier, entries[-1].index), max(lowest, entries[-1].index)
         if lowest > self._lowest:
             self._relays = 0
         self._behind = self._behind + 1 if lowest < self.highest else 0

@@ -11,7 +11,12 @@ from livesteer.wire import codec
 
 HELD_BYTES_MAX = 32 << 20
 decode_command = codec.decoder(Command).decode
-_BLOB_KEY = codec.encode("blob")  # looking for it is quicker than decoding
+_BLOB_KEY = codec.encode("blob")
+
+
+def may_have_blobs(body: bytes) -> bool:
+    """Looking is quicker than decoding."""
+    return _BLOB_KEY in body
 
 
 class Ledger:
@@ -41,7 +46,7 @@ class Ledger:
                 continue
             if entry.index != self.have + 1 or chain(self._have_hash, entry.body) != entry.hash:
                 return False
-            if _BLOB_KEY in entry.body and not self._hold_blobs(entry.index, decode_command(entry.body).uploads):
+            if may_have_blobs(entry.body) and not self._hold_blobs(entry.index, decode_command(entry.body).uploads):
                 return False
             self.pending.append(entry)
             self._bytes += len(entry.body)
@@ -49,9 +54,9 @@ class Ledger:
         return True
 
     def short_hash_at(self, index: int) -> int:
-        return short_hash(self._hash_at(index))
+        return short_hash(self.hash_at(index))
 
-    def _hash_at(self, index: int) -> bytes:
+    def hash_at(self, index: int) -> bytes:
         return self.applied_hash if index <= self.applied else self.pending[index - self.applied - 1].hash
 
     def after(self, index: int, bytes_max: int) -> list[Entry]:
@@ -73,5 +78,5 @@ class Ledger:
     def forget_after(self, index: int) -> None:
         while self.pending and self.pending[-1].index > index:
             self._bytes -= len(self.pending.pop().body)
-        self.have, self._have_hash = index, self._hash_at(index)
+        self.have, self._have_hash = index, self.hash_at(index)
         self.have_short = short_hash(self._have_hash)

@@ -22,6 +22,7 @@ from livesteer.frames.writer import FrameWriter
 from livesteer.grant import constants
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
+from livesteer.rank import carry
 from livesteer.rank.ballot import Ballot
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
@@ -54,7 +55,7 @@ class Voter:
         *("under_way", "voted", "_batches", "_call_at", "_called", "_calls", "_calls_left", "_cast_at", "_comm"),
         *("_commands", "_copy", "_costs", "_drift_steps", "_have", "_ledger", "_news", "_objects", "_reductions"),
         *("_relayed", "_request", "_short", "_short_votes", "_take_at", "_votes", "_wait_s", "_words", "_work_s"),
-        *("_proved", "_writer"),
+        *("_proved", "_longest", "_writer"),
     )
 
     def __init__(
@@ -79,7 +80,8 @@ class Voter:
         self._commands, self._ledger, self._comm, self._writer = commands, commands.ledger, comm, writer
         self._costs, self._objects = costs, objects
         self._copy = bytearray(_BALLOT_AT + _BALLOT.size)  # of this rank's last ballot, with no topics
-        self._votes = np.zeros(self.lane.end + len(self._copy) // 8)
+        self._longest = np.append(np.zeros(self.lane.end + len(self._copy) // 8), np.full(carry.WORDS_MAX, inf))
+        self._votes = self._longest[: -carry.WORDS_MAX]
         self._words: Any = self._votes.data
         self._news: Any = self._words[self.lane.end :].cast("B")
         self._short_votes = np.zeros(2)
@@ -210,6 +212,9 @@ class Voter:
             self._relay()
         if commanded and self._writer:
             self._writer.ints[HELD_ANYWHERE], self._writer.ints[FORKED] = self.ballot.highest, self.ballot.forked
+        if self.settled and (room := carry.room(self._costs.grant.step_us)) != len(self.ballot.carried):
+            self._votes = self._longest[: len(self._words) + room]
+            self.ballot.carried = self._votes[len(self._words) :]
 
     def _cast_accounts(self, now: float) -> None:
         """A call is for the reduction after its own, which is about a step later."""
