@@ -167,7 +167,8 @@ def _which(kind: str, cluster: Cluster, index: int | None) -> int:
 
 
 def _run(kind: str, index: int, folder: Path, supervise: bool, **given: Any) -> None:
-    role = roles.Role(kind, index, str(folder), **{name: str(value) for name, value in given.items() if value})
+    texts: dict[str, Any] = {name: str(value) for name, value in given.items() if value}
+    role = roles.Role(kind, index, str(folder), **texts)
     if kind in ("agent", "log") and (
         pid := process_list.live_pid(folder, role.name)
     ):  # a lock decides, but names no pid

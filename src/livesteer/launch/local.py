@@ -226,6 +226,7 @@ class LocalCluster:
             own = self.run_folder / "routes" / role.name
             write_json(own / FILE_NAME, self._seen_from(role.name))
             role = replace(role, cluster_folder=str(own))
+        role = replace(role, crowded=self.nodes > CELL_SIZE_DEFAULT)
         cores = self.pins.cores(role.kind, role.index, self.ranks, self.nodes)
         self._jobs[role.name] = Job(role.name, role, cores=cores, output=str(self._output(role.name)), restart=True)
 

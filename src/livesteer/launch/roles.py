@@ -50,6 +50,7 @@ class Role(Struct, frozen=True):
     tls_cert: str | None = None
     tls_key: str | None = None
     cluster_folder: str | None = None  # where this process has a cluster.json of its own
+    crowded: bool = False  # hundreds of roles are on this machine, and must go on sharing their memory
 
     @property
     def name(self) -> str:
@@ -88,6 +89,8 @@ def run(role: Role) -> None:
     os.umask(0o077)
     log_as(role.name)
     cluster = load_cluster(role.cluster_folder or role.folder)
+    if role.kind != "log" and not role.crowded:
+        system.use_huge_pages()
     uvloop.run(_until_signalled(_serve(role, cluster)))
     logger.info("ended")
 
