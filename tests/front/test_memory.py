@@ -113,9 +113,9 @@ async def test_a_reply_that_was_admitted_is_not_refused_for_those_admitted_after
 
     def admit(query, respond):
         caller = served.gateway.callers[-1]
-        assert caller.reserve(value.nbytes)
+        assert caller.memory.reserve(value.nbytes, is_reply=True)
         fill()
-        caller.release(value.nbytes)
+        caller.memory.release(value.nbytes)
         respond(api.Reply(query.id, 1, 0, 0.0, 0, {"value": value}))
         fill()
         return True

@@ -10,7 +10,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec
-from livesteer.views.window import unpack
+from livesteer.views.window import Window
 from tests.views.meshes import Mesh, ask, on_nodes
 from tests.views.test_mesh_views import same_samples, window_points
 
@@ -37,14 +37,14 @@ def test_large_windows_mask_exactly_a_silent_nodes_samples(seed, nodes):
     args = {"field": "wild", "region": region, "shape": [333, 411]}
     expected = mesh.sample("wild", window_points(mesh, region, args["shape"]), ranks=range(1, nodes))
     same_samples(ask(pieces, "window", silent=[{0}], **args), *expected)
-    same_samples(unpack(mesh.spec, ask(pieces, "window", silent=[{0}], packed=True, **args)), *expected)
+    same_samples(Window().unpack(ask(pieces, "window", silent=[{0}], packed=True, **args)), *expected)
 
 
-def test_a_packed_window_is_right_for_a_client_that_knows_an_earlier_mesh_of_its_name():
-    (earlier, _), (spec, parts) = plain(8, 4, 1), plain(16, 4, 3)
+def test_a_packed_window_needs_nothing_that_the_client_knows_of_the_mesh():
+    spec, parts = plain(16, 4, 3)
     packed = ask(on_nodes(spec, parts, 3), "window", field="level", shape=[32, 32], packed=True)
     expected = np.arange(256.0).reshape(16, 16).repeat(2, 0).repeat(2, 1)
-    np.testing.assert_array_equal(unpack(earlier, packed)["value"], expected)
+    np.testing.assert_array_equal(Window().unpack(packed)["value"], expected)
 
 
 def test_zoomed_in_each_cell_is_sent_once():

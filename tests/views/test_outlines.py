@@ -8,7 +8,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import View
-from livesteer.views.window import unpack
+from livesteer.views.window import Window
 from tests.views.meshes import HUGE, Mesh, ask, on_nodes
 from tests.views.test_mesh_views import window_points
 
@@ -42,7 +42,7 @@ def test_a_partial_reply_masks_just_what_a_silent_finer_patch_may_cover():
     nodes, away = nodes_with(COARSE, (1, (4, 4), (12, 12))), {"field": "level", "silent": [{1}] * 3}
     line = ask(nodes, "line", start=[0.5, 4.2], end=[7.5, 4.2], samples=8, **away)
     np.testing.assert_array_equal(line["value"], [1, 1, *[np.nan] * 4, 1, 1])
-    window = unpack(nodes[0].spec, ask(nodes, "window", shape=[8, 8], packed=True, **away))
+    window = Window().unpack(ask(nodes, "window", shape=[8, 8], packed=True, **away))
     assert window["mask"].tolist() == np.pad(np.ones((4, 4), bool), 2).tolist()
     assert ask(nodes, "probe", at=[4, 4], **away)["mask"]
     assert ask(nodes, "probe", at=[1, 1], **away)["value"] == 1

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from typing import Any
 
 from livesteer.agent.answers import Answerer
@@ -30,6 +31,7 @@ _SURVEY_S_MIN, _SURVEY_S_MAX = (
     16.0,
 )  # a solver starts its threads early, so the cores are surveyed ever more rarely
 _HALO_S = 0.001  # ranks exchange halos straight after a boundary, when holding one of them up holds up all
+_NOTE_S = 0.05  # on a spare core, batches are charged for this often, or at the next look at the ranks
 _STALLED_TICK_S = 0.1  # ranks that go on again may have nothing to ring for
 
 
@@ -41,6 +43,7 @@ class Agent:
         self._asked = 0  # in the latest Want, whose answers start there or later
         self._placed: tuple[int, bytes] = (0, b"")
         self._budget = 0.0
+        self._noted_at, self._unnoted = -math.inf, False
         self._survey_at, self._survey_s = 0.0, _SURVEY_S_MIN
 
     async def start(self) -> None:
@@ -106,6 +109,8 @@ class Agent:
         frames, ranks = self.frames, self._ranks
         if not frames.readers:
             return
+        if self._unnoted:
+            self._note_batches()
         if ranks.follow(frames.attempt, frames.readers) or self._placed != (frames.attempt, frames.ranks):
             self._placed, self._survey_s = (frames.attempt, frames.ranks), _SURVEY_S_MIN
             self._survey_at = self._loop.time() + _SURVEY_S_MIN
@@ -173,21 +178,27 @@ class Agent:
                 ranks.board.stage(batch.gateway, batch.number, batch.questions)
                 ranks.note_watched()
             return  # its cost is charged with the boundary's
-        if batch.serial != tree.NODE:
-            ranks.note_watched()
         if batch.pin:
             self.answerer.pin(batch)
         if not batch.ask or batch.ask.view in self.answerer.services:
-            self._answer(link, batch)
+            for message in self.answerer.answer(batch):
+                send_up(link, message)
         else:
             self._own_views.take(link, batch, batch.ask.timeout_s)
+        if batch.serial == tree.NODE:
+            self.meter.charge()
+        elif self.meter.shared or link.heard_at > self._noted_at + _NOTE_S:
+            self._note_batches()
+        else:
+            self._unnoted = True
         # A gateway that can't hear every node knows of a frame only by its proof, and till then asks about an old one.
         if 0 < batch.serial < self._reporter.reported and batch.serial < self.frames.most(control.PROVED):
             self._look(in_full=True)
 
-    def _answer(self, link: Link, batch: tree.Batch) -> None:
-        for message in self.answerer.answer(batch):
-            send_up(link, message)
+    def _note_batches(self) -> None:
+        """Tell the ranks that the run is being watched, and what that has cost."""
+        self._noted_at, self._unnoted = self._loop.time(), False
+        self._ranks.note_watched()
         self.meter.charge()
 
     def _details(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:

@@ -37,17 +37,17 @@ class Answerer:
                 frame.pin(key, lease_s)
 
     def answer(self, batch: tree.Batch) -> list[tree.Answers]:
-        frames, ask, frame = self._frames, batch.ask, None
+        ask, frame = batch.ask, None
         try:
-            if batch.attempt != frames.attempt:
-                raise Abort
             if ask and (service := self.services.get(ask.view)):
+                if batch.attempt != self._frames.attempt:
+                    raise Abort
                 return self.messages(batch, self._serve(service, ask, self.frame_of(batch) if batch.serial else None))
             frame = self.frame_of(batch)
             return self.messages(batch, self.read(batch, frame))
         except Abort:
             if frame:
-                frames.discard(frame)
+                self._frames.discard(frame)
             return self.messages(batch, None)
 
     def frame_of(self, batch: tree.Batch) -> NodeFrame:
@@ -61,7 +61,7 @@ class Answerer:
         """The records and their ranks. Raises Abort unless the frame is still whole afterwards, errors included."""
         if not frame.reads.reused():  # a rank may have given those pages back, and reading would take them again
             records = batches.answer(batch.questions, frame.pieces_for)
-            if frame.intact():
+            if frame.reads.intact():
                 return records, frame.ranks
         raise Abort
 

@@ -95,7 +95,8 @@ class NodeFrame:
         return pieces
 
     def pieces_for(self, query_key: str) -> Any:
-        return self.pieces(self.keys.get(query_key, ""))
+        key = self.keys.get(query_key, "")
+        return self._pieces.get(key) or self.pieces(key)
 
     def intact(self) -> bool:
         """Whether all that has been read from this frame so far was unchanged when it was read."""

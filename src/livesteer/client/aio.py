@@ -7,7 +7,6 @@ import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
-from pkgutil import resolve_name
 from random import Random, SystemRandom
 from typing import Any
 
@@ -18,12 +17,13 @@ from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import PendingCommand
 from livesteer.client.places import Target, locate
-from livesteer.client.reply import STOCK_WINDOW, Reply, whole
+from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
 from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Outcome
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.view import load_view
 from livesteer.wire import api, blobs, codec
 
 TIMEOUT_S = 10.0
@@ -295,7 +295,8 @@ async def open_run(
         await session.log_in(timeout_s)
         run = Run(session, timeout_s)
         if describe:
-            resolve_name(STOCK_WINDOW)  # Imported now, and not while the loop has queries to serve.
+            for path in PACKING:
+                load_view(path)  # Imported now, and not while the loop has queries to serve.
             with suppress(Unavailable):  # The run may not have begun. Its status and history can still be read.
                 await run.objects()
     except BaseException:

@@ -19,17 +19,18 @@ from livesteer.wire import codec
 
 ARGS_BYTES_MAX = 4 << 20
 REGION_SUFFIXES = (".json", ".geojson")
-_PLAIN = (str, float, int, tuple, bool, type(None))
+_AS_THEY_ARE = frozenset((float, int, tuple, bool, type(None)))
+_PLAIN = _AS_THEY_ARE | {str}
 
 
 def named(
-    what: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any], timeout: Any = None
+    owner: str, name: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any], timeout: Any
 ) -> dict[str, Any]:
     """All arguments by name, as plain values and arrays. Positional ones follow the order of the declaration.
 
     `timeout` is the client's own option, which a caller may have meant for the simulation.
     """
-    return _sendable(params, _by_name(what, params, positional, given, timeout))
+    return _sendable(params, _by_name(owner, name, params, positional, given, timeout))
 
 
 def for_command(
@@ -37,7 +38,7 @@ def for_command(
 ) -> dict[str, Any]:
     """As `named`, with the labels of a stock command's arrays heeded."""
     spec, params = target.spec, target.command_params(name)
-    args = _by_name(f"{spec.name}.{name}", params, positional, given, timeout)
+    args = _by_name(spec.name, name, params, positional, given, timeout)
     if spec.commands[name].stock and spec.kind == "points":
         return scatters.in_order(_sendable(params, scatters.by_id(args)))
     if spec.commands[name].stock and name == "scatter" and hasattr(args.get("values"), "coords"):
@@ -46,29 +47,30 @@ def for_command(
 
 
 def _by_name(
-    what: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any], timeout: Any
+    owner: str, name: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any], timeout: Any
 ) -> dict[str, Any]:
-    if len(positional) > len(params):
-        raise BadRequest(f"{what} takes at most {len(params)} arguments ({', '.join(params)}), not {len(positional)}")
-    args = dict(zip(params, positional, strict=False))
-    if twice := args.keys() & given.keys():
-        raise BadRequest(f"{what} was given {twice.pop()} twice")
-    args.update(given)
-    if timeout is not None and "timeout" in params and "timeout" not in args:
+    args = dict(zip(params, positional)) | given  # noqa: B905
+    if len(args) < len(positional) + len(given):
+        if len(positional) > len(params):
+            most = f"{len(params)} arguments ({', '.join(params)})"
+            raise BadRequest(f"{owner}.{name} takes at most {most}, not {len(positional)}")
+        raise BadRequest(f"{owner}.{name} was given {next(it for it in params if it in given)} twice")
+    if "timeout" in params and timeout is not None and "timeout" not in args:
         raise BadRequest(
-            f"{what} has an argument named timeout, and timeout= is the client's own; give the argument by position, "
-            "or as set('timeout', value) on parameters, and the client's as run.timeout"
+            f"{owner}.{name} has an argument named timeout, and timeout= is the client's own; give the argument by "
+            "position, or as set('timeout', value) on parameters, and the client's as run.timeout"
         )
     return args
 
 
 def _sendable(params: Mapping[str, Param], args: dict[str, Any]) -> dict[str, Any]:
     for name, value in args.items():
-        kind = params[name].type if name in params else None
-        if kind == "region":
-            args[name] = region(value)
-        elif type(value) not in _PLAIN:
-            args[name] = _plain(name, value, kind == "array")
+        if type(value) not in _AS_THEY_ARE:
+            kind = params[name].type if name in params else None
+            if kind == "region":
+                args[name] = region(value)
+            elif type(value) is not str and (type(value) is not list or kind == "array"):
+                args[name] = _plain(name, value, kind == "array")
     return args
 
 

@@ -9,7 +9,7 @@ from typing import Any
 
 from livesteer.client import arguments
 from livesteer.client.declared import Declared
-from livesteer.client.reply import STOCK_WINDOW, Reply, whole
+from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import GROUP
 from livesteer.model.errors import BadRequest
@@ -23,10 +23,12 @@ _QUESTION = 'give each as (object, view, arguments), such as ("water", "max", {"
 def view_args(
     target: Declared, view: str, args: tuple[Any, ...], named: dict[str, Any], timeout: Any
 ) -> dict[str, Any]:
-    given = arguments.named(f"{target.spec.name}.{view}", target.view_params(view), args, named, timeout)
+    spec = target.spec
+    params = spec.views[view].params if view in spec.views else target.view_params(view)
+    given = arguments.named(spec.name, view, params, args, named, timeout)
     arguments.encoded(given)
-    if target.spec.views[view].path == STOCK_WINDOW:
-        given.setdefault("packed", True)  # Each distinct cell is sent once, and the picture is made here.
+    if "packed" in params and spec.views[view].path in PACKING:
+        given.setdefault("packed", True)
     return given
 
 

@@ -11,9 +11,11 @@ from livesteer.client import display
 from livesteer.client.display import shortfall
 from livesteer.model.errors import Incomplete
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.view import load_view
 from livesteer.wire import api
 
-STOCK_WINDOW = "livesteer.views.window:Window"
+# The stock views that send the nodes' parts as they came, and leave it to the client to make the result.
+PACKING = frozenset(f"livesteer.views.{it}" for it in ("window:Window", "sampling:Line", "layouts:Layout"))
 
 
 class Reply:
@@ -26,18 +28,16 @@ class Reply:
     def __init__(self, answer: api.Reply, spec: ObjectSpec, view: str, args: dict[str, Any], skipped: int = 0) -> None:
         self.spec, self.view, self.args, self.skipped = spec, view, args, skipped
         self.attempt, self.step, self.time, self.index = answer.attempt, answer.step, answer.time, answer.index
-        self.result, self.missing, self.ended = answer.result, answer.missing, answer.ended
+        result, self.missing, self.ended = answer.result, answer.missing, answer.ended
         self.complete = not answer.missing
-        if "packed" in self.result and spec.views[view].path == STOCK_WINDOW:
-            from livesteer.views.window import unpack
-
-            self.result = unpack(spec, self.result)
-        self.value: Any = self.result.get("value")
-        mask = self.result.get("mask")
-        if isinstance(self.value, np.ndarray) and isinstance(mask, np.ndarray) and mask.shape == self.value.shape:
-            self.value = np.ma.masked_array(
-                self.value, mask, fill_value=np.nan if self.value.dtype.kind == "f" else None
-            )
+        if "packed" in result and (path := spec.views[view].path) in PACKING:
+            result = load_view(path).unpack(result)  # type: ignore[attr-defined]
+        self.result = result
+        self.value: Any = result.get("value")
+        if "mask" in result:
+            value, mask = self.value, result["mask"]
+            if isinstance(value, np.ndarray) and isinstance(mask, np.ndarray) and mask.shape == value.shape:
+                self.value = np.ma.masked_array(value, mask, fill_value=np.nan if value.dtype.kind == "f" else None)
 
     @property
     def mask(self) -> Any:

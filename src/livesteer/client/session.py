@@ -15,13 +15,13 @@ from __future__ import annotations
 
 import asyncio
 from itertools import count
-from numbers import Real
 from random import Random
 from typing import Any
 
 from livesteer.client.gateways import Gateways
 from livesteer.client.pipeline import PendingCommand, Pipeline, Upload
 from livesteer.client.places import Place
+from livesteer.model.coordinates import NUMBERS
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api
 from livesteer.wire.link import Link
@@ -34,14 +34,14 @@ FLOOD_S = 0.02  # for three queries. A slower client is always heard by a gatewa
 CALLS_MAX = 16384
 COPIES_MAX, COPIES_SHARE = 16.0, 0.05  # of queries that may be repeated on a doubt: at once, and in the long run
 HOLD_S_MAX = 0.25  # after which the gateway is asked again, whatever it said
-_QUERIES = (api.Query, api.QueryAll)
+_QUERIES = frozenset((api.Query, api.QueryAll))
 
 
 def seconds(timeout: Any, default_s: float) -> float:
     """A user's timeout. None stands for the default, and infinity is allowed."""
     if timeout is None:
         return default_s
-    if not isinstance(timeout, Real) or not float(timeout) > 0:
+    if not isinstance(timeout, NUMBERS) or not float(timeout) > 0:
         raise BadRequest(f"timeout must be a number of seconds above 0, not {timeout!r}")
     return float(timeout)
 
@@ -114,23 +114,27 @@ class Session:
         self.check_open()
         if len(self._calls) >= CALLS_MAX:
             raise Overloaded(f"this client already has {CALLS_MAX} requests unanswered; wait for some of them")
-        now, id, future = self.loop.time(), next(self.ids), self.loop.create_future()
-        flooding = False
+        loop = self.loop
+        now, id, future = loop.time(), next(self.ids), loop.create_future()
         if type(message) in _QUERIES:
-            flooding, self._asked_at = now < self._asked_at[0] + FLOOD_S, (self._asked_at[1], now)
-            self._copies = min(self._copies + COPIES_SHARE, COPIES_MAX)
-        if now < self._retry_at and type(message) in _QUERIES:
-            self._heedless_until = self._retry_at + HOLD_S_MAX
-            if flooding and now < self._held_until:
-                error = Overloaded(
-                    f"not sent, since the last refusal still holds: {self._refusal}", self._retry_at - now
-                )
-                self.loop.call_soon(_settle, future, error)  # so that a loop which asks again at once lets others run
+            earlier, last = self._asked_at
+            self._asked_at = last, now
+            if self._copies < COPIES_MAX:
+                self._copies = min(self._copies + COPIES_SHARE, COPIES_MAX)
+            if now < self._retry_at and (error := self._held_back(now, now < earlier + FLOOD_S)):
+                loop.call_soon(_settle, future, error)  # so that a loop which asks again at once lets others run
                 return future
         call = self._calls[id] = PendingRequest(message, future, now, timeout_s)
         self._send(id, call, now)
         self.watch()
-        return call.future
+        return future
+
+    def _held_back(self, now: float, flooding: bool) -> Overloaded | None:
+        """For a query that is asked sooner than the last refusal said."""
+        self._heedless_until = self._retry_at + HOLD_S_MAX
+        if flooding and now < self._held_until:
+            return Overloaded(f"not sent, since the last refusal still holds: {self._refusal}", self._retry_at - now)
+        return None
 
     def submit(self, order: PendingCommand, upload: Upload | None = None) -> None:
         """Put a command next in this client's order."""
@@ -143,8 +147,9 @@ class Session:
     def note(self, attempt: int, step: int, index: int) -> None:
         """Remember what a reply showed, so that no gateway shows this client anything older."""
         seen = self.seen
-        attempt, step = max((attempt, step), (seen.attempt, seen.step))
-        self.seen = api.Seen(attempt, step, max(index, seen.index))
+        if attempt < seen.attempt or (attempt == seen.attempt and step < seen.step):
+            attempt, step = seen.attempt, seen.step
+        self.seen = api.Seen(attempt, step, index if index > seen.index else seen.index)
 
     def check_open(self) -> None:
         if self.closed:
@@ -171,32 +176,31 @@ class Session:
             return
         if message is None:
             return self._finish(id, None)
-        message.id = id
-        left_s = call.deadline - now
-        if hasattr(message, "timeout_s"):
-            message.timeout_s = max(1e-3, min(left_s - min(MARGIN_S, left_s / 10), api.TIMEOUT_S_MAX))
-        is_query = type(message) in _QUERIES
+        message.id, is_query = id, type(message) in _QUERIES
+        if is_query or hasattr(message, "timeout_s"):
+            left_s = call.deadline - now
+            left_s -= MARGIN_S if left_s > 10 * MARGIN_S else left_s / 10
+            message.timeout_s = 1e-3 if left_s < 1e-3 else left_s if left_s < api.TIMEOUT_S_MAX else api.TIMEOUT_S_MAX
         if is_query:
             message.seen = self.seen
+        call.links.append(link)
+        link.send(message)
         if not (is_query and message.step_min >= 0):
             call.overdue_at = now + max(OVERDUE_S_MIN, min(call.timeout_s, api.TIMEOUT_S_MAX) / 3)
             call.trusts = link if is_query else None
-        call.links.append(link)
-        link.send(message)
 
     def _receive(self, link: Link, response: Any) -> None:
-        call = self._calls.get(response.id)
-        if call is None:
+        id, kind = response.id, type(response)
+        if id not in self._calls:
             return self.pipeline.receive(link, response)
-        kind = type(response)
-        if kind is api.Failure:
-            return self._failed(link, response.id, call, response.error())
         if kind is api.Reply or kind is api.Replies:
             reply = response if kind is api.Reply else response.replies[0]
             self.note(reply.attempt, reply.step, reply.index)
+        elif kind is api.Failure:
+            return self._failed(link, id, self._calls[id], response.error())
         elif kind is api.Done and response.outcome.step is not None and response.outcome.status != "skipped":
             self.note(0, -1, response.outcome.index)
-        self._finish(response.id, response)
+        self._finish(id, response)
 
     def _failed(self, link: Link, id: int, call: PendingRequest, error: SteeringError) -> None:
         now = self.loop.time()

@@ -212,8 +212,11 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def stalled_s(self, now: float) -> float:
         """How long the peer has kept bytes waiting here, without reading any or sending the rest."""
+        if not (self._paused or self._unread_held or self.prepaid):
+            self.moved_at = now
+            return 0.0
         progress = self._written, self.transport.get_write_buffer_size(), 0 if self._paused else self._received
-        if progress != self._progress or not (self._paused or self._unread_held or self.prepaid):
+        if progress != self._progress:
             self._progress, self.moved_at = progress, now
         return now - self.moved_at
 

@@ -21,7 +21,7 @@ _QUERY_GROWTH = 8  # a polygon's lists and floats take this many times the bytes
 
 def held_bytes(size: int) -> int:
     """The memory that a query takes until it is answered, if it came in `size` bytes."""
-    return _REQUEST_BYTES + min(_QUERY_GROWTH * size, _QUERY_BYTES_MAX)
+    return _REQUEST_BYTES + (grown if (grown := _QUERY_GROWTH * size) < _QUERY_BYTES_MAX else _QUERY_BYTES_MAX)
 
 
 def array_bytes(result: dict[str, Any]) -> int:
@@ -158,8 +158,11 @@ class Native(Exchange):
         self.link.close(flush=True)
 
     def _on_message(self, source: link.Link, request: Any) -> None:
-        self.connection.consume(source.message_bytes + 8)
-        self.receive(request, source.message_bytes)
+        size = source.message_bytes
+        self.connection.consume(size + 8)
+        if type(request) is api.Query and self.logged_in:
+            return self.ask(request, size, self.send)
+        self.receive(request, size)
         if self.logged_in:
             source.bytes_max = self.all.limits.request_bytes_max
 

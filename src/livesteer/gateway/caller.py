@@ -15,7 +15,6 @@ Respond = Callable[[api.Response], None]
 class Caller:
     def __init__(self, user: str, can_steer: bool, memory: Allowance | None = None) -> None:
         self.user, self.can_steer = user, can_steer
-        memory = memory or Allowance(Memory())
-        self.has_room, self.reserve, self.release = memory.has_room, memory.reserve_reply, memory.release
+        self.memory = memory or Allowance(Memory())
         self.gone = False
         self.account: Account[Any] = Account(user)

@@ -2,15 +2,19 @@
 
 from __future__ import annotations
 
+from operator import attrgetter
+from typing import Any
+
 from msgspec import Struct
 
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tally
-from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import Plan, load_view
+from livesteer.model.view import Plan
 from livesteer.wire import api, codec, tree
+
+_ASKED = attrgetter("object", "view", "args")
 
 
 class Item(Struct, eq=False, gc=False):
@@ -24,7 +28,7 @@ class Item(Struct, eq=False, gc=False):
     number: int = 0
 
 
-class Flight(Struct, eq=False):
+class Flight(Struct, eq=False, gc=False):
     """All of its items are asked in one batch, and so answered from one step."""
 
     caller: Caller
@@ -54,29 +58,25 @@ class Flight(Struct, eq=False):
 
     def plan(self, run_state: RunState, nodes: int) -> None:
         """Check it against the declarations as they are now. Raises BadRequest, or whatever a view's `plan` does."""
-        request, items, stock = self.request, [], True
-        questions = request.questions if isinstance(request, api.QueryAll) else (request,)
+        request: Any = self.request
+        questions, items, stock = (request,) if type(request) is api.Query else request.questions, [], True
         for question in questions:
-            spec = run_state.spec(question.object)
-            if not self.path and question.view not in spec.views:
-                raise BadRequest(f"{spec.name} has no view {question.view[:100]!r}; it has {', '.join(spec.views)}")
-            path = self.path or spec.views[question.view].path
-            view = load_view(path)
+            spec, key, path, view = run_state.find_view(question.object, question.view, self.path)
             plan = view.plan(spec, question.args, nodes)
             # A derived field is the simulation's own code, and so is its own view: no plan knows what they cost.
-            field = plan.args.get("field")
-            kind = (path, field if isinstance(field, str) else None) if view.in_ranks else (path, self.caller.user)
-            items.append(Item(spec, run_state.keys[spec.name], path, kind, plan))
-            stock &= view.in_ranks
+            if view.in_ranks:
+                field = plan.args.get("field")
+                items.append(Item(spec, key, path, (path, field if type(field) is str else None), plan))
+            else:
+                items.append(Item(spec, key, path, (path, self.caller.user), plan))
+                stock, self.needs_frame = False, True
         self.items, self.stock, self.rounds, self.absent = items, stock, 0, 0
-        self.needs_frame |= not stock
-        self.name = b"" if self.path else codec.encode([(it.object, it.view, it.args) for it in questions])
+        if not self.path:
+            self.name = codec.encode(list(map(_ASKED, questions)))
 
     def accepts(self, attempt: int, mark: tree.Mark, is_last: bool) -> bool:
         """Whether its client may be shown this step. `is_last` says that the run has ended there."""
-        seen = self.request.seen
+        seen, step = self.request.seen, mark.step
         if attempt < seen.attempt or mark.index < seen.index:
             return False
-        return attempt > seen.attempt > 0 or (
-            mark.step >= seen.step and (mark.step >= self.request.step_min or is_last)
-        )
+        return (step >= seen.step and (step >= self.request.step_min or is_last)) or attempt > seen.attempt > 0

@@ -13,12 +13,13 @@ from enum import Enum, auto
 from typing import Any, Protocol
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from livesteer.gateway.flight import Flight, Item
 from livesteer.gateway.lanes import Lanes
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies, Tally
-from livesteer.model import bits, cover
+from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.view import VIEW_ERRORS, Again
 from livesteer.views import batch as batches
@@ -82,34 +83,45 @@ class Flights:
 
     def launch(self, flights: list[Flight], mark: tree.Mark) -> None:
         """Send these in one batch. One that isn't `stock` must be alone, since it may be slow."""
-        questions, numbers, sent, leaders = [], [], [], self._leaders
+        questions, sent, leaders, serial = [], [], self._leaders, mark.serial
+        answers: dict[int, None] = {}
         covers: dict[str, int] = {}
-        room = self._tallies.room_on_boards() if mark.serial < 0 else 0
+        room, cost_s, pin = self._tallies.room_on_boards() if serial < 0 else 0, 0.0, False
         for flight in flights:
-            leader = None if flight.rounds else leaders.get(flight.name)
-            if leader and not leader.tally and len(leader.followers) < FOLLOWERS_MAX:  # it is in this batch
-                self.follow(flight, leader)
+            pin = pin or flight.losses > 0
+            if flight.name in leaders and not flight.rounds and self._joins_batch(flight):
                 continue
-            packed = []
+            packed = b""
             for item in flight.items:
-                item.number = next(self._tallies.question_numbers)
-                packed.append(batches.pack(item.number, item.key, item.path, item.plan))
-            if mark.serial < 0:
-                size = sum(map(len, packed))
-                if size > min(room, _QUESTIONS_BYTES_MAX):
-                    flight.needs_frame = size > _QUESTIONS_BYTES_MAX
+                number = item.number = next(self._tallies.question_numbers)
+                key, tiles, answers[number] = item.key, item.plan.cover or 0, None
+                covers[key] = tiles and covers[key] and tiles | covers[key] if key in covers else tiles
+                packed += batches.pack(number, key, item.path, item.plan)
+            if serial < 0:
+                if len(packed) > min(room, _QUESTIONS_BYTES_MAX):
+                    flight.needs_frame = len(packed) > _QUESTIONS_BYTES_MAX
                     self._owner.readmit(flight, next_round=not flight.needs_frame)
                     continue
-                room -= size
-            for item in flight.items:
-                numbers.append(item.number)
-                covers[item.key] = covers.get(item.key, 0) | (item.plan.cover or cover.ALL)
-            questions += packed
+                room -= len(packed)
+            if flight.followers:
+                pin = pin or any([it.losses for it in flight.followers])
+            questions.append(packed)
             sent.append(flight)
+            cost_s += flight.work_s
             if flight.name and not flight.rounds:
                 leaders[flight.name] = flight
         if sent:
-            self._send(sent, mark, b"".join(questions), numbers, covers)
+            batch = tree.Batch(self._run_state.attempt, serial, b"".join(questions))
+            if serial > 0:
+                batch.cost_s, batch.pin = cost_s, pin or cost_s > _PIN_S
+            self._send(sent, mark, batch, answers, covers)
+
+    def _joins_batch(self, flight: Flight) -> bool:
+        """Follow an equal query, if that is in the batch which is being made."""
+        leader = self._leaders[flight.name]
+        if joins := not leader.tally and len(leader.followers) < FOLLOWERS_MAX:
+            self.follow(flight, leader)
+        return joins
 
     def follow(self, flight: Flight, leader: Flight) -> None:
         self._owner.set_aside(flight, flight.reserved_bytes)
@@ -142,46 +154,54 @@ class Flights:
         return self._tallies.is_stranded(tally, now - _QUIET_S) and (flight.stock or self._owner.is_timed(flight))
 
     def _send(
-        self, flights: list[Flight], mark: tree.Mark, questions: bytes, numbers: list[int], covers: dict[str, int]
+        self,
+        flights: list[Flight],
+        mark: tree.Mark,
+        batch: tree.Batch,
+        answers: dict[int, None],
+        covers: dict[str, int],
     ) -> None:
-        batch, first = tree.Batch(self._run_state.attempt, mark.serial, questions), flights[0]
-        if mark.serial > 0:
-            for key, tiles in covers.items():
-                batch.covers[key] = b"" if tiles == cover.ALL else bits.pack(tiles)
-            for flight in flights:
-                batch.cost_s += flight.work_s
-                for it in (flight, *flight.followers):
-                    batch.pin |= it.losses > 0 or batch.cost_s > _PIN_S
+        from_frame, first = mark.serial > 0, flights[0]
+        if from_frame and self._run_state.has_stations:
+            batch.covers = {key: bits.pack(tiles) for key, tiles in covers.items()}
+        elif from_frame and (batch.pin or not first.stock):  # an agent looks only at the keys, and only to pin them
+            batch.covers = dict.fromkeys(covers, b"")
         if not first.stock:
             item, timeout_s = first.items[0], first.deadline - self._clock()
             args = Raw(codec.encode(item.plan.args))
             batch.ask = tree.Ask(batch.attempt, mark.serial, item.number, item.key, item.path, args, timeout_s)
-        tally = self._tallies.ask(batch, mark if mark.serial > 0 else None, numbers, self._news)
-        tally.flights = flights
+        tally = self._tallies.ask(batch, mark if from_frame else None, answers, self._news, covers, flights)
         for flight in flights:
             flight.tally, flight.sent, self.open[flight] = tally, True, None
-        self._counters["batches_for_agents" if mark.serial > 0 else "batches_for_ranks"] += 1
+        self._counters["batches_for_agents" if from_frame else "batches_for_ranks"] += 1
         if tally.skipped == self._run_state.everyone:
             self._news(tally)
 
     def _news(self, tally: Tally) -> None:
-        for flight in list(tally.flights):
+        for flight in tally.flights.copy():
             self._settle(flight, tally, tally.heard_at or tally.sent_at)
         self._owner.pump()
 
     def _fate(self, flight: Flight, tally: Tally, now: float) -> Fate:
-        run_state = self._run_state
-        lacking = run_state.everyone & ~(tally.answered | tally.skipped)
+        """Raises a node's error."""
+        run_state, proved = self._run_state, not flight.absent
+        for item in flight.items:
+            answer, needed = tally.answers[item.number], item.plan.needed
+            if answer and answer.error:
+                raise BadRequest(answer.error)
+            if not answer or needed is None or answer.area < needed:
+                proved = False
         if flight.absent & tally.answered:  # they missed an earlier round, on which this one was built
             return Fate.AGAIN
-        if not lacking or (not flight.absent and _is_proved(flight, tally)):
-            return Fate.AGAIN if self._is_stale(flight, tally, now) else Fate.WHOLE
+        if proved or not (lacking := run_state.everyone & ~(tally.answered | tally.skipped)):
+            return Fate.AGAIN if now - tally.sent_at >= _STALE_S and self._is_stale(flight, tally, now) else Fate.WHOLE
         if now > flight.deadline:
             return Fate.PART
         if lacking & run_state.heard & ~tally.missed:
             if tally.lost and not flight.cost_s:  # it is stranded, and lacks another node's part already
                 return Fate.AGAIN if flight.tries < _TRIES_MAX else Fate.WAIT
-            return Fate.AGAIN if self._is_dropped(flight, tally, now) else Fate.WAIT
+            late = now >= tally.sent_at + _UNANSWERED_S
+            return Fate.AGAIN if late and self._is_dropped(flight, tally, now) else Fate.WAIT
         if lacking & run_state.heard:
             hopeful = 2 * now < flight.arrived_at + flight.deadline and not (run_state.vitals.ended or run_state.stuck)
             return Fate.AGAIN if hopeful or flight.tries < _TRIES_MAX else Fate.PART
@@ -206,9 +226,6 @@ class Flights:
 
     def _settle(self, flight: Flight, tally: Tally, now: float) -> None:
         try:
-            for item in flight.items:
-                if (answer := tally.answers[item.number]) and answer.error:
-                    raise BadRequest(answer.error)
             fate = self._fate(flight, tally, now)
             if fate is Fate.WHOLE:
                 self._finish(flight, tally)
@@ -222,26 +239,32 @@ class Flights:
                 self._owner.fail(it, error)
 
     def _finish(self, flight: Flight, tally: Tally) -> None:
-        assert tally.mark
+        answers, results, again = tally.answers, [], False
         for item in flight.items:
-            if not tally.answers[item.number] and item.key not in tally.found:
-                # The list of objects and the step that answered differ. Whichever is behind will catch up.
-                if flight.tries >= _SEARCHES_MAX or self._run_state.vitals.ended or self._run_state.stuck:
-                    raise BadRequest(f"no rank has {item.spec.name!r} at step {tally.mark.step}")
-                flight.lost_serial = tally.serial
-                return self._start_again(flight)
-        self._finished_sent_at = max(self._finished_sent_at, tally.sent_at)
+            if not (answer := answers[item.number]) and item.key not in tally.found:
+                return self._search_again(flight, tally, item)
+            results.append(result := batches.finish(item.spec, item.path, item.plan, answer, True))
+            again = again or type(result) is Again
+        if tally.sent_at > self._finished_sent_at:
+            self._finished_sent_at = tally.sent_at
         if not flight.cost_s and not flight.rounds:  # it seemed stranded, but was only behind on a node's own link
             self._slow_until = tally.heard_at + _SLOW_S
         self._learn(flight, tally)
-        results = self._results(flight, tally, whole=True)
-        if Again in map(type, results):
+        if again:
             return self._next_round(flight, tally, results)
         self._reply(tally, [flight, *self._land(flight)], results, 0, flight)
 
+    def _search_again(self, flight: Flight, tally: Tally, item: Item) -> None:
+        """The list of objects and the step that answered differ. Whichever is behind will catch up."""
+        assert tally.mark
+        if flight.tries >= _SEARCHES_MAX or self._run_state.vitals.ended or self._run_state.stuck:
+            raise BadRequest(f"no rank has {item.spec.name!r} at step {tally.mark.step}")
+        flight.lost_serial = tally.serial
+        self._start_again(flight)
+
     def _finish_in_part(self, flight: Flight, tally: Tally, now: float) -> None:
         if tally.mark and now < flight.deadline and flight.rounds < _ROUNDS_MAX and self._run_state.heard:
-            results = self._results(flight, tally, whole=False)
+            results = self._results_so_far(flight, tally)
             if Again in map(type, results):  # what has come is only a first round, and answers nothing yet
                 if not flight.stock:
                     flight.absent |= self._run_state.everyone & ~(tally.answered | tally.skipped)
@@ -260,7 +283,7 @@ class Flights:
                 raise Unavailable(CUT_OFF)
             if not tally.mark:
                 raise Unavailable(run_state.why_no_step())
-            results = [{"value": None} if type(it) is Again else it for it in self._results(flight, tally, whole=False)]
+            results = [{"value": None} if type(it) is Again else it for it in self._results_so_far(flight, tally)]
         except VIEW_ERRORS as error:
             for it in to:
                 self._owner.fail(it, error)
@@ -269,23 +292,18 @@ class Flights:
         self._reply(tally, to, results, lacking, flight)
 
     def _reply(self, tally: Tally, to: list[Flight], results: list[Any], lacking: int, asked: Flight) -> None:
-        run_state, mark = self._run_state, tally.mark
+        run_state, mark, attempt = self._run_state, tally.mark, tally.attempt
         assert mark
-        ended = run_state.ends_with(mark)
-        gaps = [run_state.gaps(lacking, item.spec, mark.serial) for item in asked.items] if lacking else None
+        ended = run_state.vitals.ended and run_state.ends_with(mark)
+        gaps = [run_state.gaps(lacking, it.spec, mark.serial) for it in asked.items] if lacking else [[]] * len(results)
         for flight in to:
             request = flight.request
-            if not (flight.accepts(tally.attempt, mark, ended) or (request.last_kept and run_state.stuck)):
+            if not (flight.accepts(attempt, mark, ended) or (request.last_kept and run_state.stuck)):
                 self._owner.readmit(flight)
                 continue
             self._counters["queries_incomplete" if lacking else "queries_answered"] += 1
-            replies: list[api.Reply] = []
-            for result in results:
-                missing = gaps[len(replies)] if gaps else []
-                replies.append(
-                    api.Reply(request.id, tally.attempt, mark.step, mark.time, mark.index, result, missing, ended)
-                )
-            self._owner.respond(flight, replies[0] if type(request) is api.Query else api.Replies(request.id, replies))
+            reply = api.Reply(request.id, attempt, mark.step, mark.time, mark.index, results[0], gaps[0], ended)
+            self._owner.respond(flight, reply if type(request) is api.Query else _replies(reply, results, gaps))
 
     def _next_round(self, flight: Flight, tally: Tally, results: list[Any]) -> None:
         if flight.rounds == _ROUNDS_MAX:
@@ -325,12 +343,12 @@ class Flights:
             it.lost_serial = max(it.lost_serial, flight.lost_serial)
             self._owner.readmit(it)
 
-    def _results(self, flight: Flight, tally: Tally, whole: bool) -> list[Any]:
+    def _results_so_far(self, flight: Flight, tally: Tally) -> list[Any]:
         run_state, results = self._run_state, []
-        lacking = 0 if whole else run_state.everyone & ~(tally.answered | tally.skipped)
+        lacking = run_state.everyone & ~(tally.answered | tally.skipped)
         for it in flight.items:
             silent = run_state.cover_of(lacking, it.key, tally.serial) if lacking else None
-            results.append(batches.finish(it.spec, it.path, it.plan, tally.answers[it.number], whole, silent))
+            results.append(batches.finish(it.spec, it.path, it.plan, tally.answers[it.number], False, silent))
         return results
 
     def _learn(self, flight: Flight, tally: Tally) -> None:
@@ -351,10 +369,6 @@ class Flights:
         return followers
 
 
-def _is_proved(flight: Flight, tally: Tally) -> bool:
-    """Whether the areas show that nothing can be missing."""
-    for item in flight.items:
-        answer, needed = tally.answers[item.number], item.plan.needed
-        if not answer or needed is None or answer.area < needed:
-            return False
-    return True
+def _replies(first: api.Reply, results: list[Any], gaps: list[list[api.Gap]]) -> api.Replies:
+    pairs = zip(results, gaps, strict=True)
+    return api.Replies(first.id, [replace(first, result=result, missing=missing) for result, missing in pairs])

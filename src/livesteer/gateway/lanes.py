@@ -22,19 +22,17 @@ class Lanes:
     def is_known(self, flight: Flight) -> bool:
         """Whether this gateway has heard of all that the client has, so that its list of objects will do."""
         run_state, seen = self._run_state, flight.request.seen
-        if not run_state.published:
-            return False
-        if run_state.attempt < seen.attempt:
+        if not run_state.published or run_state.attempt < seen.attempt:
             return False
         return run_state.applied >= seen.index or (flight.request.last_kept and run_state.stuck)
 
     def choose(self, flight: Flight, now: float) -> tree.Mark | None:
         """A frame, NEXT_BOUNDARY, or None if the query has to wait."""
         run_state = self._run_state
-        mark = run_state.mark
+        mark, ended = run_state.mark, run_state.vitals.ended
         if flight.losses and flight.needs_frame:
             self._want(now)
-        if run_state.vitals.ended or run_state.stuck:
+        if ended or run_state.stuck:
             if flight.path or (mark and mark.serial in (flight.lost_serial, self.gone_serial)):
                 mark = run_state.lasting
             if mark and flight.request.last_kept and run_state.stuck:
@@ -46,7 +44,7 @@ class Lanes:
             mark = self._lasting(flight, now)
         else:
             return NEXT_BOUNDARY if self._is_near(flight, now) else None
-        return mark if mark and flight.accepts(run_state.attempt, mark, run_state.ends_with(mark)) else None
+        return mark if mark and flight.accepts(run_state.attempt, mark, ended and run_state.ends_with(mark)) else None
 
     def _is_near(self, flight: Flight, now: float) -> bool:
         """Whether the step that it waits for may be the next."""

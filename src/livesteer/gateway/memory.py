@@ -15,11 +15,12 @@ _LEFT_BYTES, _REQUESTS_PART = 1 << 20, 32
 class Memory:
     """What all of a gateway's connections share."""
 
-    __slots__ = ("bytes_max", "counted_max", "free", "refusals")
+    __slots__ = ("bytes_max", "counted_max", "free", "plenty", "refusals")
 
     def __init__(self, bytes_max: int = BYTES_MAX) -> None:
         self.bytes_max = self.free = bytes_max
         self.counted_max = bytes_max * 5 // 8
+        self.plenty = bytes_max // 2  # while so much is free, the rule can refuse nobody
         self.refusals = 0
 
 
@@ -42,17 +43,18 @@ class Allowance:
         memory.refusals += 1
         return False
 
-    def reserve(self, size: int) -> bool:
-        """Take `size` bytes, to be released later, or return False and take none."""
-        if not self.has_room(size):
-            return False
-        self.held += size
-        self._memory.free -= size
-        return True
+    def reserve(self, size: int, is_reply: bool = False) -> bool:
+        """Take `size` bytes, to be released later, or return False and take none.
 
-    def reserve_reply(self, size: int) -> bool:
-        """As `reserve`, but it leaves room for requests: a query can wait for its turn, and a request can't."""
-        return self.has_room(size + self._memory.bytes_max // _REQUESTS_PART) and self.reserve(size)
+        A reply leaves room for requests: a query can wait for its turn, and a request can't.
+        """
+        memory = self._memory
+        left = memory.free - size
+        if left < memory.plenty and not self.has_room(size + is_reply * memory.bytes_max // _REQUESTS_PART):
+            return False
+        memory.free = left
+        self.held += size
+        return True
 
     def can_keep(self, size: int) -> bool:
         """For a reply that exists already. It had its share when it was admitted, so now it need only fit."""

@@ -2,7 +2,7 @@
 
 1. Parked, until there is a step that its client may be shown.
 2. In the fair queue, until the grant, the agents' window and the gateway's memory have room for it.
-3. Boarding: in the next batch of its lane, until that is due.
+3. Boarding: in the next batch of its lane, until that is due. One that finds none in flight may go at once instead.
 4. In flight, where `flights` decides its fate. One that has to start again goes back to the first.
 """
 
@@ -54,6 +54,7 @@ class Queries:
         self._state: tuple[object, ...] = ()
         self._attempt = 0
         self._blocked_at = -math.inf
+        self._is_prompt = False  # batches for the agents need no gap between them
         self._stopped = False  # the first in the queue lacks something that all need
 
     @property
@@ -65,14 +66,23 @@ class Queries:
     ) -> None:
         """`path` names a view that isn't declared, for the gateway's own use."""
         now, timeout_s = self._loop.time(), request.timeout_s
-        flight = Flight(caller, request, respond, now, now + timeout_s - min(0.1 * timeout_s, 0.25), path)
+        deadline = now + (timeout_s - 0.25 if timeout_s > 2.5 else 0.9 * timeout_s)
+        flight = Flight(caller, request, respond, now, deadline, path)
         if self._queue.size and self._queue.is_full(caller.account):
             return self.fail(flight, self._refusal())
-        self._admit(flight, now)
+        if not (mark := self._place(flight, now, False)):
+            return
+        if self._flights.open or self._timers[0] or not self._is_prompt or mark is NEXT_BOUNDARY:
+            return self._board(flight, mark)
+        self._flights.launch([flight], mark)
+        self._sent_at[0] = now
+        self._keep_sweeping()
 
     def run_state_changed(self) -> None:
         run_state = self._run_state
         self._spending.hear(run_state.funds, self._loop.time())
+        gap_s = pacing.frame_gap_s(run_state.vitals.step_s, run_state.vitals.shared, run_state.price, self._nodes, 0.0)
+        self._is_prompt = not gap_s and self._spending.is_ample(0.0)
         still = run_state.stuck or run_state.vitals.ended
         state = (
             run_state.mark,
@@ -125,7 +135,7 @@ class Queries:
     def set_aside(self, flight: Flight, held_bytes: int) -> None:
         """Free its share of the window and of the credit, and all but so much of its memory."""
         if held_bytes < flight.reserved_bytes:
-            flight.caller.release(flight.reserved_bytes - held_bytes)
+            flight.caller.memory.release(flight.reserved_bytes - held_bytes)
             flight.reserved_bytes = held_bytes
         if flight.cost_s:
             self._window.free(flight.share, flight.part)
@@ -140,7 +150,7 @@ class Queries:
         self._window.note_landed(answer.size, self._loop.time())
 
     def is_timed(self, flight: Flight) -> bool:
-        return all([self._spending.knows(it.kind) for it in flight.items])
+        return not self._unknown_kinds(flight)
 
     def can_spare(self) -> bool:
         """Whether a query could be asked twice at nobody's expense."""
@@ -164,36 +174,42 @@ class Queries:
                 self._board(flight, mark) if mark else self._park(flight)
 
     def _admit(self, flight: Flight, now: float, again: bool = False) -> None:
+        if mark := self._place(flight, now, again):
+            self._board(flight, mark)
+
+    def _place(self, flight: Flight, now: float, again: bool) -> tree.Mark | None:
+        """Where it may be asked now. Otherwise it is refused, parked or queued."""
         run_state, lanes = self._run_state, self._lanes
         try:
-            if run_state.cut_off:
+            if not run_state.heard and run_state.cut_off:
                 raise Unavailable(CUT_OFF)
             if not lanes.is_known(flight):
-                return self._park(flight)
+                self._park(flight)
+                return None
             if not flight.items or again:
                 flight.plan(run_state, self._nodes)
         except VIEW_ERRORS as error:
-            return self.fail(flight, error)
+            self.fail(flight, error)
+            return None
+        account = self._account(flight) if flight.tries or flight.path else flight.caller.account
         if not (mark := lanes.choose(flight, now)) or (again and now > flight.deadline):
             self._park(flight)
-        elif not self._queue.size and self._take_room(flight, self._account(flight), mark, now) is Turn.GO:
-            self._board(flight, mark)
+        elif not self._queue.size and self._take_room(flight, account, mark, now) is Turn.GO:
+            return mark
         else:
-            account, cpu_s = (
-                self._account(flight),
-                [self._spending.estimate(it.kind, it.plan)[0] for it in flight.items],
-            )
+            cpu_s = [self._spending.estimate(it.kind, it.plan)[0] for it in flight.items]
             if displaced := self._queue.put(account, flight, sum(cpu_s), now):
                 self.fail(displaced, self._refusal())
             if len(account.items) == 1 and not self._stopped:
                 self.pump()
             self._keep_sweeping()
+        return None
 
     def _account(self, flight: Flight) -> Account[Flight]:
         if flight.path:
             return self._gathers
         old = flight.tries and self._loop.time() > flight.arrived_at + _OLD_S
-        return self._second_tries if old and flight.caller.has_room() else flight.caller.account
+        return self._second_tries if old and flight.caller.memory.has_room() else flight.caller.account
 
     def _take_room(self, flight: Flight, account: Account[Flight], mark: tree.Mark, now: float) -> Turn:
         """Take what it needs of the credit, the window and the memory, or else nothing."""
@@ -204,28 +220,37 @@ class Queries:
             cpu_s, size, reply_bytes = cpu_s + item_s, size + item_size, reply_bytes + item.plan.reply_bytes
         work_s = window.work_s(cpu_s, size)
         cost_s = work_s * run_state.price if from_frame else cpu_s + _LEAST_S
-        untried = [] if flight.stock else [it.kind for it in flight.items if not spending.knows(it.kind)]
         part = window.OLD if account is self._second_tries else int(self._queue.is_heavy(account))
-        if not self._flights.leader(flight, mark):
-            lacking = Turn.STOP if part == window.MODEST and not spending.is_costly(cost_s) else Turn.SKIP
-            if untried and not self._untried.keys().isdisjoint(untried):
-                return Turn.SKIP
-            if len(self._flights.open) >= FLIGHTS_MAX or (from_frame and not self._window.has_room(part)):
-                return lacking
-            free = run_state.vitals.ended or (from_frame and run_state.stuck)  # there is no step to slow down
-            if not free and not spending.affords(
-                cost_s, spending.saved_s(now, run_state.vitals.step_s), part != window.MODEST
-            ):
-                return lacking
-        if not flight.caller.reserve(reply_bytes):
+        roomy = self._window.used < window.ROOMY and len(self._flights.open) < FLIGHTS_MAX
+        if not (roomy and flight.stock and spending.is_ample(cost_s)) and not self._flights.leader(flight, mark):
+            turn = self._turn(flight, cost_s, part, from_frame, now)
+            if turn is not Turn.GO:
+                return turn
+        if not flight.caller.memory.reserve(reply_bytes, True):
             return Turn.SKIP
         self._queue.charge(flight.caller.account, work_s)
         flight.reserved_bytes, flight.work_s, flight.cost_s, flight.part = reply_bytes, work_s, cost_s, part
         flight.share = self._window.take(work_s, size, part, now) if from_frame else 0.0
         spending.in_flight_s += cost_s
-        for kind in untried:
-            self._untried[kind] = flight
+        if not flight.stock:
+            self._untried |= dict.fromkeys(self._unknown_kinds(flight), flight)
         return Turn.GO
+
+    def _turn(self, flight: Flight, cost_s: float, part: int, from_frame: bool, now: float) -> Turn:
+        """Whether the window and the credit have room for it, and if not, whether others may pass it."""
+        spending, run_state = self._spending, self._run_state
+        lacking = Turn.STOP if part == window.MODEST and not spending.is_costly(cost_s) else Turn.SKIP
+        if not flight.stock and not self._untried.keys().isdisjoint(self._unknown_kinds(flight)):
+            return Turn.SKIP
+        if len(self._flights.open) >= FLIGHTS_MAX or (from_frame and not self._window.has_room(part)):
+            return lacking
+        if run_state.vitals.ended or (from_frame and run_state.stuck):  # there is no step to slow down
+            return Turn.GO
+        saved_s = spending.saved_s(now, run_state.vitals.step_s)
+        return Turn.GO if spending.affords(cost_s, saved_s, part != window.MODEST) else lacking
+
+    def _unknown_kinds(self, flight: Flight) -> list[object]:
+        return [it.kind for it in flight.items if not self._spending.knows(it.kind)]
 
     def _park(self, flight: Flight) -> None:
         run_state, request = self._run_state, flight.request
@@ -240,6 +265,8 @@ class Queries:
             self._keep_sweeping()
 
     def _unpark(self) -> None:
+        if not self._parked:
+            return self.pump()
         parked, self._parked, now = self._parked, [], self._loop.time()
         for flight in parked:
             stale = any([self._run_state.specs.get(item.spec.name) is not item.spec for item in flight.items])
@@ -257,6 +284,9 @@ class Queries:
 
     def _time_batch(self, lane: int) -> bool:
         """Set the lane's timer. True if its batch is due already."""
+        if self._is_prompt and not lane:
+            self._gap_s, self._timers[0] = 0.0, self._loop.call_soon(self._send_batch, 0)
+            return True
         run_state, now = self._run_state, self._loop.time()
         step_s = run_state.vitals.step_s
         shortage = self._spending.shortage(self._spending.saved_s(now, step_s))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import math
+from functools import lru_cache
 
 from livesteer.grant.grant import Funds
 from livesteer.model import bits, cover
@@ -11,12 +12,14 @@ from livesteer.model.catalogue import query_key
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.view import View, load_view
 from livesteer.tree.children import Children
 from livesteer.wire import api, codec, tree
 
 _decode_spec = codec.decoder(ObjectSpec).decode
 _SETTLING_SILENCES, _GRACE_SILENCES = 30, 3
 _FORGETTING = 1.05
+_VIEWS_KEPT = 1024
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
     "silent": "it has fallen silent",
@@ -26,13 +29,14 @@ _REASONS = {
 
 class RunState:
     def __init__(self, children: Children, cluster: Cluster) -> None:
-        self.attempt = 0
+        self.attempt, self.has_stations = 0, bool(cluster.stations)
         self.everyone = self.heard = 0  # sets of ranks
         self.vitals = tree.Vitals()
         self.price = 1.0  # of an agent's CPU time, as last heard
         self.specs: dict[str, ObjectSpec] = {}  # by name
         self.keys: dict[str, str] = {}  # their query keys
         self.disputed: set[str] = set()
+        self.find_view = lru_cache(_VIEWS_KEPT)(self._find_view)
         self._children, self._cluster = children, cluster
         self._clock = asyncio.get_running_loop().time
         self.shrunk_at = self._started_at = self._clock()
@@ -87,6 +91,14 @@ class RunState:
         if name not in self.specs:
             raise BadRequest(f"there is no object {name[:100]!r}; the run has {', '.join(self.specs) or 'none'}")
         return self.specs[name]
+
+    def _find_view(self, name: str, view: str, path: str | None) -> tuple[ObjectSpec, str, str, View]:
+        """An object's declaration and query key, and a view's path and instance. Give `path` if it isn't declared."""
+        spec = self.spec(name)
+        if not path and view not in spec.views:
+            raise BadRequest(f"{spec.name} has no view {view[:100]!r}; it has {', '.join(spec.views)}")
+        path = path or spec.views[view].path
+        return spec, self.keys[name], path, load_view(path)
 
     def counts(self) -> tuple[dict[str, int], int | None]:
         """The pieces of each object in the newest frame that all ranks have reported, and its step."""
@@ -183,7 +195,7 @@ class RunState:
         A node whose station is out of touch may be perfectly well.
         """
         listed = [it for child in self._children.current if not child.silent for it in child.roster.members]
-        listed = listed if self._cluster.stations else self.members
+        listed = listed if self.has_stations else self.members
         well = {it.node for it in listed if it.state == "ok"}
         suspects = (
             {it.node for it in listed if it.state == "ok" and it.stall in ("stopped", "dead")},
@@ -249,6 +261,7 @@ class RunState:
             return
         self._objects = {data: self._objects.get(data) or _decode_spec(data) for data in objects}
         self.specs, self.keys, self.disputed = {}, {}, set()
+        self.find_view.cache_clear()
         for spec in sorted(self._objects.values(), key=lambda spec: spec.incarnation):
             before, key = self.specs.get(spec.name), query_key(spec)
             if before and before.incarnation == spec.incarnation:

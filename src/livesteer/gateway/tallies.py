@@ -25,7 +25,7 @@ from livesteer.views import batch as batches
 from livesteer.wire import codec, tree
 
 
-class Tally(Struct, eq=False):
+class Tally(Struct, eq=False, gc=False):
     """`mark` is the frame that was asked about, or the boundary that has answered. The ints are sets of ranks."""
 
     number: int
@@ -36,13 +36,13 @@ class Tally(Struct, eq=False):
     answers: dict[int, batches.Answer | None]  # by question
     sent_at: float
     size: int  # of its questions
+    flights: list[Any]
+    skipped: int
+    found: dict[str, Any]  # has the keys of the objects that those hold
     heard_at: float = 0.0
     answered: int = 0
-    skipped: int = 0
     missed: int = 0  # they will not answer it
     lost: bool = False  # some have said so themselves: their frame was gone, or they lacked the batch
-    found: list[str] = []  # objects that skipped ranks hold
-    flights: list[Any] = []
 
 
 class Tallies:
@@ -54,24 +54,36 @@ class Tallies:
     def __init__(self, children: Children, gateway: int) -> None:
         self.question_numbers = itertools.count(int(secrets.token_hex(7), 16))
         self._children, self._gateway = children, gateway
-        self._clock = asyncio.get_running_loop().time
+        self._loop = asyncio.get_running_loop()
         self._open: dict[int, Tally] = {}
         self._at_boundary: dict[int, Tally] = {}
         self._number = self._boundary_number = int(time.time() * 1e6)
 
     def ask(
-        self, batch: tree.Batch, mark: tree.Mark | None, questions: list[int], on_news: Callable[[Tally], None]
+        self,
+        batch: tree.Batch,
+        mark: tree.Mark | None,
+        answers: dict[int, Any],
+        on_news: Callable[[Tally], None],
+        covers: dict[str, int],
+        flights: list[Any],
     ) -> Tally:
-        """Give the batch a number and send it. `on_news` is called as answers come, but never from here."""
+        """Give the batch a number and send it. `on_news` is called as answers come, but never from here.
+
+        `answers` has None for each question's number, and `covers` is as `fanout.send` takes it.
+        """
         batch.gateway = self._gateway
         if batch.serial == tree.BOUNDARY:
-            batch.number = self._boundary_number = self._boundary_number + 1
+            tallies, number = self._at_boundary, self._boundary_number + 1
+            batch.number = self._boundary_number = number
         else:
-            batch.number = self._number = self._number + 1
-        answers, size = dict.fromkeys(questions), len(batch.questions)
-        tally = Tally(batch.number, batch.attempt, batch.serial, mark, on_news, answers, self._clock(), size)
-        (self._at_boundary if batch.serial == tree.BOUNDARY else self._open)[batch.number] = tally
-        _, tally.skipped, tally.found = fanout.send(self._children, batch)
+            tallies, number = self._open, self._number + 1
+            batch.number = self._number = number
+        _, skipped, found = fanout.send(self._children, batch, covers)
+        now, size = self._loop.time(), len(batch.questions)
+        tally = tallies[number] = Tally(
+            number, batch.attempt, batch.serial, mark, on_news, answers, now, size, flights, skipped, found
+        )
         return tally
 
     def room_on_boards(self) -> int:
@@ -98,20 +110,37 @@ class Tallies:
         first, last = message.asked
         if message.serial == tree.BOUNDARY:
             tallies = [tally for number, tally in self._at_boundary.items() if first <= number <= last]
-        else:
-            tallies = [self._open[last]] if last in self._open else []
-        if not tallies:
+            found = batches.split(message.records) if tallies else {}
+            for tally in tallies:
+                self._add(tally, child, message, found)
+        elif last in self._open:
+            self._add(self._open[last], child, message, batches.split(message.records))
+
+    def _add(self, tally: Tally, child: Child, message: tree.Answers, found: dict[int, batches.Answer]) -> None:
+        if tally.attempt != message.attempt or tally.serial != message.serial:
             return
-        ranks, found, now = bits.unpack(message.ranks), batches.split(message.records), self._clock()
-        for tally in tallies:
-            if (tally.attempt, tally.serial) != (message.attempt, message.serial):
-                continue
-            tally.heard_at, child.passed_at = now, max(child.passed_at, tally.sent_at)
-            if message.skipped:
-                tally.skipped |= bits.unpack(message.skipped)
-                tally.found += message.found
-            _add(tally, message, ranks, found)
-            tally.on_news(tally)
+        tally.heard_at = self._loop.time()
+        if tally.sent_at > child.passed_at:
+            child.passed_at = tally.sent_at
+        if message.skipped:
+            tally.skipped |= bits.unpack_known(message.skipped)
+            tally.found |= dict.fromkeys(message.found)
+        ranks, mark, known = bits.unpack_known(message.ranks), message.mark, tally.mark
+        first, last = message.answered
+        if not first <= tally.number <= last:
+            tally.missed, tally.lost = tally.missed | ranks, True
+        elif ranks & tally.answered or (mark and known and (mark.step, mark.index) != (known.step, known.index)):
+            tally.missed |= ranks
+        else:
+            tally.mark, answers = known or mark, tally.answers
+            tally.answered |= ranks
+            for number, before in answers.items():
+                if number in found:
+                    if before:
+                        before.add(found[number])
+                    else:
+                        answers[number] = found[number]
+        tally.on_news(tally)
 
     def is_stranded(self, tally: Tally, since: float) -> bool:
         """Whether what it lacks is stuck at a node or a station, and not merely on its way over a busy link.
@@ -134,7 +163,7 @@ class Tallies:
 
         ask = tree.Ask(attempt, tree.NODE, number, "", path, Raw(codec.encode(args)), timeout_s)
         batch = tree.Batch(attempt, tree.NODE, batches.pack(number, "", path, Plan(args)), ask=ask)
-        tally = self.ask(batch, None, [number], on_news)
+        tally = self.ask(batch, None, {number: None}, on_news, {}, [])
         on_news(tally)
         try:
             with contextlib.suppress(TimeoutError):
@@ -144,19 +173,3 @@ class Tallies:
         answer = tally.answers[number]
         partials = list(map(codec.decode, answer.partials)) if answer else []
         return (load_view(path).merge(partials, args) if partials else None), tally.answered
-
-
-def _add(tally: Tally, message: tree.Answers, ranks: int, found: dict[int, batches.Answer]) -> None:
-    mark, known = message.mark, tally.mark
-    if not message.answered[0] <= tally.number <= message.answered[1]:
-        tally.missed, tally.lost = tally.missed | ranks, True
-    elif ranks & tally.answered or (mark and known and (mark.step, mark.index) != (known.step, known.index)):
-        tally.missed |= ranks
-    else:
-        tally.mark, tally.answered, answers = known or mark, tally.answered | ranks, tally.answers
-        for number, before in answers.items():
-            if answer := found.get(number):
-                if before:
-                    before.add(answer)
-                else:
-                    answers[number] = answer

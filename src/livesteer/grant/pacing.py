@@ -30,6 +30,7 @@ class Spending:
 
     def __init__(self, gateways: int, nodes: int = 1) -> None:
         self.in_flight_s = 0.0
+        self._ample_s = math.inf
         self._landed_s = 0.0  # since the last report, which can't have counted it
         self._gateways, self._scale = gateways, gateways * max(1 / nodes, _SCALE_FIRST)
         self._funds, self._heard_at = Funds(), 0.0
@@ -44,6 +45,8 @@ class Spending:
             if self._charged_s and self._estimated_s * self._gateways > funds.full_s / 2:  # or it is mostly fixed costs
                 self._scale = min(max(self._charged_s / self._estimated_s, _SCALE_MIN), self._gateways)
             self._funds, self._heard_at, self._landed_s = funds, now, 0.0
+            spare_s = (min(funds.queries_s, funds.full_s) - funds.full_s / 2) / self._scale
+            self._ample_s = min(spare_s, funds.full_s / 4) if funds.ballot else math.inf
 
     def saved_s(self, now: float, step_s: float) -> float:
         funds = self._funds
@@ -60,6 +63,10 @@ class Spending:
         """A query is no longer in flight. One that has shared another's answer has spent nothing."""
         self.in_flight_s = left_s if (left_s := self.in_flight_s - cost_s) > 1e-12 else 0.0
         self._landed_s += cost_s * spent
+
+    def is_ample(self, cost_s: float) -> bool:
+        """A quick test that is enough for `affords`, whoever asks and whenever. There is then no shortage either."""
+        return self.in_flight_s + self._landed_s + cost_s < self._ample_s
 
     def is_costly(self, cost_s: float) -> bool:
         return self._funds.ballot > 0 and cost_s > self._funds.full_s / 4
@@ -88,11 +95,12 @@ class Spending:
         return plan.cost_s * time_ratio, plan.reply_bytes * size_ratio
 
     def learn(self, kind: object, plan: Plan, cost_s: float, size: int) -> None:
-        if len(self._ratios) >= _KINDS_MAX:
+        time_ratio, size_ratio = cost_s / (plan.cost_s if plan.cost_s > 1e-9 else 1e-9), size / (plan.reply_bytes or 1)
+        if usual := self._ratios.get(kind):
+            time_ratio, size_ratio = 0.75 * usual[0] + 0.25 * time_ratio, 0.75 * usual[1] + 0.25 * size_ratio
+        elif len(self._ratios) >= _KINDS_MAX:
             self._ratios.clear()
-        time_ratio, size_ratio = cost_s / max(plan.cost_s, 1e-9), size / max(plan.reply_bytes, 1)
-        usual_time, usual_size = self._ratios.get(kind, (time_ratio, size_ratio))
-        self._ratios[kind] = usual_time + (time_ratio - usual_time) / 4, usual_size + (size_ratio - usual_size) / 4
+        self._ratios[kind] = time_ratio, size_ratio
 
 
 def frame_gap_s(step_s: float, shared: bool, price: float, nodes: int, shortage: float) -> float:
@@ -116,7 +124,7 @@ def boundary_due_at(
     gap_s = _SHARED_GAP_S if step_s < _SHARED_GAP_S else min(step_s / _BOUNDARY_BATCHES, _BOUNDARY_GAP_S_MAX)
     gap_s = max(gap_s * _gap_share(price), step_s / _BOUNDARY_BATCHES_MAX)
     return max(
-        sent_at + gap_s + shortage * max(_SHORT_GAP_S, step_s / 2), answered_at + _EARLY * min(shortest_s, step_s)
+        sent_at + gap_s + shortage * max(_SHORT_GAP_S, 1.5 * step_s), answered_at + _EARLY * min(shortest_s, step_s)
     )
 
 

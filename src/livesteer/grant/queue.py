@@ -80,10 +80,11 @@ class FairQueue(Generic[_Item]):
         return self._take(self._longest(), last=True) if self.size > QUEUED_MAX else None
 
     def is_heavy(self, account: Account[_Item]) -> bool:
-        return self._used(account) > max(constants.HEAVY_SHARE * self._total, _HEAVY_S_MIN)
+        used = account.used if account.epoch == self._epoch else self._used(account)
+        return used > _HEAVY_S_MIN and used > constants.HEAVY_SHARE * self._total
 
     def charge(self, account: Account[_Item], cost_s: float) -> None:
-        account.used = self._used(account) + cost_s
+        account.used = cost_s + (account.used if account.epoch == self._epoch else self._used(account))
         self._users[account.user] = self._users.get(account.user, 0.0) + cost_s
         self._total += cost_s
 

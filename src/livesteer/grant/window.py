@@ -15,6 +15,7 @@ _BYTES_MIN, _BYTES_AHEAD_S = 2 << 20, 0.05  # or what the links have lately carr
 _RATE_S, _BLOCKED_S = 0.25, 0.1
 MODEST, HEAVY, OLD = range(3)
 _PARTS = (1.0, 0.5, 0.4)
+ROOMY = min(_PARTS)  # while less is used, every part has room
 
 
 def work_s(cpu_s: float, size: float) -> float:
@@ -33,8 +34,12 @@ class Window:
 
     def take(self, work_s: float, size: float, part: int, now: float) -> float:
         """Returns the share, for `free`. One slow query leaves room for others."""
-        rate = self._landed_bytes * math.exp((self._landed_at - now) / _RATE_S) / _RATE_S
-        share = min(max(work_s / _WORK_S, size / max(rate * _BYTES_AHEAD_S, _BYTES_MIN)), 0.5)
+        share = work_s / _WORK_S
+        if size > share * _BYTES_MIN:
+            rate = self._landed_bytes * math.exp((self._landed_at - now) / _RATE_S) / _RATE_S
+            share = max(share, size / max(rate * _BYTES_AHEAD_S, _BYTES_MIN))
+        if share > 0.5:
+            share = 0.5
         self.used += share
         self._parts[part] += share
         return share

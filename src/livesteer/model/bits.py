@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
+from functools import lru_cache
 
 import numpy as np
 
@@ -18,6 +19,9 @@ def pack(bits: int) -> bytes:
 
 def unpack(data: bytes) -> int:
     return int.from_bytes(data[2:], "little") << (int.from_bytes(data[:2], "little") << 3)
+
+
+unpack_known = lru_cache(512)(unpack)  # for sets that come again and again
 
 
 def of(members: Iterable[int]) -> int:

@@ -11,7 +11,7 @@ import numpy as np
 from livesteer.model.errors import BadRequest
 
 COORDINATE_MAX = 1e100  # far from overflow, whatever is multiplied
-NUMBERS: Any = (int, Real)  # int first, since it is the quicker test
+NUMBERS: Any = (float, int, Real)  # Real last, since it is the slowest test
 
 
 def brief(value: Any) -> str:

@@ -13,10 +13,9 @@ from functools import cached_property, lru_cache
 import numpy as np
 
 from livesteer import _native
-from livesteer.model import cover
+from livesteer.model.cover import SIDE, rectangle
 from livesteer.model.spec import ObjectSpec
 
-Cells = tuple[int, int, int, int, int, int]  # a box of finest cells: low corner, then exclusive high corner
 Ratio = int | tuple[int, ...]
 
 
@@ -35,6 +34,7 @@ class Grid:
         self.spacing = extent / np.outer(self.refinement, cells)  # (levels, dim)
         self.by_level = list(zip(self.scales.tolist(), self.spacing.tolist(), strict=True))  # for use without NumPy
         self.cells = (0, 0, 0, *self.counts, *(1,) * (3 - dim))  # the whole domain, as a box of finest cells
+        self.axes = list(zip(range(dim), self.low, self.high, self.density, self.counts, strict=True))
         self.area = math.prod(self.counts)
         self.areas_fit = self.area < 1 << 62
 
@@ -49,12 +49,11 @@ class Grid:
 
     def index(self, axis: int, position: float) -> int:
         """The finest cell at a position: -1 below the domain, and the count above it."""
-        if position < self.low[axis]:
-            return -1
-        if position > self.high[axis]:
-            return self.counts[axis]
-        cell = int((position - self.low[axis]) * self.density[axis])
-        return cell if cell < self.counts[axis] else self.counts[axis] - 1
+        _, low, high, density, count = self.axes[axis]
+        if not low <= position <= high:
+            return -1 if position < low else count
+        cell = int((position - low) * density)
+        return cell if cell < count else count - 1
 
     def indices(self, axis: int, positions: np.ndarray) -> np.ndarray:
         """`index` for positions that only rise or only fall."""
@@ -71,35 +70,33 @@ class Grid:
         """A region's bounds as six numbers. A flat region is given the whole height."""
         if len(bounds) == 6:
             return list(bounds)
-        bottom, top = (self.low[2], self.high[2]) if self.dim == 3 else (0.0, 1.0)
-        return [bounds[0], bounds[1], bottom, bounds[2], bounds[3], top]
+        x0, y0, x1, y1 = bounds
+        return [x0, y0, 0.0, x1, y1, 1.0] if self.dim == 2 else [x0, y0, self.low[2], x1, y1, self.high[2]]
 
-    def reach(self, box: Sequence[float]) -> Cells | None:
+    def reach(self, box: Sequence[float]) -> list[int] | None:
         """Finest cells around a six-number box, with one to spare for rounding. None if it misses the domain."""
-        lo, hi = [0, 0, 0], [1, 1, 1]
-        for axis, count in enumerate(self.counts):
-            low, density = self.low[axis], self.density[axis]
-            if box[axis] >= self.high[axis] or box[axis + 3] <= low:
+        cells = [0, 0, 0, 1, 1, 1]
+        for axis, low, high, density, count in self.axes:
+            start, end = box[axis::3]
+            if start >= high or end <= low:
                 return None
-            first, last = int((box[axis] - low) * density) - 1, int((box[axis + 3] - low) * density) + 2
-            lo[axis], hi[axis] = first if first > 0 else 0, last if last < count else count
-        return lo[0], lo[1], lo[2], hi[0], hi[1], hi[2]
+            first, last = int((start - low) * density) - 1, int((end - low) * density) + 2
+            cells[axis::3] = first if first > 0 else 0, last if last < count else count
+        return cells
 
     def cover(self, cells: Sequence[int]) -> int:
-        width, height, side = self.counts[0], self.counts[1], cover.SIDE
-        return cover.rectangle(
-            cells[0] * side // width,
-            cells[1] * side // height,
-            (cells[3] - 1) * side // width,
-            (cells[4] - 1) * side // height,
-        )
+        """Of a box of finest cells: its low corner, then its exclusive high corner."""
+        (x0, y0, _, x1, y1, _), (_, _, _, width, height, _) = cells, self.cells
+        return rectangle(x0 * SIDE // width, y0 * SIDE // height, (x1 - 1) * SIDE // width, (y1 - 1) * SIDE // height)
 
     def centres(self, level: int, axis: int, cells: np.ndarray) -> np.ndarray:
         return self.low[axis] + (cells + 0.5) * self.spacing[level, axis]
 
-    def centre(self, level: int, cell: Sequence[int]) -> list[float]:
-        spacing = self.by_level[level][1]
-        return [low + (cell[axis] + 0.5) * spacing[axis] for axis, low in enumerate(self.low)]
+    def centre(self, level: int, cell: Sequence[int], finer: int = 1) -> list[float]:
+        """Of a level's cell, or of the one that holds a cell which is so many times `finer`."""
+        low, spacing = self.low, self.by_level[level][1]
+        centre = [low[0] + (cell[0] // finer + 0.5) * spacing[0], low[1] + (cell[1] // finer + 0.5) * spacing[1]]
+        return centre if self.dim == 2 else [*centre, low[2] + (cell[2] // finer + 0.5) * spacing[2]]
 
 
 make_grid = lru_cache(256)(Grid)

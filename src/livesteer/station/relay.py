@@ -47,14 +47,15 @@ class Relay:
 
     def ask(self, gateway: Link, batch: tree.Batch) -> None:
         self._gateways[batch.gateway] = gateway
-        asked, skipped, found = fanout.send(self._children, batch)
+        wanted = {key: bits.unpack(cover) for key, cover in batch.covers.items()}
+        asked, skipped, found = fanout.send(self._children, batch, wanted)
         if batch.serial == tree.BOUNDARY:
             return
         key, numbers = (batch.gateway, batch.serial, batch.number), (batch.number, batch.number)
         collection = Collection({it for it in asked if it.heard}, batch.questions if batch.ask else b"")
         if skipped:
             ruled_out = tree.Answers(batch.gateway, batch.attempt, batch.serial, numbers, numbers, b"")
-            ruled_out.skipped, ruled_out.found = bits.pack(skipped), found
+            ruled_out.skipped, ruled_out.found = bits.pack(skipped), [key for key in wanted if key in found]
             collection.held.append(ruled_out)
         if collection.waiting:
             self._begin(key, collection)
@@ -123,7 +124,7 @@ def _combine(held: list[tree.Answers]) -> list[tree.Answers]:
     combined: list[tree.Answers] = []
     ranks: list[int] = []
     for answers in held:
-        theirs = bits.unpack(answers.ranks)
+        theirs = bits.unpack_known(answers.ranks)
         for at, into in enumerate(combined):
             if into.is_like(answers) and not theirs & ranks[at]:
                 ranks[at] |= theirs

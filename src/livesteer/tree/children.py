@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import math
 from collections.abc import Callable
+from functools import partial
 from operator import attrgetter
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Protocol
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.model import bits
@@ -21,12 +22,15 @@ from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 SUMMARIES_KEPT = 4
 _DROP_AFTER_SILENCES = 5
 _GREETING_S, _STRANGERS_MAX = 10.0, 4096
+_ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat))
 _NEWEST = attrgetter("newest")
+_OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged")
+_OF_HEARD = attrgetter("applied", "ended", "shared", "price", "funds.ballot")
 _upward = codec.decoder(tree.Upward)
 logger = logging.getLogger(__name__)
 
 
-class Holding(NamedTuple):
+class Holding(Struct, gc=False):
     """A summary, unpacked for routing."""
 
     mark: tree.Mark
@@ -42,6 +46,7 @@ class Child:
         self.ranks = self.ranks_ok = 0
         self.vitals = tree.Vitals()
         self.holdings: dict[int, Holding] = {}  # by serial, oldest first
+        self.covers: tuple[dict[str, bytes], dict[str, int]] = ({}, {})  # its latest, as they came and unpacked
         self.newest = 0
         self.silent = False
         self.passed_at = 0.0  # when the latest batch that it has answered was sent
@@ -117,23 +122,28 @@ class Children:
         return list(found.values())
 
     def vitals(self) -> tree.Vitals:
-        all_ = [child.vitals for child in self.current]
-        heard = [child.vitals for child in self.current if child.heard]
-        if len(all_) == 1 or not heard:
+        """Of the newest ballot that can be heard, with each other figure the greatest or the least as it must be."""
+        heard = [child.vitals for child in self.current if child.ranks_ok and not child.silent]
+        if len(self.current) == 1 or not heard:
             return heard[0] if heard else tree.Vitals()
-        behind = min(heard, key=lambda it: it.lasting.serial if it.lasting else math.inf)
+        proved, held, forked, staged = zip(*map(_OF_ALL, self.current), strict=True)
+        applied, ended, shared, price, ballots = zip(*map(_OF_HEARD, heard), strict=True)
+        behind = heard[0]
+        for it in heard:
+            if it.lasting and (not behind.lasting or it.lasting.serial < behind.lasting.serial):
+                behind = it
         return replace(
-            max(heard, key=lambda it: it.funds.ballot),
-            proved=max([it.proved for it in all_]),
-            applied=min([it.applied for it in heard]),
-            held=max([it.held for it in all_]),
-            ended=all([it.ended for it in heard]),
-            forked=any([it.forked for it in all_]),
-            shared=any([it.shared for it in heard]),
-            price=max([it.price for it in heard]),
+            heard[ballots.index(max(ballots))],
+            proved=max(proved),
+            applied=min(applied),
+            held=max(held),
+            ended=all(ended),
+            forked=any(forked),
+            shared=any(shared),
+            price=max(price),
             lasting=behind.lasting,
             lasting_before=behind.lasting_before,
-            staged=list(map(max, zip(*[it.staged for it in all_ if it.staged], strict=True))),
+            staged=list(map(max, zip(*filter(None, staged), strict=True))),
         )
 
     def _accept(self) -> Link:
@@ -159,24 +169,24 @@ class Children:
             earlier.link.close()
         self._joined += 1
         child = self.by_name[hello.name] = Child(link, hello.name, self._joined)
-        link.on_message = lambda _, message: self._receive(child, message)
+        link.on_message = partial(self._receive, child)
         link.on_close = lambda _: self._lose(child)
         link.send(tree.Beat(orphaned=self._orphaned()))
         self._owner.roster_changed(child)
 
-    def _receive(self, child: Child, message: Any) -> None:
+    def _receive(self, child: Child, link: Link, message: Any) -> None:
         if child.silent:
             child.silent = False
             self._owner.roster_changed(child)
         kind = type(message)
-        if kind is tree.Report or kind is tree.Roster:
-            self.registry_bytes += child.link.message_bytes
-        if kind is tree.Report:
+        if kind not in _ABOUT_ITSELF:
+            self._owner.received(child, message)
+        elif kind is tree.Report:
+            self.registry_bytes += link.message_bytes
             self._take_report(child, message)
         elif kind is tree.Roster:
+            self.registry_bytes += link.message_bytes
             self._take_roster(child, message)
-        elif kind is not tree.Beat:
-            self._owner.received(child, message)
 
     def _take_roster(self, child: Child, roster: tree.Roster) -> None:
         if roster.attempt != child.roster.attempt:
@@ -200,14 +210,16 @@ class Children:
     def _take_report(self, child: Child, report: tree.Report) -> None:
         if report.attempt != child.roster.attempt:
             return
+        holdings = child.holdings
         for summary in report.summaries:
-            covers = {key: bits.unpack(cover) for key, cover in summary.covers.items()}
-            child.holdings[summary.mark.serial] = Holding(
-                summary.mark, bits.unpack(summary.ranks), covers, summary.counts
-            )
-            child.newest = max(child.newest, summary.mark.serial)
-        while len(child.holdings) > SUMMARIES_KEPT:
-            del child.holdings[min(child.holdings)]
+            if summary.covers != child.covers[0]:
+                child.covers = summary.covers, {key: bits.unpack(cover) for key, cover in summary.covers.items()}
+            mark = summary.mark
+            holdings[mark.serial] = Holding(mark, bits.unpack_known(summary.ranks), child.covers[1], summary.counts)
+            if mark.serial > child.newest:
+                child.newest = mark.serial
+        while len(holdings) > SUMMARIES_KEPT:
+            del holdings[min(holdings)]
         if report.receipts:
             self._owner.received(child, report.receipts)
         before, child.vitals = child.vitals, report.vitals

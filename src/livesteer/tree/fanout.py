@@ -7,48 +7,45 @@ to every child.
 
 from __future__ import annotations
 
-from typing import Any, NamedTuple
+from typing import Any
 
-from livesteer.model import bits
 from livesteer.tree.children import Child, Children
 from livesteer.wire import tree
+from livesteer.wire.codec import LARGE_BYTES
 from livesteer.wire.link import Link, set_apart
 
 
-class Sent(NamedTuple):
-    asked: list[Child]
-    skipped: int  # the ranks that are ruled out
-    found: list[str]  # the keys of the batch's objects that those ranks hold
+def send(children: Children, batch: tree.Batch, wanted: dict[str, int]) -> tuple[list[Child], int, dict[str, int]]:
+    """`wanted` is the batch's cover of each object, or 0 for all of it.
 
-
-def send(children: Children, batch: tree.Batch) -> Sent:
+    Returns the children that were asked, the ranks that are ruled out, and a dict with the key of each object that
+    those ranks hold.
+    """
     if batch.attempt != children.attempt:
-        return Sent([], 0, [])
-    asked, skipped, found = children.current, 0, []
-    if batch.serial > 0:
-        asked, wanted = [], [(key, bits.unpack(cover)) for key, cover in batch.covers.items()]
-        for child in children.current:
-            holding = child.holdings.get(batch.serial)
-            if not holding or child.ranks & ~holding.ranks:
-                asked.append(child)
-                continue
+        return [], 0, {}
+    asked, skipped, serial = [], 0, batch.serial
+    found: dict[str, int] = {}
+    for child in children.current:
+        if (holding := child.holdings.get(serial)) and not child.ranks & ~holding.ranks:
             covers = holding.covers
-            for key, cover in wanted:
-                if key in covers and (not cover or cover & covers[key]):
-                    asked.append(child)
+            for key, tiles in wanted.items():
+                if key in covers and (not tiles or tiles & covers[key]):
                     break
             else:
                 skipped |= holding.ranks
-                found += [key for key, _ in wanted if key in covers and key not in found]
-    for child in asked:
+                found |= covers
+                continue
         child.link.send(batch)
+        asked.append(child)
     children.asked += len(asked)
     children.skipped += len(children.current) - len(asked)
-    return Sent(asked, skipped, found)
+    return asked, skipped, found
 
 
 def send_up(link: Link, answers: tree.Answers) -> None:
     """Large records go to the socket as they are, with no copy."""
+    if sum(map(len, answers.records)) < LARGE_BYTES:
+        return link.send(answers)
     apart: list[Any] = []
     answers.records = [set_apart(it, apart) for it in answers.records]
     link.send(answers, apart)

@@ -138,14 +138,15 @@ class Uplink:
         self._on_close(link)
 
     def _receive(self, link: Link, message: Any) -> None:
-        if type(message) is tree.Beat:
-            self._take_beat(message, link.heard_at)
+        kind, now = type(message), link.heard_at
+        if kind is tree.Beat:
+            self._take_beat(message, now)
         else:
             self._on_message(link, message)
-        if self._watch and not link.closed and self._due_at - link.heard_at < self._cluster.heartbeat_s * 1.5:
+        if self._due_at - now < self._cluster.heartbeat_s * 1.5 and self._watch and not link.closed:
             self._watch.cancel()
-            self._check(link, link.heard_at)
-        if link.heard_at - link.sent_at > self._cluster.heartbeat_s / 2 and type(message) is not tree.Batch:
+            self._check(link, now)
+        if kind is not tree.Batch and now - link.sent_at > self._cluster.heartbeat_s / 2:
             link.send(tree.Beat())
 
     def _take_beat(self, beat: tree.Beat, now: float) -> None:

@@ -20,6 +20,7 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
+from functools import cache
 from typing import Any, overload
 
 from msgspec import Raw, Struct
@@ -54,17 +55,22 @@ class Answer(Struct, gc=False):
 
     def add(self, other: Answer) -> None:
         """Take in what has come for the same question from elsewhere."""
-        self.area, self.error = self.area + other.area, self.error or other.error
-        self.cost_s, self.size = max(self.cost_s, other.cost_s), self.size + other.size
+        self.area, self.error, self.size = self.area + other.area, self.error or other.error, self.size + other.size
         self.partials += other.partials
+        if other.cost_s > self.cost_s:
+            self.cost_s = other.cost_s
 
 
 def pack(number: int, key: str, path: str, plan: Plan) -> bytes:
     """One question: about the object with this key, for the view at this import path. `number` fits in an int64."""
-    view, name = load_view(path), key.encode()
-    kernel = view.kernel if isinstance(view, PartsView) else IN_PYTHON
-    body = codec.encode((path, plan.args)) if kernel == IN_PYTHON else plan.args["question"]
-    return b"".join((QUESTION.pack(QUESTION.size + len(name) + len(body), number, len(name), kernel), name, body))
+    kernel, name = _kernel_of(path), key.encode()
+    rest = name + (codec.encode((path, plan.args)) if kernel == IN_PYTHON else plan.args["question"])
+    return QUESTION.pack(QUESTION.size + len(rest), number, len(name), kernel) + rest
+
+
+@cache
+def _kernel_of(path: str) -> int:
+    return view.kernel if isinstance(view := load_view(path), PartsView) else IN_PYTHON
 
 
 def numbers(questions: Buffer) -> list[int]:
@@ -142,7 +148,7 @@ def finish(
     elif view.needs_tiling and answer and plan.needed is not None and answer.area > plan.needed:
         outlines.refuse_overlap(spec)
     result = view.conclude(spec, partials, plan.args, 0 if whole else cover.ALL if silent is None else silent, whole)
-    if not isinstance(result, dict | Again):
+    if not isinstance(result, (dict, Again)):
         raise BadRequest(f"the view's finish must return a dict with 'value', not {type(result).__name__}")
     return result
 

@@ -5,15 +5,16 @@ from __future__ import annotations
 from typing import Any, ClassVar
 
 from livesteer.model import cover
-from livesteer.model.grid import Grid, grid_of
-from livesteer.model.outlines import is_nested
+from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import View
 from livesteer.views import formats
+from livesteer.views.basis import Basis, basis_of
 
 FIELD = Param(type="field", required=True)
 REGION = Param(type="region", nullable=True, doc="The whole domain by default.")
+PACKED = Param(False, type="bool", doc="Reply with the nodes' parts, for a client that can unpack them.")
 
 # For Plan.cost_s, from cold runs on one machine. Only their rough size matters.
 QUERY_S = 5e-6
@@ -21,40 +22,42 @@ SAMPLE_S = 5e-9
 EDGE_S = 2e-6
 SMALL_REPLY_BYTES = 1024
 
+_TILES = cover.SIDE**2
 NOWHERE = (0,) * 6  # the reach of a question that misses the domain
 
 
 class PartsView(View):
     """A view whose partial answers are runs of parts, which can be joined without the view's help.
 
-    If it has a `kernel`, that answers `args["question"]`, and the rest of `args` stays in the gateway.
+    If it has a `kernel`, that answers `args["question"]`, and the rest of `args` stays in the gateway. If it takes
+    `packed`, it can leave the making of its result to the client, which spares the gateway: see `unpack`.
     """
 
     in_ranks = True
     kernel: ClassVar[int] = formats.IN_PYTHON
     needs_tiling: ClassVar[bool] = False  # whether more area than `Plan.needed` shows that the answer would be wrong
 
+    def unpack(self, packed: dict[str, Any]) -> dict[str, Any]:
+        """The usual result, from one that has the nodes' parts as `blocks` and what else is needed as `packed`."""
+        raise NotImplementedError
+
 
 def likely_nodes(tiles: int | None, nodes: int) -> int:
     """How many nodes hold part of a cover, if ownership is even and compact."""
-    return nodes if tiles is None else max(1, nodes * tiles.bit_count() // cover.SIDE**2)
-
-
-def nesting(spec: ObjectSpec) -> int:
-    return formats.NESTED if is_nested(spec) else 0
+    return nodes if tiles is None else nodes * tiles.bit_count() // _TILES or 1
 
 
 def extent(grid: Grid, region: Any) -> tuple[list[float], Region | None]:
     """A checked region's bounds as six numbers, and the region itself if it is a polygon."""
-    if isinstance(region, dict):
+    if type(region) is dict:
         polygon = Region.from_wire(region)
         return grid.box(polygon.bounds), polygon
-    return grid.box(grid.low + grid.high if region is None else region), None
+    return grid.box(region or grid.low + grid.high), None
 
 
 def cover_of(spec: ObjectSpec, region: Any) -> int:
     """The tiles in which a checked region can select cells of a mesh."""
-    return Selection(spec, region).cover
+    return Selection(basis_of(spec), region).cover
 
 
 class Selection:
@@ -64,18 +67,19 @@ class Selection:
     for all of it, no other patch can hold a selected cell.
     """
 
-    __slots__ = ("_edges", "_share", "asked", "cover", "needed")
+    __slots__ = ("_edges_s", "_share", "box", "cover", "edges", "needed", "reach")
 
-    def __init__(self, spec: ObjectSpec, region: Any) -> None:
-        grid = grid_of(spec)
-        box, polygon = extent(grid, region)
-        reach = grid.reach(box) or NOWHERE
-        area = (reach[3] - reach[0]) * (reach[4] - reach[1]) * (reach[5] - reach[2])
-        self.asked: dict[str, Any] = {"reach": reach, "box": box, "edges": polygon.edges.tobytes() if polygon else b""}
+    def __init__(self, basis: Basis, region: Any) -> None:
+        grid = basis.grid
+        self.box, polygon = extent(grid, region)
+        x0, y0, z0, x1, y1, z1 = reach = self.reach = grid.reach(self.box) or NOWHERE
+        area = (x1 - x0) * (y1 - y0) * (z1 - z0)
+        self.edges, self._edges_s = (polygon.edges.tobytes(), EDGE_S * len(polygon.edges)) if polygon else (b"", 0.0)
         self.cover = grid.cover(reach) if area else 0
-        self.needed = area if not area or (grid.areas_fit and not is_nested(spec)) else None
-        self._share, self._edges = area / grid.area, len(polygon.edges) if polygon else 0
+        self.needed = area if not area or (grid.areas_fit and not basis.nested) else None
+        self._share = area / grid.area
 
     def cost_s(self, nodes: int, node_s: float) -> float:
         """`node_s` is the cost of asking about all that a node holds."""
-        return 2 * QUERY_S + (node_s + EDGE_S * self._edges) * min(1.0, nodes * self._share)
+        share = nodes * self._share
+        return 2 * QUERY_S + (node_s + self._edges_s) * (share if share < 1.0 else 1.0)

@@ -54,7 +54,7 @@ def _parse_one(spec: ObjectSpec, term: str) -> Condition:
 
 
 def pack(conditions: list[Condition]) -> dict[str, bytes]:
-    """As arguments of `formats.question`."""
+    """As arguments of `formats.lists`."""
     packed = [
         formats.CONDITION.pack(it, it - int(float(it)) if isinstance(it, int) else 0, accepts, len(name.encode()))
         for name, accepts, it in conditions

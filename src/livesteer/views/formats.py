@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from typing import Any
 
@@ -26,7 +26,7 @@ NOTHING, ERROR, VALUE, PARTS = range(4)
 
 PART = struct.Struct("=II")  # size and type
 SAMPLES, TALLY, ROWS, OUTLINE, SAME = range(5)
-PROBED = struct.Struct("=12xiH8x")  # a part of one block: its rank and its level, after which comes its value
+PROBED = [struct.Struct(f"=12xiH8x{code}") for code in "dfqQ"]  # by Kind: a probe's rank, level and value
 TALLY_BODY = struct.Struct("=8x2q2Q8q8d")
 
 
@@ -36,8 +36,8 @@ class Kind(IntEnum):
     float64, float32, int64, uint64 = range(4)
 
 
+FLOAT32 = Kind.float32.value
 DTYPES = [np.dtype(kind.name) for kind in Kind]
-CODES: Any = "dfqQ"  # as `struct` has them
 _KINDS = {kind.name: kind.value for kind in Kind}
 
 
@@ -51,42 +51,50 @@ def is_whole(field: Field) -> bool:
     return not field.derive and not field.dtype.startswith("float")
 
 
-def question(
-    reach: Sequence[int],
-    box: Sequence[float] = (0.0,) * 6,
-    *,
-    field: str = "",
-    kind: int = 0,
-    flags: int = 0,
-    sign: int = 0,
-    samples: Sequence[int] = (1, 1),
-    axes: Sequence[int] = (0, 1),
-    limit: int = 1,
+Lists = tuple[tuple[int, int, int, int], bytes, bytes]  # their lengths, their bytes, and the conditions' fields
+NO_BOX, NO_LISTS = (0.0,) * 6, ((0, 0, 0, 0), b"", b"")
+
+
+def lists(
     edges: bytes = b"",
     segments: bytes = b"",
     conditions: bytes = b"",
     condition_fields: bytes = b"",
     boxes: bytes = b"",
-) -> bytes:
-    """The body of a question for a kernel."""
-    name = field.encode()
+) -> Lists:
+    """The parts of a question whose length varies."""
     counts = len(edges) // _EDGE_BYTES, len(segments) // SEGMENT.size, len(conditions) // CONDITION.size
-    body = _BODY.pack(
-        *reach, *box, flags, sign, kind, *samples, *axes, limit, *counts, len(boxes) // _BOX_BYTES, len(name), 0
-    )
-    return b"".join((body, edges, segments, conditions, boxes, name, condition_fields))
+    return (*counts, len(boxes) // _BOX_BYTES), edges + segments + conditions + boxes, condition_fields
+
+
+def question(
+    reach: Sequence[int],
+    box: Sequence[float] = NO_BOX,
+    field: bytes = b"",
+    kind: int = 0,
+    flags: int = 0,
+    samples: Sequence[int] = (1, 1, 0, 1),
+    lists: Lists = NO_LISTS,
+    sign: int = 0,
+    limit: int = 1,
+) -> bytes:
+    """The body of a question for a kernel. `samples` is the columns and the rows, and then the axis of each."""
+    counts, data, names = lists
+    return _BODY.pack(*reach, *box, flags, sign, kind, *samples, limit, *counts, len(field), 0) + data + field + names
 
 
 def part(kind: int, body: bytes) -> bytes:
     return PART.pack(PART.size + len(body), kind) + body
 
 
-def parts(bodies: Iterable[Any], wanted: int) -> Iterator[memoryview]:
+def parts(bodies: Iterable[Any], wanted: int) -> list[Any]:
     """The parts of one type, each with its head."""
+    found = []
     for body in bodies:
-        data, at = memoryview(body), 0
-        while at < len(data):
-            size, kind = PART.unpack_from(data, at)
+        at, end = 0, len(body)
+        while at < end:
+            size, kind = PART.unpack_from(body, at)
             if kind == wanted:
-                yield data[at : at + size]
-            at += max(size, PART.size)
+                found.append(body if size == end else memoryview(body)[at : at + size])
+            at += size or end
+    return found

@@ -12,53 +12,60 @@ from typing import Any, ClassVar
 import numpy as np
 
 from livesteer import _native
-from livesteer.model.params import check
 from livesteer.model.pieces import MeshPieces
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Again, Plan, Result
 from livesteer.views import formats
-from livesteer.views.common import REGION, SMALL_REPLY_BYTES, PartsView, Selection, likely_nodes
+from livesteer.views.basis import basis_of
+from livesteer.views.common import PACKED, REGION, SMALL_REPLY_BYTES, PartsView, Selection, likely_nodes
 
 ROWS_MAX = 200_000
 _LAYOUT_S = 3e-5
-_FEW_NODES, _ENDS_MAX = 8, 256
+_FEW_NODES, _UNMERGED_MAX, _ENDS_MAX = 8, 4, 256
 
 
 class Layout(PartsView):
     """The patches that have a cell in a region, coarsest first, with their boxes and ranks."""
 
-    params: ClassVar = {"region": REGION, "limit": Param(4000, low=1, high=ROWS_MAX, type="int")}
+    params: ClassVar = {"region": REGION, "limit": Param(4000, low=1, high=ROWS_MAX, type="int"), "packed": PACKED}
     kernel = formats.LAYOUT
 
     def __init__(self) -> None:
         self._ends: dict[int, bytes] = {}  # by a hash of the question; a wrong one only costs a round
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        return self._plan(spec, check(spec, self.params, args), nodes)
+        return self._plan(spec, basis_of(spec).check(self, args), nodes)
 
     def _plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        selection, limit = Selection(spec, args["region"]), args["limit"]
-        wanted = limit + limit // 4 + 1 if likely_nodes(selection.cover, nodes) > _FEW_NODES else limit
-        planned = {**args, "question": formats.question(**selection.asked, limit=wanted)}
+        selection, limit = Selection(basis_of(spec), args["region"]), args["limit"]
+        wanted = (
+            limit + limit // 4 + 1
+            if nodes > _FEW_NODES and likely_nodes(selection.cover, nodes) > _FEW_NODES
+            else limit
+        )
+        planned = {**args, "question": _question(selection, wanted)}
         if wanted > limit:
             name = hash((spec.name, planned["question"]))
             planned |= {"name": name, "wanted": wanted, "nodes": nodes, "end": self._ends.get(name, b"")}
-            planned["question"] = formats.question(**selection.asked, limit=wanted, boxes=planned["end"])
+            planned["question"] = _question(selection, wanted, planned["end"])
         size = SMALL_REPLY_BYTES + 16 * (1 + spec.dim) * limit
         return Plan(planned, selection.cover, selection.needed, selection.cost_s(nodes, _LAYOUT_S), size)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        total, data = _native.rows(part) if (part := _native.condense(partials)) else (0, bytearray())
-        columns, dim, limit = np.frombuffer(data, np.int64).reshape(8, -1), spec.dim, args["limit"]
-        order = _ordered(columns[:4])
+        limit = args["limit"]
+        if args["packed"] and "name" not in args:
+            blocks = [_native.condense(partials)] if len(partials) > _UNMERGED_MAX else partials
+            return {"value": None, "packed": (spec.dim, limit), "blocks": blocks}
+        total, columns, order = _rows(partials)
         if whole and "name" in args:
             self._remember(args, columns[:4].take(order[-1:], 1).ravel().tolist(), len(order), total)
             if args["end"] and len(order) < min(limit, total):
                 return Again(self._plan(spec, args, args["nodes"]))
-        columns = columns.take(order[:limit], 1)
-        lo = columns[3 : 3 - dim : -1].T.copy()
-        value = {"level": columns[0], "lo": lo, "hi": lo + columns[4 : 4 + dim].T, "rank": columns[7]}
-        return {"value": value, "total": total}
+        return _listed(total, columns, order[:limit], spec.dim)
+
+    def unpack(self, packed: dict[str, Any]) -> dict[str, Any]:
+        (dim, limit), (total, columns, order) = packed["packed"], _rows(packed["blocks"])
+        return _listed(total, columns, order[:limit], dim)
 
     def _remember(self, args: dict[str, Any], last: list[int], count: int, total: int) -> None:
         if total > count >= args["wanted"]:
@@ -72,8 +79,27 @@ class Layout(PartsView):
 
 def selected(pieces: MeshPieces, region: Any) -> np.ndarray:
     """For each patch that a layout of a checked region lists: the number of its part, and its place in that part."""
-    found = _native.select(pieces.table, formats.question(**Selection(pieces.spec, region).asked))
+    found = _native.select(pieces.table, _question(Selection(basis_of(pieces.spec), region)))
     return np.frombuffer(found, np.int64).reshape(-1, 2)
+
+
+def _question(selection: Selection, limit: int = 1, end: bytes = b"") -> bytes:
+    lists = formats.lists(selection.edges, boxes=end) if selection.edges or end else formats.NO_LISTS
+    return formats.question(selection.reach, selection.box, lists=lists, limit=limit)
+
+
+def _rows(partials: list[Any]) -> tuple[int, np.ndarray, np.ndarray]:
+    """How many patches there are, the columns of those that have come, and their order."""
+    total, data = _native.rows(part) if (part := _native.condense(partials)) else (0, bytearray())
+    columns = np.frombuffer(data, np.int64).reshape(8, -1)
+    return total, columns, _ordered(columns[:4])
+
+
+def _listed(total: int, columns: np.ndarray, order: np.ndarray, dim: int) -> dict[str, Any]:
+    columns = columns.take(order, 1)
+    lo = columns[3 : 3 - dim : -1].T.copy()
+    value = {"level": columns[0], "lo": lo, "hi": lo + columns[4 : 4 + dim].T, "rank": columns[7]}
+    return {"value": value, "total": total}
 
 
 def _ordered(keys: np.ndarray) -> np.ndarray:

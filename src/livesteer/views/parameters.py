@@ -24,6 +24,6 @@ class Values(PartsView):
         return (formats.part(formats.SAME, codec.encode(dict(pieces.values))), 1) if pieces.count else (None, 0)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        part = next(formats.parts(partials, formats.SAME), None)
-        value = {} if part is None else codec.decode(part[formats.PART.size :])
+        parts = formats.parts(partials, formats.SAME)
+        value = codec.decode(parts[0][formats.PART.size :]) if parts else {}
         return {"value": value, "units": {name: param.unit for name, param in spec.params.items()}}

@@ -12,15 +12,15 @@ from typing import Any, ClassVar
 
 from livesteer import _native
 from livesteer.model import outlines
-from livesteer.model.grid import grid_of
-from livesteer.model.params import check
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Again, Plan, Result
 from livesteer.views import conditions, formats
+from livesteer.views.basis import Basis, basis_of
 from livesteer.views.common import FIELD, REGION, SMALL_REPLY_BYTES, Selection
 from livesteer.views.tally import Reduction, Totals, exactly
 
 _SEARCH_S, _SCAN_S = 5e-5, 2e-3  # for all of a node's cells: with the solver's bounds, and reading every one
+_REACH = struct.Struct("7q")
 
 
 class _OverCells(Reduction):
@@ -31,49 +31,52 @@ class _OverCells(Reduction):
         raise NotImplementedError
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        args = check(spec, self.params, args)
-        selection = Selection(spec, args["region"])
-        asked: dict[str, Any] = {**selection.asked, "sign": self.sign}
-        if "field" in args:
-            asked |= {"field": args["field"], "kind": formats.kind_of(spec.fields[args["field"]])}
-        if args["where"]:
-            asked |= conditions.pack(conditions.parse(spec, args["where"]))
-        cost_s = selection.cost_s(nodes, _SEARCH_S if self.sign and not args["where"] else _SCAN_S)
-        flags = formats.NESTED | formats.ONLY_OUTLINE if selection.cover and outlines.is_nested(spec) else 0
-        planned = {"question": formats.question(**asked, flags=flags), "asked": asked, "flags": flags}
-        planned |= {"needed": selection.needed, "cost_s": cost_s}
-        return Plan(planned, selection.cover, selection.needed, cost_s, SMALL_REPLY_BYTES)
+        basis = basis_of(spec)
+        args = basis.check(self, args)
+        selection, where = Selection(basis, args["region"]), args["where"]
+        lists = args["lists"] = {"edges": selection.edges} if selection.edges else {}
+        if where:
+            lists |= conditions.pack(conditions.parse(spec, where))
+        cost_s = args["cost_s"] = selection.cost_s(nodes, _SEARCH_S if self.sign and not where else _SCAN_S)
+        args["reach"], args["box"], args["needed"] = selection.reach, selection.box, selection.needed
+        self._ask(basis, args, formats.NESTED | formats.ONLY_OUTLINE if basis.nested and selection.cover else 0)
+        return Plan(args, selection.cover, selection.needed, cost_s, SMALL_REPLY_BYTES)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        tally, flags, reach = Totals(partials), args["flags"], args["asked"]["reach"]
-        boxes = [part[formats.PART.size :] for part in formats.parts(partials, formats.OUTLINE)] if flags else []
-        if flags & formats.NESTED:
-            silent &= grid_of(spec).cover(reach)
-            if guess := outlines.revise(spec, args.get("guess"), boxes, silent):
-                return _again(spec, args, formats.NESTED, guess)
-        elif flags:
-            outlines.checked(spec, boxes)
-        elif args["needed"] is not None and tally.area == args["needed"]:
-            if tally.fingerprint != _native.fingerprint(struct.pack("7q", *reach, 0)):
+        tally, flags, reach = Totals(partials), args["flags"], args["reach"]
+        if flags:
+            boxes = [memoryview(part)[formats.PART.size :] for part in formats.parts(partials, formats.OUTLINE)]
+            if not flags & formats.NESTED:
+                outlines.checked(spec, boxes)
+            elif guess := outlines.revise(spec, args.get("guess"), boxes, silent & basis_of(spec).grid.cover(reach)):
+                return self._again(spec, args, formats.NESTED, guess)
+        elif tally.area == args["needed"]:
+            if tally.fingerprint != _native.fingerprint(_REACH.pack(*reach, 0)):
                 outlines.refuse_overlap(spec)
         elif whole and tally.count and not self.sign:
-            return _again(spec, args, 0, None)
-        return self.report(spec, args["asked"].get("field", ""), tally) | self.spoilt(spec, tally)
+            return self._again(spec, args, 0, None)
+        return self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
 
     def place(self, spec: ObjectSpec, place: Sequence[int] | None) -> dict[str, Any]:
         """A cell's place is its centre's z, y and x in half finest cells, then its level."""
         if place is None:
             return {"position": None, "level": None}
-        grid, (z, y, x, level) = grid_of(spec), place
-        width = 2 * grid.by_level[level][0]
-        return {"position": grid.centre(level, (x // width, y // width, z // width)), "level": level}
+        grid, (z, y, x, level) = basis_of(spec).grid, place
+        return {"position": grid.centre(level, (x, y, z), 2 * grid.by_level[level][0]), "level": level}
 
+    def _ask(self, basis: Basis, args: dict[str, Any], flags: int) -> None:
+        name, kind, _ = basis.fields[args["field"]] if "field" in args else (b"", 0, "")
+        lists = formats.lists(**args["lists"]) if args["lists"] else formats.NO_LISTS
+        args["flags"] = flags
+        args["question"] = formats.question(
+            args["reach"], args["box"], name, kind, flags, (1, 1, 0, 1), lists, self.sign
+        )
 
-def _again(spec: ObjectSpec, args: dict[str, Any], flags: int, guess: outlines.Guess | None) -> Again:
-    asked, flags = args["asked"], flags | formats.WITH_OUTLINE
-    question = formats.question(**asked, flags=flags, boxes=guess["covering"] if guess else b"")
-    planned, tiles = args | {"question": question, "flags": flags, "guess": guess}, grid_of(spec).cover(asked["reach"])
-    return Again(Plan(planned, tiles, None, args["cost_s"], SMALL_REPLY_BYTES))
+    def _again(self, spec: ObjectSpec, args: dict[str, Any], flags: int, guess: outlines.Guess | None) -> Again:
+        basis = basis_of(spec)
+        args = args | {"guess": guess, "lists": args["lists"] | {"boxes": guess["covering"] if guess else b""}}
+        self._ask(basis, args, flags | formats.WITH_OUTLINE)
+        return Again(Plan(args, basis.grid.cover(args["reach"]), None, args["cost_s"], SMALL_REPLY_BYTES))
 
 
 def area_unit(spec: ObjectSpec) -> str:
@@ -94,7 +97,8 @@ class Max(_OverCells):
     sign = 1
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
-        return self.extreme(spec, spec.fields[field], tally) | {"unit": spec.fields[field].unit}
+        declared = spec.fields[field]
+        return self.extreme(spec, declared, tally) | {"unit": declared.unit}
 
 
 class Min(Max):

@@ -17,14 +17,20 @@ _BLANK = (0,) * 12 + (-math.inf,) + (0.0,) * 7
 class Totals:
     """One question's tallies, merged. Each of `best`, `weighted`, `weight` and `plain` is a number in two parts."""
 
-    __slots__ = ("area", "bad", "bad_at", "best", "best_at", "count", "fingerprint", "plain", "weight", "weighted")
+    __slots__ = ("_all", "area", "bad", "best", "best_at", "count", "fingerprint")
 
     def __init__(self, partials: list[Any]) -> None:
-        part = next(formats.parts([_native.condense(partials)], formats.TALLY), None)
-        it: Sequence[Any] = _BLANK if part is None else formats.TALLY_BODY.unpack(part)
+        found = formats.parts(partials, formats.TALLY)
+        if len(found) > 1:
+            found = [_native.condense(found)]
+        it = self._all = formats.TALLY_BODY.unpack(found[0]) if found else _BLANK
         self.count, self.bad, self.area, self.fingerprint = it[:4]
-        self.best_at, self.bad_at = it[4:8], it[8:12]
-        self.best, self.weighted, self.weight, self.plain = it[12:14], it[14:16], it[16:18], it[18:]
+        self.best_at, self.best = it[4:8], it[12:14]
+
+    bad_at = property(lambda self: self._all[8:12])
+    weighted = property(lambda self: self._all[14:16])
+    weight = property(lambda self: self._all[16:18])
+    plain = property(lambda self: self._all[18:])
 
 
 def exactly(field: Field, pair: Sequence[float]) -> float:
@@ -41,8 +47,10 @@ class Reduction(PartsView):
         raise NotImplementedError
 
     def extreme(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
-        value = exactly(field, [self.sign * it + 0 for it in tally.best]) if tally.count else None
-        return {"value": value, **self.place(spec, tally.best_at if tally.count else None)}
+        if not tally.count:
+            return {"value": None, **self.place(spec, None)}
+        sign, (value, rest) = self.sign, tally.best
+        return {"value": exactly(field, (sign * value + 0, sign * rest + 0)), **self.place(spec, tally.best_at)}
 
     def spoilt(self, spec: ObjectSpec, tally: Totals) -> dict[str, Any]:
         position = self.place(spec, tally.bad_at)["position"] if tally.bad else None

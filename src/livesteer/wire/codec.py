@@ -10,6 +10,7 @@ import numpy as np
 
 from livesteer.model.region import Region
 
+LARGE_BYTES = 32 << 10  # so many are cheaper to pass by reference than to copy
 _ARRAY, _VIEW = 1, 2
 BINARY, _EXTENSION = struct.Struct(">BI"), struct.Struct(">BIb")
 _DTYPES = [np.dtype(code) for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")]
@@ -44,6 +45,16 @@ def _encode_other(value: Any) -> Any:
     raise TypeError(f"cannot send a {type(value).__name__}")
 
 
+class LargeArray(Exception):
+    pass
+
+
+def _encode_small(value: Any) -> Any:
+    if isinstance(value, np.ndarray) and value.nbytes >= LARGE_BYTES:
+        raise LargeArray
+    return _encode_other(value)
+
+
 def split(value: np.ndarray | memoryview | bytes) -> tuple[bytes, memoryview]:
     """An encoding as its head and the rest, which is the value's own memory where that can be.
 
@@ -75,4 +86,5 @@ def decoder(kind: Any = Any) -> msgspec.msgpack.Decoder[Any]:
 _ENCODER = msgspec.msgpack.Encoder(enc_hook=_encode_other)
 encode = _ENCODER.encode
 encode_into = _ENCODER.encode_into
+encode_small_into = msgspec.msgpack.Encoder(enc_hook=_encode_small).encode_into  # or it raises LargeArray
 decode = decoder().decode

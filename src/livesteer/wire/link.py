@@ -11,11 +11,13 @@ import logging
 import os
 import struct
 from collections.abc import Callable, Sequence
+from operator import length_hint
 from time import monotonic
 from typing import Any, cast
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer.wire import api, codec, secure, tree
 
@@ -28,13 +30,13 @@ WORKING_S_MAX = 60.0
 STRIPED = 0xFFFF_FFFF  # in place of a length: the message comes by `wire.stripes`
 _STRIPED_BYTES_MIN = 64 << 10
 _READ_BYTES, _LARGE_BYTES = 128 << 10, 16 << 10
-_APART_BYTES_MIN = 32 << 10
+_APART_BYTES_MIN = codec.LARGE_BYTES
 _GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
-_GAP = msgspec.Raw(_GAP_BYTES)
 _BUFFERS = frozenset((np.ndarray, memoryview, bytes))
 _SEARCHED, _SEARCHED_MAX = _BUFFERS | {dict, list}, 256
 
 _length_at, _put_length, _encode_into = LENGTH.unpack_from, LENGTH.pack_into, codec.encode_into
+_encode_small = codec.encode_small_into
 logger = logging.getLogger(__name__)
 
 
@@ -58,28 +60,39 @@ def set_apart(data: bytes | memoryview, apart: list[Any]) -> Any:
 
 def _fill_gaps(data: bytearray, apart: Sequence[Any]) -> tuple[tuple[Any, ...], int]:
     """A frame's pieces in order, and their bytes."""
-    size = len(data) + sum(map(len, apart)) - len(apart) * len(_GAP)
-    LENGTH.pack_into(data, 0, size - 4)
+    size = len(data) + sum(map(len, apart)) - len(apart) * len(_GAP_BYTES)
+    _put_length(data, 0, size - 4)
     pieces: list[Any] = [b""] * (2 * len(apart) + 1)
     pieces[::2], pieces[1::2] = data.split(_GAP_BYTES), list(map(cast(Any, memoryview), apart))
     return tuple(filter(len, pieces)), size
 
 
 def frame_response(response: Any) -> tuple[tuple[Any, ...], int]:
-    """The pieces of a frame for a client, and their bytes. A result's large arrays and buffers aren't copied."""
+    """The pieces of a frame for a client, and their bytes. Large arrays and a packed result's blocks aren't copied."""
     apart: list[Any] = []
     if type(response) is api.Reply:
-        response = _with_gaps(response, apart)
+        data, result = bytearray(4), response.result
+        blocks = "packed" in result and result.get("blocks")
+        if type(blocks) is list and sum(map(length_hint, blocks)) >= _APART_BYTES_MIN:
+            result = result | {"blocks": _set_values_apart(blocks, apart)}
+        try:
+            _encode_small(replace(response, result=result) if apart else response, data, 4)
+        except codec.LargeArray:  # only now is the whole result searched
+            data = frame(_with_gaps(response, apart := []))
     elif type(response) is api.Replies:
-        response = api.Replies(response.id, [_with_gaps(reply, apart) for reply in response.replies])
-    data = frame(response)
-    return _fill_gaps(data, apart) if apart else ((data,), len(data))
+        data = frame(api.Replies(response.id, [_with_gaps(reply, apart) for reply in response.replies]))
+    else:
+        data = frame(response)
+    if apart:
+        return _fill_gaps(data, apart)
+    _put_length(data, 0, (size := len(data)) - 4)
+    return (data,), size
 
 
 def _with_gaps(reply: api.Reply, apart: list[Any]) -> api.Reply:
     count = len(apart)
     result = _set_values_apart(reply.result, apart)
-    return msgspec.structs.replace(reply, result=result) if len(apart) > count else reply
+    return replace(reply, result=result) if len(apart) > count else reply
 
 
 def _set_values_apart(value: Any, apart: list[Any]) -> Any:
@@ -100,11 +113,12 @@ def _blank(size: int) -> memoryview:
     return np.empty(size, np.uint8).data
 
 
-class Link(asyncio.BufferedProtocol):
+class Link(asyncio.Protocol):
     """An accepted link takes only small messages until its owner, having seen a token, raises `bytes_max`.
 
-    A large message is read from the socket straight into a buffer of its own, which is never used again, since
-    what is decoded may point into it. A protocol that reads the socket itself can call `data_received` instead.
+    The loop calls `data_received`, which for most messages is one call and one copy. TLS gives small records, so it
+    uses `get_buffer`, and decrypts a large message straight into a buffer of its own. No buffer with a message in it is
+    used again, since what is decoded may point into it.
     """
 
     def __init__(
@@ -122,8 +136,8 @@ class Link(asyncio.BufferedProtocol):
         self.closed = False
         self.message_bytes = 0  # of the message being handled
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
-        self._clock = asyncio.get_running_loop().time
-        self.heard_at = self.sent_at = self._clock()
+        self._loop = asyncio.get_running_loop()
+        self.heard_at = self.sent_at = self._loop.time()
         self.decode: Callable[[Any], Any] = decoder.decode
         self.sides: list[Link] = []  # these three belong to `wire.stripes`
         self.send_large: Callable[[Sequence[Any], int], None] | None = None
@@ -144,51 +158,44 @@ class Link(asyncio.BufferedProtocol):
         self.close()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if self._large is None and self._wanted - self._held > _LARGE_BYTES:
+        if self._held and self._large is None and self._wanted - self._held > _LARGE_BYTES:
             self._large, at = _blank(self._wanted), 0
             for chunk in self._chunks:
                 self._large[at : (at := at + len(chunk))] = chunk
             self._chunks = []
         if self._large is not None:
             return self._large[self._held :]
-        self._scratch = self._scratch or _blank(_READ_BYTES)
+        if not self._scratch:
+            self._scratch = _blank(_READ_BYTES)
         return self._scratch
 
     def buffer_updated(self, nbytes: int) -> None:
-        self.heard_at = self._clock()
-        self.received_bytes += nbytes
-        if self._large is not None:
-            self._held += nbytes
-            if self._held == self._wanted:
-                whole, self._large = self._large, None
-                self._parse(whole)
-        elif self._held:
-            self._add(self._scratch[:nbytes].tobytes())
+        if self._large is None:
+            return self.data_received(self._scratch[:nbytes].tobytes())
+        self._held += nbytes
+        if self._held < self._wanted:
+            self.heard_at, self.received_bytes = self._loop.time(), self.received_bytes + nbytes
         else:
-            self._parse(memoryview(self._scratch[:nbytes].tobytes()))
+            whole, self._large, self._held = self._large, None, 0
+            self.received_bytes -= len(whole) - nbytes  # which are about to be counted again
+            self.data_received(whole)
 
-    def data_received(self, data: bytes) -> None:
-        self.heard_at = self._clock()
-        self.received_bytes += len(data)
+    def data_received(self, data: Any) -> None:
+        self.heard_at, end = self._loop.time(), len(data)
+        self.received_bytes += end
         if self._held:
-            self._add(data)
-        else:
-            self._parse(memoryview(data))
-
-    def _add(self, data: bytes) -> None:
-        self._chunks.append(data)
-        self._held += len(data)
-        if self._held >= self._wanted:
-            self._parse(memoryview(b"".join(self._chunks)))
-
-    def _parse(self, data: memoryview) -> None:
-        at, end = 0, len(data)
+            self._chunks.append(data)
+            self._held = end = self._held + end
+            if end < self._wanted:
+                return
+            data, self._chunks, self._held = b"".join(self._chunks), [], 0
+        data = memoryview(data)
+        at, wanted = 0, 4
         if self._expects_magic and end >= 4:
             if data[:4] != MAGIC:
                 return self.close()
             self._expects_magic, at = False, 4
-        self._wanted = 4
-        while end - at >= 4 and not self.closed:
+        while at + 4 <= end and not self.closed:
             (size,) = _length_at(data, at)
             if size > self.bytes_max:
                 if size != STRIPED or not self.receiver:
@@ -196,12 +203,11 @@ class Link(asyncio.BufferedProtocol):
                 at += 4
                 self.receiver.mark()
                 continue
-            if end - at < 4 + size:
-                self._wanted = 4 + size
+            if (stop := at + 4 + size) > end:
+                wanted += size
                 break
-            at += 4 + size
             try:
-                message = self.decode(data[at - size : at])
+                message = self.decode(data[at + 4 : stop])
             except codec.DECODE_ERRORS as error:
                 return self._drop(f"a message is malformed: {error}"[:300])
             if self.receiver:
@@ -210,8 +216,10 @@ class Link(asyncio.BufferedProtocol):
                 self.received_messages += 1
                 self.message_bytes = size
                 self.on_message(self, message)
-        self._held = end - at
-        self._chunks = [data[at:]] if at < end else []
+            if (at := stop) == end:
+                return
+        if at < end:
+            self._chunks, self._held, self._wanted = [data[at:]], end - at, wanted
 
     def deliver(self, message: Any, size: int) -> None:
         self.received_messages += 1
@@ -240,7 +248,7 @@ class Link(asyncio.BufferedProtocol):
         else:
             pieces, size = (data,), len(data)
             _put_length(data, 0, size - 4)
-        self.sent_at = self._clock()
+        self.sent_at = self._loop.time()
         self.sent_messages += 1
         self.sent_bytes += size
         if self.send_large and size >= _STRIPED_BYTES_MIN:

@@ -17,9 +17,9 @@ function placeOf(name, params) {
   return type === "point" || name === "ids" || (name === "field" && type === "field") ? name : null;
 }
 
-/** A packed window is for the Python client, and only a 3-D one has a plane to choose. */
+/** A packed reply is for the Python client, and only a 3-D window has a plane to choose. */
 function unasked(spec, view) {
-  if (spec.views[view].path !== STOCK_WINDOW) return [];
+  if (spec.views[view].path !== STOCK_WINDOW) return spec.views[view].path.startsWith("livesteer.") ? ["packed"] : [];
   return dimOf(spec) === 3 ? ["packed"] : ["packed", "axis", "offset"];
 }
 

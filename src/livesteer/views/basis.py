@@ -1,0 +1,87 @@
+"""What all the stock views' plans for one mesh share. A gateway works it out once for each declaration.
+
+Most arguments are plain: a field's name, a box, a few numbers. So each view's parameters are also made into a type,
+and one call checks and converts whatever fits that. It takes only what `params.check` would take, and gives the same.
+All else goes to `check`, which knows the other forms and says what is wrong.
+"""
+
+from __future__ import annotations
+
+import operator
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, ValidationError, convert
+from msgspec.structs import asdict
+
+from livesteer.model.coordinates import COORDINATE_MAX
+from livesteer.model.grid import grid_of
+from livesteer.model.outlines import is_nested
+from livesteer.model.params import SAMPLES_MAX, check
+from livesteer.model.spec import ObjectSpec, Param
+from livesteer.model.view import View
+from livesteer.views import formats
+
+_KEPT_MAX = 256
+_COORDINATE = Annotated[float, Meta(ge=-COORDINATE_MAX, le=COORDINATE_MAX)]
+_SIDE = Annotated[int, Meta(ge=1, le=int(SAMPLES_MAX**0.5))]
+_kept: dict[int, Basis] = {}  # by the identity of a declaration, which each keeps alive
+
+
+class Basis:
+    """`fields` gives each one's encoded name, how its samples travel, and its unit."""
+
+    __slots__ = ("_plain", "dim", "fields", "geometry", "grid", "nested", "spec")
+
+    def __init__(self, spec: ObjectSpec) -> None:
+        self.spec, self.dim, self.grid = spec, spec.dim, grid_of(spec)
+        self.nested = formats.NESTED if is_nested(spec) else 0
+        self.geometry = spec.domain, spec.cells, spec.levels, spec.ratio
+        self.fields = {name: (name.encode(), formats.kind_of(it), it.unit) for name, it in spec.fields.items()}
+        self._plain: dict[View, Any] = {}
+
+    def check(self, view: View, args: dict[str, Any]) -> dict[str, Any]:
+        """As `params.check`."""
+        try:
+            checked = asdict(convert(args, self._plain.get(view) or self._make_plain(view)))
+        except ValidationError:
+            return check(self.spec, view.params, args)
+        region = checked.get("region")
+        if region and not all(map(operator.lt, region, region[self.dim :])):
+            return check(self.spec, view.params, args)
+        return checked
+
+    def _make_plain(self, view: View) -> Any:
+        members = [(name, self._type_of(it), _default(it)) for name, it in view.params.items()]
+        plain = self._plain[view] = msgspec.defstruct("Plain", members, kw_only=True, forbid_unknown_fields=True)
+        return plain
+
+    def _type_of(self, param: Param) -> Any:
+        words = tuple(self.spec.fields) if param.type == "field" else param.choices
+        if words:
+            return Literal[words]
+        if param.type == "int" and param.low is not None and param.high is not None:
+            return Annotated[int, Meta(ge=int(param.low), le=int(param.high))]
+        lists = {"point": (_COORDINATE, self.dim), "region": (_COORDINATE, 2 * self.dim), "shape": (_SIDE, 2)}
+        if param.type in lists:
+            item, length = lists[param.type]
+            return Annotated[list[item], Meta(min_length=length, max_length=length)]  # type: ignore[valid-type]
+        return bool if param.type == "bool" else _Nothing
+
+
+class _Nothing:
+    """No argument has this type."""
+
+
+def _default(param: Param) -> Any:
+    if type(param.default) is tuple:
+        return msgspec.field(default_factory=list(param.default).copy)
+    return msgspec.NODEFAULT if param.required else param.default
+
+
+def basis_of(spec: ObjectSpec) -> Basis:
+    if not (basis := _kept.get(id(spec))):
+        if len(_kept) >= _KEPT_MAX:
+            _kept.clear()
+        basis = _kept[id(spec)] = Basis(spec)
+    return basis
