@@ -113,12 +113,11 @@ def _blank(size: int) -> memoryview:
     return np.empty(size, np.uint8).data
 
 
-class Link(asyncio.Protocol):
+class Link(asyncio.BufferedProtocol):
     """An accepted link takes only small messages until its owner, having seen a token, raises `bytes_max`.
 
-    The loop calls `data_received`, which for most messages is one call and one copy. TLS gives small records, so it
-    uses `get_buffer`, and decrypts a large message straight into a buffer of its own. No buffer with a message in it is
-    used again, since what is decoded may point into it.
+    A large message is read from the socket straight into a buffer of its own, which is never used again, since
+    what is decoded may point into it. A protocol that reads the socket itself can call `data_received` instead.
     """
 
     def __init__(

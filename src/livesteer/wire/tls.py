@@ -109,7 +109,7 @@ class Tls(asyncio.Protocol, asyncio.Transport):
         return self._transport.is_closing()
 
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
-        self._inner, self._buffered = protocol, hasattr(protocol, "get_buffer")
+        self._inner, self._buffered = protocol, isinstance(protocol, asyncio.BufferedProtocol)
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         return self._tls.context if name == "sslcontext" else self._transport.get_extra_info(name, default)
