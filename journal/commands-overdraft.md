@@ -34,6 +34,11 @@ Even with no hiccup, ordinary bursts ran the balance out. In the last row one se
 which is more than they earn, so they must wait. Traced alone, the other two seeds had p99s of 567 and 37 ms with the overdraft. We did not
 find out why the overloaded seed is worse with the larger one.
 
+The same run's acks took 3.3 s during a 20 GB gather, through gateways whose links were full. But queries through those gateways
+had a p99 of 109 ms then, so neither the links nor the gateways' loops held anything for seconds. A gather does spend all that queries
+leave, which commands would otherwise get. With `--gather --duration 60`, 755 commands had acks of 378 ms at the median and 19,676 at
+p99 with no overdraft, and 11 and 36 with it. A gather of many minutes would still use the overdraft up, if commands cost more than their half.
+
 ## Options
 
 | Option | Result |

@@ -102,5 +102,15 @@ answers at 4 MiB, so a read sizes itself by the last, and asks for one record wh
 A write-ahead log that could not be parsed used to count as an empty disk, and three of those would have started a new log over the
 old one. Such a member now can't take part in founding, though it may still join a quorum of the others.
 
-With authentication on, etcd's JSON interface refuses any client certificate that has a CommonName. Only gRPC accepts those. I chose
-not to carry a second transport for it, and the error now names the cause instead of a lost quorum.
+## Certificates that name a user
+
+With authentication on, etcd's JSON interface refuses any client certificate that has a CommonName, even beside a password. That is
+deliberate: the interface calls gRPC with the server's own certificate, so it can't vouch for the client's name. The source of 3.4.23 has no
+setting for it, and [a request for one](https://github.com/etcd-io/etcd/issues/17025) was closed as stale. At first I only made the error name the cause.
+
+| Option | Why not |
+|---|---|
+| gRPC for every run | It would add two large packages to every install, for a rare case |
+| `aetcd`'s client | It takes one host, and version 1.0 opens only channels without TLS |
+| gRPC whenever a certificate has a CommonName | Without authentication those work today, and would then need the extra |
+| **`grpcio` with `aetcd`'s messages, once etcd has refused the certificate** | Chosen. Protobuf's own JSON mapping turns our requests into those messages, so resending, errors and the store are shared |

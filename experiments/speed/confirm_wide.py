@@ -12,6 +12,7 @@ from typing import Any
 import click
 import numpy as np
 
+from livesteer.grant.grant import Grant
 from livesteer.rank.applier import Applier
 from livesteer.rank.voter import Voter
 from saltmarsh.steered import REFINES_PER_STEP
@@ -44,7 +45,7 @@ def _solver(refine_s: float, hiccup_s: float, hiccup_chance: float) -> type[Knob
     return Solver
 
 
-def _trial(seed: int, shape: Shape, duration: float) -> tuple[np.ndarray, float]:
+def _trial(seed: int, shape: Shape, duration: float, gather: float) -> tuple[np.ndarray, float]:
     """Each command's wait for its ack and its outcome, and the mean step."""
     random, waits = Random(seed), []
 
@@ -58,9 +59,14 @@ def _trial(seed: int, shape: Shape, duration: float) -> tuple[np.ndarray, float]
     def spend(seconds: float) -> None:
         world.scheduler.running.cpu_s += seconds
 
+    def spend_surplus(grant: Grant, *_: Any) -> None:
+        if gather:
+            grant.queries_us = grant.full_us // 2
+
     with (
         World(shape, seed) as world,
         watch(Applier, "run", before=lambda *_: spend(COMMAND_S)),
+        watch(Grant, "settle", before=spend_surplus),
         watch(Voter, "cast", before=lambda *_: spend(UPKEEP_SHARE * shape.step_s)),
     ):
         world.boot()
@@ -88,6 +94,7 @@ def _trial(seed: int, shape: Shape, duration: float) -> tuple[np.ndarray, float]
 @click.option("--refine-ms", default=350.0, help="The solver's own regrid for each refine.")
 @click.option("--hiccup-ms", default=300.0, help="A hold-up of the solver while it finds its new dt.")
 @click.option("--hiccup-chance", default=0.0, help="For each step that has a refine.")
+@click.option("--gather", is_flag=True, help="Leave commands none of the queries' income, as a gather does.")
 @click.option("--duration", default=200.0)
 @click.option("--seed", "seeds", multiple=True, default=[1, 2, 3])
 def main(
@@ -96,7 +103,7 @@ def main(
     toy = _solver(more["refine_ms"] / 1e3, more["hiccup_ms"] / 1e3, more["hiccup_chance"])
     times = {"step_s": step_ms / 1e3, "collective_s": reduction_ms / 1e3, "delay_s": 1e-3, "log_s": 4e-3}
     shape = Shape(3, 2, 4, 8, unevenness=unevenness, toy=toy, checkpoint_every=1 << 30, **times)
-    trials = [_trial(seed, shape, duration) for seed in seeds]
+    trials = [_trial(seed, shape, duration, more["gather"]) for seed in seeds]
     waits = np.concatenate([waits for waits, _ in trials])
     print(f"{len(waits)} commands, {1e3 * np.mean([step_s for _, step_s in trials]):.0f} ms steps; p50/p90/p99/most:")
     for name, column in zip(("ack", "outcome"), waits.T, strict=True):

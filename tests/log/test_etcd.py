@@ -3,6 +3,7 @@
 import asyncio
 import os
 import subprocess
+import sys
 from contextlib import ExitStack
 
 import msgspec
@@ -148,7 +149,9 @@ async def test_large_records_are_read_through_a_cap_on_the_size_of_answers(etcd_
         await it.close()
 
 
-async def test_certificates_that_etcd_refuses_are_not_taken_for_a_lost_quorum(tmp_path):
+async def test_certificates_work_with_authentication_and_those_refused_are_not_taken_for_a_lost_quorum(
+    tmp_path, monkeypatch, frequent_snapshots
+):
     def openssl(name, subject, *more):
         files = ["-keyout", tmp_path / f"{name}.key", "-out", tmp_path / f"{name}.pem"]
         kind = ["-x509", "-nodes", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1"]
@@ -170,14 +173,32 @@ async def test_certificates_that_etcd_refuses_are_not_taken_for_a_lost_quorum(tm
         await admin.call("auth/enable", {})
         await admin.close()
         for credentials, cause in (
-            (trust | named, "CommonName"),
-            (trust | named | login, "CommonName"),
+            (trust | openssl("unknown", "/CN=nobody", *signed), "CommonName"),
+            (trust | named | login | {"password": "wrong"}, "password"),
             (nameless | login, "--etcd-ca"),
             (trust | login, "--etcd-cert"),
             (trust | login | openssl("stranger", "/O=elsewhere"), "--etcd-cert"),
         ):
             with pytest.raises(UsageError, match=cause):
                 await asyncio.wait_for(open_log(cluster_on(url, **credentials), tmp_path), 10)
-        log = await open_log(cluster_on(url, **trust, **nameless, **login), tmp_path)
-        assert await log.submit(command("a", 1)) == 1
-        await log.close()
+        with monkeypatch.context() as patch, pytest.raises(UsageError, match=r"livesteer\[etcd\]"):
+            patch.setitem(sys.modules, "livesteer.log.etcd_grpc", None)
+            await open_log(cluster_on(url, **trust, **named), tmp_path)
+
+        monkeypatch.setattr(command_log, "POLL_S", 3600)
+        urls = f"https://127.0.0.1:{free_ports(1)[0]}", url
+        ways = nameless | login, named, named | login
+        logs = [await open_log(cluster_on(*urls, **trust, **way), tmp_path, index) for index, way in enumerate(ways)]
+        for seq in range(1, 25):
+            assert await logs[1 + seq % 2].submit(Submission("a", 0, seq, b"", os.urandom(200_000))) == seq
+
+        async def watches_have_told():
+            await logs[0].submit(command(f"b{logs[0].head}", 1))
+            await asyncio.sleep(0.05)
+            return all(log.head == logs[0].head for log in logs)
+
+        await until(watches_have_told, 30)
+        logs.append(await open_log(cluster_on(*urls, **trust, **named), tmp_path))
+        assert await all_entries(logs[-1]) == await all_entries(logs[0])
+        for log in logs:
+            await log.close()

@@ -1,4 +1,4 @@
-"""etcd's JSON interface, over several endpoints.
+"""etcd's JSON interface, over several endpoints. If that refuses the client's certificate, gRPC takes its place.
 
 A frozen member keeps its sockets open, and a follower silently drops what it forwards to a lost leader. So `call`
 doesn't wait for a timeout: while there is no answer it sends the request again, to one endpoint after another, and
@@ -11,9 +11,9 @@ import asyncio
 import logging
 import re
 import ssl
-from collections.abc import AsyncIterator
-from contextlib import suppress
-from typing import Any
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import aclosing, suppress
+from typing import TYPE_CHECKING, Any
 
 import aiohttp
 import msgspec
@@ -21,6 +21,9 @@ from msgspec import Struct
 
 from livesteer.model.cluster import Cluster, LogPlace
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
+
+if TYPE_CHECKING:
+    from livesteer.log.etcd_grpc import Grpc
 
 RESEND_S = 0.15
 RESEND_BYTES_PER_S = 2e6  # a large request gets longer before it is sent again
@@ -120,9 +123,12 @@ class Etcd:
         self._preferred = first % len(self.endpoints)
         self._headers: dict[str, str] = {}
         self._watching: aiohttp.ClientResponse | None = None
+        self._grpc: Grpc | None = None
 
     async def close(self) -> None:
         await self.session.close()
+        if self._grpc:
+            await self._grpc.close()
 
     async def transact(
         self, then: list[Any], when: list[Any] | None = None, otherwise: list[Any] | None = None
@@ -186,6 +192,11 @@ class Etcd:
         return await self._post(endpoint, method, body)
 
     async def _post(self, endpoint: str, method: str, body: bytes) -> bytes:
+        if self._grpc:
+            try:
+                return await self._grpc.post(endpoint, method, body, self._headers)
+            except OSError as error:
+                raise self._explain(endpoint, _Failure(error.errno or 0, str(error))) from error
         try:
             async with self.session.post(f"{endpoint}/v3/{method}", data=body, headers=self._headers) as response:
                 answer = await response.read()
@@ -199,22 +210,31 @@ class Etcd:
             if isinstance(error, aiohttp.ClientConnectorCertificateError) or _TLS_REFUSAL.search(str(error)):
                 raise Rejected(f"{endpoint}: {error}; check --etcd-ca, --etcd-cert and --etcd-key") from error
             raise Unavailable(f"{endpoint}: {error}") from error
-        raise self._explain(endpoint, failure)
+        if "CommonName" not in failure.message:
+            raise self._explain(endpoint, failure)
+        self._grpc = self._grpc or self._open_grpc(endpoint)
+        return await self._post(endpoint, method, body)
+
+    def _open_grpc(self, endpoint: str) -> Grpc:
+        try:
+            from livesteer.log.etcd_grpc import Grpc
+        except ImportError as error:
+            raise UsageError(
+                f"{endpoint} has authentication on, so it takes a client certificate that has a CommonName only over "
+                f"gRPC; run `pip install 'livesteer[etcd]'` ({error})"
+            ) from error
+        return Grpc(self._place, self.endpoints)
 
     def _explain(self, endpoint: str, failure: _Failure) -> SteeringError:
         message = f"{endpoint}: {failure.message}"
-        if "CommonName" in message:
-            return Rejected(
-                f"{endpoint} has authentication on, and etcd's JSON interface then refuses client certificates that "
-                "have a CommonName; use one with none, and name the user with --etcd-user"
-            )
-        if failure.code == _RESOURCE_EXHAUSTED and "received message larger" in message:
+        if failure.code == _RESOURCE_EXHAUSTED and "received message larger" in message.lower():
             return TooLarge(message)
         if failure.code == _UNAUTHENTICATED or "revision of auth store is old" in message:
             self._headers = {}  # the token has expired
         elif failure.code == _PERMISSION_DENIED or "authentication" in message or "user name is empty" in message:
             return UsageError(
-                f"{message}; check `user` and `password` under `log` in cluster.json, and the user's role"
+                f"{message}; check `user` and `password` under `log` in cluster.json, or else the certificate's "
+                "CommonName, and that user's role"
             )
         elif failure.code == _RESOURCE_EXHAUSTED and "space" in message:
             return NoSpace(f"{message}; compact and defragment etcd or raise its quota, then disarm its alarm")
@@ -223,16 +243,26 @@ class Etcd:
     async def watch(self, key: bytes, end: bytes) -> AsyncIterator[Pair]:
         """What is put in a range, without end. Some may be lost or repeated."""
         body = msgspec.json.encode({"create_request": {"key": key, "range_end": end}})
-        timeout = aiohttp.ClientTimeout(sock_connect=WATCH_SILENCE_S, sock_read=WATCH_SILENCE_S)
         while True:
-            url = f"{self.endpoints[self._preferred]}/v3/watch"
+            endpoint = self.endpoints[self._preferred]
+            if self._grpc:
+                notices = self._grpc.watch(endpoint, body, self._headers, WATCH_SILENCE_S)
+            else:
+                notices = self._watch_json(endpoint, body)
             with suppress(*_NETWORK_ERRORS, ValueError):
-                async with self.session.post(url, data=body, headers=self._headers, timeout=timeout) as response:
-                    self._watching = response
-                    async for line in response.content:
-                        for event in msgspec.json.decode(line, type=_Notice).result.events:
+                async with aclosing(notices):
+                    async for notice in notices:
+                        for event in msgspec.json.decode(notice, type=_Notice).result.events:
                             yield event.kv
             await asyncio.sleep(RESEND_S / 3)
+
+    async def _watch_json(self, endpoint: str, body: bytes) -> AsyncGenerator[bytes, None]:
+        url = f"{endpoint}/v3/watch"
+        timeout = aiohttp.ClientTimeout(sock_connect=WATCH_SILENCE_S, sock_read=WATCH_SILENCE_S)
+        async with self.session.post(url, data=body, headers=self._headers, timeout=timeout) as response:
+            self._watching = response
+            async for line in response.content:
+                yield line
 
     def _prefer(self, endpoint: int) -> None:
         if endpoint != self._preferred and self._watching:
