@@ -18,7 +18,7 @@ import time
 
 import numpy as np
 
-STEP_MS, QUESTIONS, COMMAND_STEPS, WARM_UP = 21, 8, 5, 60
+STEP_MS, QUESTIONS, COMMAND_STEPS, WARM_UP = float(os.environ.get("STEP_MS", 21)), 8, 5, 60
 COMMANDS = ("parameter", "add", "elsewhere", "reset")
 
 

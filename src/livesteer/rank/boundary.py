@@ -28,7 +28,7 @@ from livesteer.rank.publisher import Publisher
 from livesteer.rank.voter import Voter
 
 # What `apply` and `publish` are charged when they have nothing to do, and when skipped. Timing that would double it.
-_CALLS_S, _SKIPPED_S = 1e-5, 4e-6
+_CALLS_S, _SKIPPED_S = 1e-5, 5e-6
 _FIRST_FRAMES = 3  # they fault their pages in, which is part of starting up, and says nothing of those to come
 
 
@@ -47,10 +47,10 @@ class Boundary:
     """`looking` says whether the next `apply` or `publish` may use the objects. It is the same on all ranks."""
 
     __slots__ = (
-        *("looking", "_agreed", "_announced", "_answering", "_applied_at", "_attempt", "_comm", "_commanding"),
-        *("_commands", "_costs", "_frame", "_gateways", "_grant", "_keeping", "_lane", "_last", "_ledger", "_node"),
-        *("_objects", "_publisher", "_regular_from", "_settled", "_shown", "_skips", "_unframed_steps", "_voter"),
-        *("_idle", "_life", "_passed", "_passed_before", "_writer"),
+        *("_agreed", "_announced", "_answering", "_applied_at", "_attempt", "_comm", "_commanding", "_commands"),
+        *("_costs", "_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_life"),
+        *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
+        *("_skips", "_unframed_steps", "_voter", "_writer", "looking"),
     )
 
     def __init__(
@@ -176,7 +176,7 @@ class Boundary:
             self._costs.note_aftermath(monotonic() - self._applied_at[0], self._applied_at[1])
             self._applied_at = None
         if news := self._commands.publish(time):
-            self._commanding = True
+            self._commanding = self._has_commands()
         if self._publisher.redeclared:
             self._publisher.redeclared = False
             objects.check()
@@ -194,6 +194,7 @@ class Boundary:
         return value
 
     def _vote_alone(self, step: int) -> None:
+        self._costs.upkeep_s += _CALLS_S
         if self._voter.vote_alone(step):
             self._settle()
         elif self._voter.in_step and self._grant.regular and self._frame is _NONE:
@@ -233,8 +234,11 @@ class Boundary:
         if commands.changes != changes:
             self._publisher.take_editing_s()  # what commands copied is in their own time
             self._charge_commands()
-        self._commanding = commands.busy or self._last > self._ledger.applied
+        self._commanding = self._has_commands()
         return effects
+
+    def _has_commands(self) -> bool:
+        return self._commands.busy or self._last > self._ledger.applied or self._voter.compare_due
 
     def _charge_commands(self) -> None:
         costs, spent = self._costs, self._commands.take_spent()

@@ -32,14 +32,15 @@ from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 
 # The value, the least and the greatest step, the last frame, the step's work, the wait in the reduction before, that
-# less its own step's work, time blocked, and whether there is news. The lane's votes follow, and then the news.
-_VALUE, _FIRST, _LAST, _KEPT, _WORK, _WAIT, _SLACK, _BLOCKED, _NEWS, _LANE = range(10)
-_TOPICS = struct.Struct("3d")  # a call for the accounts, commands and declarations
+# less its own step's work, time blocked, a call for the accounts, and whether there is news. The lane's votes follow.
+_VALUE, _FIRST, _LAST, _KEPT, _WORK, _WAIT, _SLACK, _BLOCKED, _CALL, _NEWS, _LANE = range(11)
+_TOPICS = struct.Struct("2d")  # the news begins with whether it is of commands, and of declarations
 _ACCOUNTS, _BALLOT = struct.Struct(f"{Costs.WIDTH}d"), struct.Struct(f"{Ballot.WIDTH}d")
 _ACCOUNTS_AT, _BALLOT_AT = _TOPICS.size, _TOPICS.size + _ACCOUNTS.size
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
 _DRIFT_STEPS_MAX = 64.0
+_WAIT_CHARGED_S = 5e-5  # completing a reduction; a longer wait is for a slower rank, and costs the step nothing
 _IN_STEP_CALLS_MAX = 5
 
 
@@ -51,11 +52,11 @@ def _disagreement(first: int, last: int) -> UsageError:
 
 class Voter:
     __slots__ = (
-        *("ballot", "blocked_s", "collective_s", "compare_due", "eventful", "lane", "node", "published", "settled"),
-        *("under_way", "voted", "_batches", "_call_at", "_called", "_calls", "_calls_left", "_cast_at", "_comm"),
-        *("_commands", "_copy", "_costs", "_drift_steps", "_have", "_ledger", "_news", "_objects", "_reductions"),
+        *("_batches", "_call_at", "_called", "_calls", "_calls_left", "_cast_at", "_comm", "_commands", "_copy"),
+        *("_costs", "_drift_steps", "_have", "_ledger", "_longest", "_news", "_objects", "_proved", "_reductions"),
         *("_relayed", "_request", "_short", "_short_votes", "_take_at", "_votes", "_wait_s", "_words", "_work_s"),
-        *("_proved", "_longest", "_writer"),
+        *("_writer", "ballot", "blocked_s", "collective_s", "compare_due", "eventful", "lane", "node", "published"),
+        *("settled", "under_way", "voted"),
     )
 
     def __init__(
@@ -116,13 +117,13 @@ class Voter:
         self._cast_at, self.blocked_s = now, 0.0
         self._reductions += 1
         # While agents answer, the ranks don't work out who is last.
-        self.lane.cast(
-            words, node, node is not None and (costs.grant.regular or node.votes_last(self._reductions)), now
-        )
-        asked = node is not None and node.ints[WANTED] != costs.wanted
+        last = node is not None and (costs.grant.regular or node.votes_last(self._reductions))
+        self.lane.cast(words, node, last, now)
         commanded = ledger.have > self.ballot.frontier or ledger.have != self._have or ledger.batches != self._batches
-        if asked or commanded or self._called or now >= self._call_at or self._objects.changed:
+        if commanded or self._called or self._objects.changed:
             self._cast_news(commanded, now)
+        if now >= self._call_at or (node is not None and node.ints[WANTED] != costs.wanted):
+            words[_CALL] = -1.0
         return self._votes
 
     def count(self, blocking: bool = True) -> float:
@@ -139,6 +140,8 @@ class Voter:
         self.voted, self.eventful = True, words[_NEWS] < 0.0
         if self.eventful:
             self._count_news()
+        if words[_CALL] < 0.0:
+            self._called, words[_CALL] = True, 0.0
         if writer := self._writer:
             ints = writer.ints
             if (kept := words[_KEPT]) > self._proved:
@@ -158,20 +161,23 @@ class Voter:
         Where the communicator can, the reduction starts at one boundary and is finished some steps later, so it
         makes a rank wait only if another is further behind than that. Ballots lengthen until such waits are small.
         """
-        start, self.voted = getattr(self._comm, "start_minimum", None), True
+        start, self.voted, started = getattr(self._comm, "start_minimum", None), True, thread_time()
         if not self._calls_left:
             self._calls = self._calls_left = 1 + round(self._drift_steps)
             if start:
-                self._request, self.under_way = start(self._timed_cast(step)), True
+                self._request, self.under_way = start(self.cast(0.0, step)), True
         self._calls_left -= 1
+        if self._calls_left and self._request:
+            self._request.Test()
+        elif not self._calls_left and not start:
+            self.cast(0.0, step)
+        self._costs.upkeep_s += thread_time() - started
         if self._calls_left:
-            if self._request:
-                self._request.Test()
             if self._writer:
                 self._writer.ints[BALLOTS] += 1  # so that a long ballot doesn't look like a stall
             return False
         if not start:
-            self._comm.minimum(self._timed_cast(step))
+            self._comm.minimum(self._votes)
             self._timed_count(self._cast_at, blocking=True)
         self.finish()
         return True
@@ -186,7 +192,7 @@ class Voter:
             self._timed_count(started, blocking=False)
 
     def _cast_news(self, commanded: bool, now: float) -> None:
-        ledger, node = self._ledger, self.node
+        ledger = self._ledger
         if commanded:
             self._have, self._batches = ledger.have, ledger.batches
             _BALLOT.pack_into(self._copy, _BALLOT_AT, *self.ballot.cast())
@@ -195,13 +201,12 @@ class Voter:
                 self._writer.ints[HAVE] = ledger.have
         if self._called:
             self._cast_accounts(now)
-        call = now >= self._call_at or (node is not None and node.ints[WANTED] != self._costs.wanted)
-        _TOPICS.pack_into(self._news, 0, -call, -commanded, -self._objects.changed)
+        _TOPICS.pack_into(self._news, 0, -commanded, -self._objects.changed)
         self._words[_NEWS] = -1.0
 
     def _count_news(self) -> None:
-        call, commanded, declared = _TOPICS.unpack_from(self._news)
-        self.settled, self._called = self._called, call < 0
+        commanded, declared = _TOPICS.unpack_from(self._news)
+        self.settled, self._called = self._called, False
         if declared:
             self.compare_due = True
         if self.settled:
@@ -224,23 +229,17 @@ class Voter:
         if self._writer:
             self._writer.floats[STEP_S] = grant.step_us / 1e6
 
-    def _timed_cast(self, step: int) -> np.ndarray:
-        started = thread_time()
-        votes = self.cast(0.0, step)
-        self._costs.upkeep_s += thread_time() - started
-        return votes
-
     def _timed_count(self, blocked_at: float, blocking: bool) -> None:
         """Lengthen the next ballot quickly if the one before made ranks wait, and otherwise shorten it slowly."""
         started, grant = thread_time(), self._costs.grant
-        self.blocked_s += monotonic() - blocked_at
+        self.blocked_s += (blocked_s := monotonic() - blocked_at)
         self.count(blocking)
         spanned_us = grant.step_us * (grant.skipped_steps + 1) * self._calls
         if -1e6 * self._words[_BLOCKED] > 4 * constants.BALLOTS_SHARE * grant.budget * spanned_us:
             self._drift_steps = min(1.25 * self._drift_steps + 1, _DRIFT_STEPS_MAX)
         else:
             self._drift_steps *= 0.95
-        self._costs.upkeep_s += thread_time() - started
+        self._costs.upkeep_s += thread_time() - started + min(blocked_s, _WAIT_CHARGED_S)
 
     def _take_staged(self, box: Mailbox, now: float) -> None:
         if self._ledger.full or now < self._take_at:
