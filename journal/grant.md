@@ -28,6 +28,11 @@ hold becomes a loan, repaid from a tenth of the income and from any surplus, and
 same goes for a copy of the whole state: charged at once, it emptied the savings every few seconds, and the p99 read
 560 to 890 ms. A review then found that a steady overload could escape through loans, and that was closed.
 
+Closing it reopened the lockout. Any loan, even a copy's, made the next large charge take all that a balance can hold, and a
+charge just below that size was never lent. On busy cores a stock maximum waited 2 to 6 s behind another client's slow view. Now a
+charge of over a quarter of the savings that would overdraw them is lent, unless queries already have a loan. A second view that is
+costly and has never been timed, asked during the first one's loan, can still make others wait for one balance's worth.
+
 **Fixed costs can take the whole income.** At 1 ms steps, ballots and frames took all of it, and one lone query was
 refused for 60 s, which saved nothing. Now boundaries are skipped, frames thin out to one in 50 ms before a query is
 refused, and upkeep can take 60% of the income at most. The same fault came back an hour later through the agent's idle

@@ -61,8 +61,7 @@ def test_setting_up_is_no_part_of_a_step_and_rejected_trials_are():
 
 
 def test_a_pause_earns_next_to_nothing(grant):
-    settle(grant, answers_us=grant.full_us)
-    settle(grant, answers_us=grant.full_us)
+    settle(grant, 3, answers_us=grant.full_us)  # the savings, a loan and a debt
     grant.settle(Usage(3_600_000_000), 1, 1, 0)
     assert grant.queries_us < 0 and grant.step_us < 4 * STEP_US
 
@@ -76,6 +75,15 @@ def test_a_charge_beyond_all_savings_stops_nobody_and_is_repaid_in_full(grant, k
         settle(grant)
         periods += 1
     assert 0.8 * BUDGET < 1_000_000 / (periods * STEPS * STEP_US) < BUDGET
+
+
+@pytest.mark.parametrize("copy_us", [0, 20_000])
+@pytest.mark.parametrize("savings", [0.3, 0.6, 0.99, 1.01, 20])
+def test_a_costly_query_leaves_others_no_debt_to_wait_for_but_a_run_of_them_does(grant, savings, copy_us):
+    settle(grant, answers_us=grant.full_us * 9 // 10, lasting_us=copy_us)
+    settle(grant, upkeep_us=5000, answers_us=int(savings * grant.full_us))
+    assert grant.queries_us > 0 and grant.loan_us > savings * grant.full_us - 1
+    assert settle(grant, 3, upkeep_us=5000, answers_us=int(savings * grant.full_us)).queries_us < 0
 
 
 def test_commands_are_let_through_by_what_they_have_cost_and_one_always_is(grant):

@@ -13,6 +13,7 @@ def test_a_large_point_set_is_answered_fresh_all_the_while_that_a_slow_view_runs
     cluster = start_cluster(nodes=1, ranks=1, command=command, settings={"shared_cores": False})
     with cluster.connect(timeout=60) as lead, cluster.connect(timeout=60) as student, ThreadPoolExecutor() as pool:
         steps = [lead["cells"].max("h").step]
+        dials = lead.status(nodes=True).nodes[0].detail["dials"]  # the agent may have started before its gateway
         slow = pool.submit(student["cells"].slow)
         while not slow.done():
             reply = lead["cells"].max("h")
@@ -22,4 +23,4 @@ def test_a_large_point_set_is_answered_fresh_all_the_while_that_a_slow_view_runs
         assert slow.result().value == [slow.result().step] * 2
         assert max(later - step for step, later in itertools.pairwise(steps)) < 10
         status = lead.status(nodes=True)
-        assert status.nodes[0].detail["dials"] == 1 and not status.counters.get("queries_retried")
+        assert status.nodes[0].detail["dials"] == dials and not status.counters.get("queries_retried")

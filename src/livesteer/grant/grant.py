@@ -4,9 +4,10 @@ Every rank holds a copy, and all copies are equal: they count in whole microseco
 ranks take the same decisions about commands and frames with no further collective.
 
 Income is a fixed share of the time that passes. Upkeep and fresh frames are paid first. The rest fills two balances,
-one for commands and one for queries, and what one can't hold goes to the other. A copy of the whole state, or any
-charge that is more than a balance can ever hold, becomes a loan. That is repaid from part of the income, so that it
-doesn't stop everybody's work. Where steps are long, commands may also overdraw their balance by a fixed amount.
+one for commands and one for queries, and what one can't hold goes to the other. A copy of the whole state, a
+command that costs more than a balance can hold, or a costly query that would overdraw its own, becomes a loan. That is
+repaid from part of the income, so that it doesn't stop everybody's work.
+Where steps are long, commands may also overdraw their balance by a fixed amount.
 """
 
 from __future__ import annotations
@@ -75,7 +76,7 @@ class Grant:
         self.skipped_steps = 0  # after each that has a ballot
         self._ballot_us, self._unwanted_us = 0, _WANTED_US
         self._stepless_us = 0  # periods in which the solver only tried steps belong to the next that it accepts
-        self._spent_us = 0
+        self._spent_us = self._lent_us = 0  # on queries; and their part of the loan, which is repaid last
         self._promised_us = 0  # to commands, in this period
         self._unlasting_us = self._lasting_frames = 0  # since the last lasting frame, and how many there have been
         self._recent_us = [0] * (1 + len(KINDS))  # time passed and time spent, both fading
@@ -169,8 +170,8 @@ class Grant:
 
     def _charge(self, commands_us: int, queries_us: int, lasting_us: int) -> None:
         """Gateways send no costly query during a loan. They can't tell a costly command, so it gets no second one."""
-        owing = self.loan_us > 0
-        if commands_us > self.full_us and not owing:
+        self._lent_us = min(self._lent_us, self.loan_us)
+        if commands_us > self.full_us and not self.loan_us:
             self.loan_us = commands_us
         else:
             self._commands_us -= commands_us
@@ -179,11 +180,11 @@ class Grant:
         else:
             self.queries_us -= lasting_us
         self._spent_us += queries_us
-        if queries_us > self.full_us:
-            paid_us = self.full_us if owing else 0  # or queries that keep being underestimated would never run short
-            self.queries_us, self.loan_us = self.queries_us - paid_us, self.loan_us + queries_us - paid_us
-        else:
-            self.queries_us -= queries_us
+        paid_us = min(queries_us, self.full_us)  # or queries that keep being underestimated would never run short
+        if not self._lent_us and queries_us > max(self.queries_us, constants.COSTLY_SHARE * self.full_us):
+            paid_us = 0
+        self.queries_us -= paid_us
+        self.loan_us, self._lent_us = self.loan_us + queries_us - paid_us, self._lent_us + queries_us - paid_us
 
     def _plan_ballots(self, ballot_us: int, step_us: int) -> None:
         self._ballot_us = _follow(self._ballot_us, min(ballot_us, 2 * self._ballot_us + 50), 4)

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import math
 
+from livesteer.grant.constants import COSTLY_SHARE
 from livesteer.grant.grant import Funds
 from livesteer.model.view import Plan
 
@@ -69,7 +70,7 @@ class Spending:
         return self.in_flight_s + self._landed_s + cost_s < self._ample_s
 
     def is_costly(self, cost_s: float) -> bool:
-        return self._funds.ballot > 0 and cost_s > self._funds.full_s / 4
+        return self._funds.ballot > 0 and cost_s > COSTLY_SHARE * self._funds.full_s
 
     def affords(self, cost_s: float, saved_s: float, heavy: bool) -> bool:
         """A query that costs more than can ever be saved goes alone, when the savings are high."""
