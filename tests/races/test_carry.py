@@ -13,13 +13,15 @@ from livesteer.model.entries import Entry, chain, genesis
 from livesteer.rank import carry
 from livesteer.rank.ballot import Ballot
 from livesteer.rank.comm import Alone
-from livesteer.rank.ledger import Ledger
+from livesteer.rank.ledger import Ledger, may_have_blobs
 from livesteer.wire import codec
 from tests.races.support import acked, outcome
 from tests.simulator.toy import Toy
 
 START = genesis("run")
-BODIES = st.lists(st.binary(min_size=1, max_size=200) | st.sampled_from([b"\xff" * 15, bytes(14)]), max_size=6)
+# A body that seems to name an array is decoded, so it must be a real command. Those have a test of their own.
+BYTES = st.binary(min_size=1, max_size=200).filter(lambda body: not may_have_blobs(body))
+BODIES = st.lists(BYTES | st.sampled_from([b"\xff" * 15, bytes(14)]), max_size=6)
 
 
 def chained(bodies):
@@ -58,10 +60,19 @@ def test_ranks_with_different_entries_never_apply_them(common, one, other, room,
     assert all(log[: len(first)] == first[: len(log)] for log in logs)
 
 
-@pytest.mark.parametrize("misfit", [bytes(3000), codec.encode({"key": "k", "name": "n", "args": {}, "blob": None})])
+@pytest.mark.parametrize(
+    "misfit",
+    [
+        bytes(3000),
+        codec.encode({"key": "k", "name": "n", "args": {}, "blob": None}),
+        codec.encode({"key": "k", "name": "n", "args": {"field": "blob"}}),
+    ],
+    ids=["large", "arrays", "a name like that of arrays"],
+)
 def test_a_large_entry_or_one_with_arrays_ends_what_is_carried(misfit):
     log = chained([b"small", misfit, b"small"])
     assert vote([[], log], carry.WORDS_MAX) == [log[:1]] * 2
+    assert vote([log, log], carry.WORDS_MAX) == [log] * 2
 
 
 @pytest.mark.parametrize("step_s", [0.025, 0.4])
