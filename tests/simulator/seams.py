@@ -2,7 +2,7 @@
 
 Replaced: clocks, the kernels' times, sleep, rank 0's blocking socket and its nonce, links' proofs,
 CPU affinity, ranks' process ids, and the thread for a simulation's own views.
-Left out: bulk data, which uses threads.
+Left out: bulk data, which uses threads, and late bells, which use the kernel's timers.
 """
 
 from __future__ import annotations
@@ -61,6 +61,13 @@ class _NoBulk:
 
     def close(self) -> None:
         pass
+
+
+class _NoListener:
+    number = 0
+
+    def __init__(self, *_: Any) -> None:
+        self.close = self.forget_ranks = lambda: None
 
 
 @cache
@@ -126,6 +133,7 @@ def installed(world: World) -> Iterator[None]:
         patch.object(Cores, "_busy_threads", lambda *_: [frozenset(range(8))]),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
+        patch("livesteer.agent.agent.Listener", _NoListener),
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),

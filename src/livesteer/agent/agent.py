@@ -9,6 +9,7 @@ from typing import Any
 from livesteer.agent.answers import Answerer
 from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.frames import NodeFrames
+from livesteer.agent.listener import Listener
 from livesteer.agent.meter import Meter
 from livesteer.agent.own_views import OwnViews
 from livesteer.agent.processes import count_running
@@ -26,11 +27,7 @@ from livesteer.wire import tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Rewind
 
-_SURVEY_S_MIN, _SURVEY_S_MAX = (
-    1.0,
-    16.0,
-)  # a solver starts its threads early, so the cores are surveyed ever more rarely
-_HALO_S = 0.001  # ranks exchange halos straight after a boundary, when holding one of them up holds up all
+_SURVEY_S_MIN, _SURVEY_S_MAX = 1.0, 16.0  # a solver starts its threads early, so cores are surveyed ever more rarely
 _NOTE_S = 0.05  # on a spare core, batches are charged for this often, or at the next look at the ranks
 _STALLED_TICK_S = 0.1  # ranks that go on again may have nothing to ring for
 
@@ -63,12 +60,14 @@ class Agent:
         self._reporter.bulk_address = await self._bulk.start(self.listen)
         self._uplink = Uplink(cluster, self.node, self._parents, self._opened, self._receive)
         self._loop.add_reader(self.folder.doorbell, self._rung)
+        self._listener = Listener(self.folder.path, self._follow_boundary)
         self._timer = self._loop.call_soon(self._tick)
 
     async def close(self) -> None:
         self._timer.cancel()
         self._uplink.close()
         self._loop.remove_reader(self.folder.doorbell)
+        self._listener.close()
         self._bulk.close()
         self._box.close()
         self._ranks.close()
@@ -82,10 +81,7 @@ class Agent:
     def _rung(self) -> None:
         if self.folder.answer_doorbell():
             self.frames.scan()
-        if self.meter.spares_halos:
-            self._loop.call_later(_HALO_S, self._follow_boundary)
-        else:
-            self._follow_boundary()
+        self._follow_boundary()
 
     def _follow_boundary(self) -> None:
         if self._reporter.stall:
@@ -100,6 +96,7 @@ class Agent:
             if frames.readers and not self.meter.free:
                 self.meter.place(frames.readers)
         self._reporter.watch(now)
+        self.meter.choose_who_answers()
         stalled = self._reporter.stall not in ("", "dead")
         self._timer = self._loop.call_later(_STALLED_TICK_S if stalled else self.cluster.silence_s, self._tick)
         self._look(in_full=True)
@@ -115,8 +112,11 @@ class Agent:
             self._placed, self._survey_s = (frames.attempt, frames.ranks), _SURVEY_S_MIN
             self._survey_at = self._loop.time() + _SURVEY_S_MIN
             self._reporter.forget()
+            self._listener.forget_ranks()
             self.meter.place(frames.readers)
             self._show_budget()
+        if ranks.board:
+            ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
         answers = ranks.take_answers()
         if link := self._uplink.link:
             for message in answers:

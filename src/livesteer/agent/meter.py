@@ -6,6 +6,7 @@ Gateways do that.
 
 from __future__ import annotations
 
+import math
 import threading
 from collections import Counter
 from time import monotonic, thread_time
@@ -16,6 +17,7 @@ from livesteer.agent.slack import Slack, move
 from livesteer.frames import board, control, outbox
 from livesteer.frames.reader import RankReader
 from livesteer.grant import constants
+from livesteer.grant.handover import hands_over
 
 _HALO_STEP_S_MIN = 0.005
 
@@ -32,6 +34,7 @@ class Meter:
         self._cores, self._crowded = Cores(), False
         self._slack: Slack | None = None
         self._heard_at = self._recent_s = self._recent_cost_s = 0.0
+        self._other_work_at = -math.inf  # when it last did what the ranks could not take over
         self._lock = threading.Lock()  # bulk streams charge from threads
         self._thread = threading.local()
         self._bulk = (0, 0.0)  # a ballot, and what bulk transfers have been charged since
@@ -57,13 +60,25 @@ class Meter:
                 box.ints[outbox.CORES], box.ints[outbox.SHARERS] = len(affinity), sharers[affinity]
                 box.ints[outbox.GROUP] = group + 1 if sharers[affinity] > len(affinity) else 0
 
+    def choose_who_answers(self) -> None:
+        if (shared := self._ranks.board) and (state := self._ranks.state()).shares:
+            handed_over = bool(shared.ints[board.HANDED_OVER])
+            may = self.shared and (handed_over or monotonic() > self._other_work_at + 2 * constants.RECENT_S)
+            shared.ints[board.HANDED_OVER] = may and hands_over(
+                handed_over, state.shares, state.funds.income, state.step_s
+            )
+
+    def charge_own_view(self) -> None:
+        self._other_work_at = monotonic()
+        self.charge()
+
     def charge(self, total: int = board.AGENT_S) -> None:
         """Add this thread's CPU time since its last charge to one of the board's totals."""
         self._add(total, self._cost_s(self._spent_s(), self._fixed_price))
 
     def charge_bulk(self, least_s: float = 0.0) -> None:
         """From any thread: charge its CPU time since its last charge, or `least_s` if that is more."""
-        price = self._fixed_price + constants.BULK_SURCHARGE
+        price, self._other_work_at = self._fixed_price + constants.BULK_SURCHARGE, monotonic()
         cost_s, funds = self._cost_s(max(self._spent_s(), least_s), price), self._ranks.state().funds
         self._add(board.AGENT_S, cost_s)
         if funds.ballot and not self.free:

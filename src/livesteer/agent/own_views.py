@@ -80,14 +80,14 @@ class OwnViews:
     def _evaluate(self, link: Link, batch: tree.Batch, frame: NodeFrame) -> None:
         """In the worker's thread."""
         answer = None
-        self._meter.charge()
+        self._meter.charge_own_view()
         try:
             records, ranks = self._answerer.read(batch, frame)
             answer = self._answerer.own_errors(records), ranks
         except Abort:
             pass
         finally:
-            self._meter.charge()
+            self._meter.charge_own_view()
             self._loop.call_soon_threadsafe(self._finish, link, batch, answer)
 
     def _finish(self, link: Link, batch: tree.Batch, answer: tuple[bytes, bytes] | None) -> None:

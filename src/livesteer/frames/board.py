@@ -27,6 +27,8 @@ WATCHED_UNTIL, BUDGET, AGENT_S, AGENT_COMMANDS_S, AGENT_UPKEEP_S = range(3, 8)
 # The ranks' state at their last ballot: the step, the time, the step's length, when the ballot was counted, and the
 # serial from which all frames are fresh (or 0). Then come the fields of Funds, and the shares of the grant's KINDS.
 STATE, _STATE_AT = struct.Struct("qdddqq7d5d"), 64
+# More integer words of the agent's: its listener for late bells, if it wants them, and whether the ranks should answer.
+LISTENER, HANDED_OVER = 32, 33
 COSTS = 2  # running totals for each group of ranks that share cores
 
 _WORDS = 64

@@ -17,6 +17,10 @@ WANTED_FRAMES_SHARE = 0.2  # for gathers and a simulation's own views, even whil
 SPARE_FRAMES_SHARE = 0.04  # for a frame now and then, so that a hung or dead run can be inspected
 FRESH_S = 0.05  # frames this far apart are fresh, however short the steps
 
+# An agent on its ranks' cores hands the queries over to them once it, frames and upkeep take the first share of the
+# income, and queries the second.
+HANDOVER_SHARE, BUSY_SHARE = 0.65, 0.2
+
 # What a second of an agent's CPU time costs the step.
 SPARE_PRICE = 0.05  # on a core of its own, it still shares caches and memory with the ranks
 BULK_SURCHARGE = 0.05  # and a gather uses more of both

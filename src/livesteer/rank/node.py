@@ -5,7 +5,8 @@ from __future__ import annotations
 import contextlib
 
 from livesteer._native import arrive
-from livesteer.frames.board import CATALOGUE, PLACES, Board
+from livesteer.frames.board import CATALOGUE, LISTENER, PLACES, Board
+from livesteer.frames.late_bell import LateBell
 from livesteer.frames.outbox import PLACE, Outbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
@@ -20,7 +21,7 @@ class Node:
         self.outbox = Outbox(self._folder.path, attempt, rank, create=True)
         self.ints, self.rings, self._words = self.board.ints, self.board.rings, self.outbox.ints
         self._voted, self._finished = self.board.voted, self.board.finished
-        self._catalogues = 0
+        self._catalogues, self._late_bell = 0, LateBell(self._folder.path)
         self._folder.ring(newcomer=True)
 
     @property
@@ -36,7 +37,9 @@ class Node:
     def finish(self, boundary: int) -> None:
         """Say that this rank has left its news of a boundary. The last to do so wakes the agent."""
         place = self._words[PLACE]
-        if not place or arrive(self._finished, self.ints[PLACES], place - 1, boundary):
+        if place and not arrive(self._finished, self.ints[PLACES], place - 1, boundary):
+            return
+        if not (listener := self.ints[LISTENER]) or not self._late_bell.press(listener):
             self._folder.ring()
 
     def show(self, catalogue: Catalogue) -> bool:
@@ -56,3 +59,4 @@ class Node:
 
     def close(self) -> None:
         self.outbox.close()
+        self._late_bell.close()

@@ -1,0 +1,52 @@
+"""Waits on the ranks' late bells, which frames/late_bell.py explains."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from livesteer.frames.late_bell import at_socket
+
+
+class Listener:
+    """Ranks may use their bells while they can read its `number`, which is 0 once it has lost one."""
+
+    def __init__(self, folder: Path, rung: Callable[[], None]) -> None:
+        self.number = time.monotonic_ns()
+        self._rung, self._loop = rung, asyncio.get_running_loop()
+        self._timers: list[int] = []
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        (folder / "timers").unlink(missing_ok=True)
+        at_socket(folder, self._socket.bind)
+        self._loop.add_reader(self._socket, self._take_timer)
+
+    def forget_ranks(self) -> None:
+        for timer in self._timers:
+            self._loop.remove_reader(timer)
+            os.close(timer)
+        self._timers.clear()
+        self.number += self.number > 0
+
+    def close(self) -> None:
+        self.forget_ranks()
+        self._loop.remove_reader(self._socket)
+        self._socket.close()
+
+    def _take_timer(self) -> None:
+        timers = socket.recv_fds(self._socket, 1, 1, socket.MSG_CMSG_CLOEXEC)[1]
+        for timer in timers:
+            self._timers.append(timer)
+            self._loop.add_reader(timer, self._hear, timer)
+        if not timers:  # this process may open no more files
+            self.number = 0
+            self._rung()
+
+    def _hear(self, timer: int) -> None:
+        with contextlib.suppress(BlockingIOError):  # it has been set again since
+            os.read(timer, 8)
+        self._rung()
