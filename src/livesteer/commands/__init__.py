@@ -92,7 +92,7 @@ def prepare(
     elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
         raise BadRequest(f"value would be rounded, since it is beyond 2^53; scatter writes {field.dtype} exactly")
     if "values" not in shapes:
-        _check_values(name, checked["field"], field, np.asarray(checked["values" if name == "scatter" else "value"]))
+        _check_values(name, checked["field"], field, checked["values" if name == "scatter" else "value"])
     return checked, tuple(dict.fromkeys((*command.effects, *field.effects)))
 
 
@@ -157,13 +157,17 @@ def _check_scatter(spec: ObjectSpec, args: dict[str, Any], uploaded: dict[str, t
         raise BadRequest(f"values must be a {spec.dim}-D array with x last and no empty axis, not shape {shape}")
 
 
-def _check_values(command: str, name: str, field: Field, values: np.ndarray) -> None:
-    if not values.size:
+def _check_values(command: str, name: str, field: Field, values: np.ndarray | float) -> None:
+    if not isinstance(values, np.ndarray):
+        least = most = values
+    elif values.size:
+        least, most = values.min().item(), values.max().item()
+    else:
         return
-    if np.dtype(field.dtype).kind != "f" and values.dtype.kind == "f" and (values != np.floor(values)).any():
+    if np.dtype(field.dtype).kind != "f" and isinstance(least, float) and np.any(values != np.floor(values)):
         raise BadRequest(f"{name} is {field.dtype}, so it takes only whole numbers")
     low, high = limits(field, np.dtype(field.dtype))
     if command == "add":
         low, high, name = low - high, high - low, f"what is added to {name}"
-    params.check_range(name, values.min().item(), low, None, field.unit)
-    params.check_range(name, values.max().item(), None, high, field.unit)
+    params.check_range(name, least, low, None, field.unit)
+    params.check_range(name, most, None, high, field.unit)

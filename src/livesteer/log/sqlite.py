@@ -28,6 +28,7 @@ _SETTINGS = (
     "synchronous = FULL",
     "fullfsync = ON",
 )
+_INSERT = "INSERT INTO records VALUES (?, ?)"
 _TABLES = (
     "run (id TEXT NOT NULL)",
     "records (position INTEGER PRIMARY KEY, record BLOB NOT NULL)",
@@ -50,6 +51,7 @@ class SqliteStore(Store):
         self._ownership: Ownership | None = None
         self._fingerprint: Fingerprint | None = None
         self._folded = False  # since it was opened; until then the -wal file may end with a torn write
+        self._next: tuple[int, bytes] | None = None  # the position and link that follow the last append
         self._damage = ""
 
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
@@ -124,28 +126,33 @@ class SqliteStore(Store):
         return database
 
     def _append(self, database: sqlite3.Connection, position: int, records: list[bytes], link: bytes) -> list[bytes]:
-        last, record = database.execute("SELECT max(position), record FROM records").fetchone()
-        if (last or 0) != position - 1 or (record and tag_of(record) != link):
-            return _read(database, position, READ_RECORDS_MAX)
-        if records:
+        if self._next != (position, link):
+            last, record = database.execute("SELECT max(position), record FROM records").fetchone()
+            if (last or 0) != position - 1 or (record and tag_of(record) != link):
+                return _read(database, position, READ_RECORDS_MAX)
+        if len(records) == 1:  # a lone statement is its own transaction
             with self._writing(database):
-                database.executemany("INSERT INTO records VALUES (?, ?)", enumerate(records, position))
+                database.execute(_INSERT, (position, records[0]))
+        elif records:
+            with self._writing(database), database:
+                database.execute("BEGIN IMMEDIATE")
+                database.executemany(_INSERT, enumerate(records, position))
+        self._next = (position + len(records), tag_of(records[-1])) if records else None
         return records
 
     def _replace_snapshot(self, database: sqlite3.Connection, position: int, snapshot: bytes) -> None:
-        with self._writing(database):
+        with self._writing(database), database:
+            database.execute("BEGIN IMMEDIATE")
             database.execute("DELETE FROM snapshots")
             database.execute("INSERT INTO snapshots VALUES (?, ?)", (position, snapshot))
 
     @contextmanager
     def _writing(self, database: sqlite3.Connection) -> Iterator[None]:
-        """A transaction that returns only if it is synced to files that are still the log."""
+        """Around a transaction. It returns only if that is synced to files that are still the log."""
         assert self._fingerprint
         if not self._folded or self._fingerprint.journal_bytes > JOURNAL_BYTES_MAX:
             self._fold(database, self._fingerprint)
-        with database:
-            database.execute("BEGIN IMMEDIATE")
-            yield
+        yield
         self._check(wrote=True)
 
     def _fold(self, database: sqlite3.Connection, fingerprint: Fingerprint) -> None:
@@ -187,7 +194,7 @@ class SqliteStore(Store):
         if self._database:
             with suppress(Damaged, OSError):
                 self._check()
-        database, self._database, self._fingerprint = self._database, None, None
+        database, self._database, self._fingerprint, self._next = self._database, None, None, None
         if database:
             database.close()
         self._opened.close()

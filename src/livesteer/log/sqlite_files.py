@@ -74,7 +74,7 @@ class Ownership:
     """The right to write a log. `locks` is whether its file system has any."""
 
     def __init__(self, path: Path) -> None:
-        self._path = owner_path(path)
+        self._path = str(owner_path(path))
         self._name = f"{secrets.token_hex(8)} {socket.gethostname()}".encode()
         self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
         try:
@@ -92,14 +92,18 @@ class Ownership:
     def taken(self) -> bool:
         """By another gateway. Opening the file anew makes an NFS client ask its server."""
         try:
-            return self._path.read_bytes().strip() != self._name
+            fd = os.open(self._path, os.O_RDONLY)
         except FileNotFoundError:  # one that has come and gone has moved the log, which its fingerprint shows
             return False
+        try:
+            return os.read(fd, 512).strip() != self._name
+        finally:
+            os.close(fd)
 
     def release(self) -> None:
         with suppress(OSError):
             if not self.taken:
-                self._path.unlink()
+                os.unlink(self._path)
         os.close(self._fd)
 
 
@@ -123,10 +127,11 @@ class Fingerprint:
     """What the files held after the gateway's last write. Close it after SQLite, since closing drops SQLite's lock."""
 
     def __init__(self, path: Path) -> None:
-        self._paths = (path, f"{path}-wal")
+        self._paths = (str(path), f"{path}-wal")
         with ExitStack() as stack:
             self._log, self._journal = (stack.enter_context(open(it, "rb", 0)).fileno() for it in self._paths)
             os.fsync(self._journal)  # a process that died before its sync left a record that is not yet safe
+            self._inodes = [os.fstat(fd).st_ino for fd in (self._log, self._journal)]
             self.take()
             self.close = stack.pop_all().close
 
@@ -141,8 +146,8 @@ class Fingerprint:
             inodes = [os.stat(path).st_ino for path in self._paths]
         except FileNotFoundError:
             return False
-        same_files = inodes == [os.fstat(fd).st_ino for fd in (self._log, self._journal)]
-        return same_files and (os.pread(self._log, _HEADER_BYTES, 0), self._read_tail()) == (self._header, self._tail)
+        found = inodes, os.pread(self._log, _HEADER_BYTES, 0), self._read_tail()
+        return found == (self._inodes, self._header, self._tail)
 
     def extend(self) -> bool:
         """After a commit: whether the `-wal` file is as it was, with more at its end."""
