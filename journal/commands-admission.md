@@ -41,3 +41,19 @@ The table has the most that one of six callers got in about two seconds over the
 | A caller leaves what its recent commands cost (chosen) | 1.1 | 1.2 to 1.7 |
 
 All gateways see one balance, so the last rule evens callers out across them with no message. They get about 500 commands in all under each of the last three rules.
+
+## While a station is silent
+
+Fault trials saw pipelining clients refused for seconds after a station froze. A command counted as open until its outcome was saved,
+and outcomes wait 0.7 s for a silent station. The ranks went on applying and paying meanwhile, so each command was counted twice: in
+the balance, and against it. A caller that had once waited then stayed among those who press, since the gap between bursts made it wait again.
+
+Now a command is open only until some node has applied it, and there is no gap while seven eighths of the savings are free. In the
+simulator, four clients sent 160 commands a second in fives, which took three quarters of the income, with timeouts of 0.6 s:
+
+| One gateway, a frozen station | Refused | Slowest ack in the first second, ms | In each of the next three |
+|---|---|---|---|
+| Before | 7 | 270 | 80 |
+| Now, and also at 180 a second | 0 | 10 | 10 |
+
+At 120 a second neither version refused any. If every node is behind the silent station, nothing applies, and the savings still bound what is acked.

@@ -112,6 +112,26 @@ def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot):
     outcome(world, sent)
 
 
+@pytest.mark.parametrize("gateways", [1, 3])
+def test_a_silent_station_delays_no_ack_of_clients_that_pipeline_within_the_budget(boot, gateways):
+    world = boot(toy=Heavy, nodes=4, step_s=0.025, gateways=gateways)
+    users, waits = [world.user(f"writer{n}", (n % gateways,)).ready() for n in range(4)], []
+
+    async def write(user):
+        began = world.now
+        await user.run["row"].toil(cpu_s=COST_S, timeout=0.6)
+        waits.append(world.now - began)
+
+    for turn in range(96):  # 160 commands a second, which take three quarters of the income
+        user = users[turn % 4]
+        for _ in range(5):
+            user.process.create_task(write(user))
+        world.run(1 / 32)
+        if turn == 32:
+            world.freeze("station0")
+    assert len(waits) == 480 and max(waits) < WAIT_FOR_TURN_S / 10
+
+
 def test_with_long_steps_two_rare_costs_hold_up_no_later_command(boot):
     # The first becomes a loan. The second is five times the savings, and takes ten seconds to earn.
     world = boot(toy=Heavy, step_s=0.35)

@@ -1,8 +1,8 @@
 """Lets commands into the log only while the ranks' grant can pay for them, so an acked command never waits for credit.
 
-A command is open from when it is let in until its outcome is saved. A new one is let in if the commands' balance is
-more than the open ones will cost. A caller that has several open, or has lately sent more than
-were let in, must leave half of the savings to the others. Those of the second kind are also let in by bursts, since a
+A command is open from when it is let in until some node has applied it. A new one is let in if the commands' balance
+is more than the open ones will cost. A caller that has several open, or has lately sent more than were let
+in, must leave half of the savings to the others. Those of the second kind are also let in by bursts, since a
 command that comes alone costs the nodes many times what one of a batch does. The more of the recent commands such
 a caller has had, the more it leaves. So credit is kept for one that missed a burst, at this gateway or at another.
 
@@ -33,7 +33,8 @@ if TYPE_CHECKING:
 
 _FEW_OPEN = 4  # of one caller
 _RECENT_S, _LEFT_MAX = 1.0, 3 / 8  # how fast commands are forgotten, and how much more of the savings is left for them
-_OPEN_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
+_AMPLE = 7 / 8  # of the savings
+_UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
 _OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
 _TICK_S, _RETRY_AFTER_S, _PRESSING_S, _BURST_GAP_S = 0.01, 0.05, 1.0, 0.1
@@ -79,8 +80,8 @@ class CommandQueue:
         self._shares: WeakKeyDictionary[Caller, _Share] = WeakKeyDictionary()
         self._queued: dict[Caller, _Share] = {}
         self._user_turns: dict[str, int] = {}  # the last of each, since the queue was empty
-        self._unsaved: deque[tuple[int, _Share]] = deque()  # by index
-        self._committing = self._turns = self._waiting = self._waiting_bytes = 0
+        self._open: deque[tuple[int, _Share]] = deque()  # by index
+        self._applied = self._committing = self._turns = self._waiting = self._waiting_bytes = 0
         self._recent, self._head = _Recent(), log.head  # the commands of all gateways, counted up to this index
         self._burst_at = self._said_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
@@ -103,30 +104,36 @@ class CommandQueue:
     def log_changed(self) -> None:
         self._recent.add(min(max(self._log.head - self._head, 0), BACKLOG_MAX), self._loop.time())
         self._head = self._log.head
-        while self._unsaved and self._unsaved[0][0] <= self._log.saved:
-            self._unsaved.popleft()[1].open -= 1
-        if self._queued:
-            self._serve()
+        self._serve() if self._queued else self._note_applied()
+
+    def _note_applied(self) -> None:
+        """Outcomes wait for a silent station, but the ranks go on applying commands, and paying for them."""
+        self._applied = min(max(self._log.saved, self._run_state.applied_anywhere), self._log.head)
+        while self._open and self._open[0][0] <= self._applied:
+            self._open.popleft()[1].open -= 1
 
     def _has_room(self, share: _Share) -> bool:
         log, run_state, funds = self._log, self._run_state, self._run_state.funds
-        count = log.head + self._committing - log.saved
+        head = log.head + self._committing
+        count, unsaved = head - self._applied, head - log.saved
         if log.sealed or not funds.ballot:
-            return log.sealed or count < _OPEN_UNPRICED_MAX
+            return log.sealed or unsaved < _OPEN_UNPRICED_MAX
         now = self._loop.time()
-        if now < share.pressing_until and _TICK_S <= now - self._burst_at < _BURST_GAP_S:
-            return False
         balance_s = funds.commands_s + (now - run_state.funds_at) * funds.income * constants.COMMANDS_SHARE
+        ample = balance_s - count * funds.command_s > _AMPLE * funds.full_s  # or bursts would keep a caller pressing
+        if now < share.pressing_until and _TICK_S <= now - self._burst_at < _BURST_GAP_S and not ample:
+            return False
         below_s = overdraft_s(funds.income, run_state.vitals.step_s)
         reserve_s = (funds.full_s + below_s) / 2 if share.open >= _FEW_OPEN or now < share.pressing_until else 0.0
         if now < share.pressing_until:
             own = share.recent.read(now)
             others = max(self._recent.read(now) - own, 0.0)  # a caller that is alone leaves no more
             reserve_s += min(min(own, others) * funds.command_s, (funds.full_s + below_s) * _LEFT_MAX)
-        return count < _OPEN_MAX and count * funds.command_s + reserve_s < min(balance_s, funds.full_s) + below_s
+        return unsaved < _UNSAVED_MAX and count * funds.command_s + reserve_s < min(balance_s, funds.full_s) + below_s
 
     def _serve(self) -> None:
         """One command at a time, from the user who has gone longest without, and their caller that has had fewest."""
+        self._note_applied()
         callers, turns, now = list(self._queued), self._user_turns, self._loop.time()
         while callers := [it for it in callers if it in self._queued and self._has_room(self._queued[it])]:
             caller = min(callers, key=lambda it: (turns.get(it.user, 0), self._queued[it].recent.read(now)))
@@ -157,10 +164,10 @@ class CommandQueue:
 
     def _answered(self, share: _Share, logged: asyncio.Future[int]) -> None:
         self._committing -= 1
-        if logged.cancelled() or logged.exception() or logged.result() <= self._log.saved:
+        if logged.cancelled() or logged.exception() or logged.result() <= self._applied:
             share.open -= 1
         else:
-            self._unsaved.append((logged.result(), share))
+            self._open.append((logged.result(), share))
 
     def _next_of(self, caller: Caller) -> Request:
         waiting = self._queued[caller].waiting
@@ -185,7 +192,7 @@ class CommandQueue:
                 "commands are waiting for the budget: their balance is %.0f ms, one costs %.1f ms, and %d are open",
                 1e3 * funds.commands_s,
                 1e3 * funds.command_s,
-                self._log.head + self._committing - self._log.saved,
+                self._log.head + self._committing - self._applied,
             )
 
     def _turn_away(self, caller: Caller) -> None:

@@ -67,6 +67,11 @@ class RunState:
         return self.published and self.heard == self.everyone
 
     @property
+    def applied_anywhere(self) -> int:
+        """All ranks apply alike, so this goes on while a station is silent."""
+        return max([child.vitals.applied for child in self._children.current], default=0)
+
+    @property
     def settled(self) -> bool:
         """Whether every node that is there has had the time to report to this gateway."""
         now, silence_s = self._clock(), self._cluster.silence_s
