@@ -68,7 +68,7 @@ def test_a_full_queue_drops_the_newest_of_the_longest_backlog(monkeypatch):
     monkeypatch.setattr(queue, "QUEUED_MAX", 10)
     fair, greedy, modest = FairQueue(), Account(""), Account("")
     assert [fair.put(greedy, number, 0.0, 0.0) for number in range(10)] == [None] * 10
-    assert fair.is_full(greedy) and not fair.is_full(modest)
+    assert fair.turns_away(greedy, 0.0) and not fair.turns_away(modest, 0.0)
     assert fair.put(modest, -1, 0.0, 0.0) == 9 and fair.size == 10
 
 

@@ -275,3 +275,30 @@ def test_an_overload_that_costs_far_more_than_was_learnt_does_not_escape_through
     loan_us = model.grant.loan_us
     model.run(6, load)
     assert model.spent_s < 1.1 * 6 * SHARE and model.grant.loan_us <= loan_us
+
+
+@pytest.mark.parametrize("number", [1, 40, 400])
+def test_most_of_a_great_overload_is_refused_on_arrival_and_so_costs_the_gateway_little(number):
+    model, crowd = Model(), callers(number)
+    load = (crowd, 20 / COST_S, COST_S)
+    model.run(1, load)
+    model.run(2, load)
+    refusals = of(model.refusals, crowd)
+    assert refusals.count(0.0) > 0.7 * len(refusals)
+    assert len(of(model.waits, crowd)) > 0.95 * 2 / COST_S
+
+
+def test_a_burst_is_not_refused_on_arrival_for_the_overload_of_others_or_for_one_that_is_over():
+    model, crowd, (modest,) = Model(), callers(400, "ann"), callers(1, "bo")
+    load = (crowd, 10 / COST_S, COST_S)
+    model.run(2, load)
+    for _ in range(12):
+        model.ask(modest, COST_S)
+    assert not model.refusals[modest]
+    model.run(0.5, load)
+    assert len(model.waits[modest]) == 12
+    model.run(1.5)
+    model.refusals.clear()
+    for _ in range(100):
+        model.ask(crowd[0], COST_S)
+    assert not model.refusals[crowd[0]]

@@ -31,6 +31,7 @@ from livesteer.wire import api, tree
 PARKED_MAX, FLIGHTS_MAX = 8192, 8192
 SWEEP_S = 0.02
 _LEAST_S, _OLD_S = 1e-6, 0.25
+_FEW_CALLERS = 16  # with more in the queue, putting them in order is worth doing only once in a pass of the loop
 _TOO_MUCH = "more is being asked than can be served"
 logger = logging.getLogger(__name__)
 
@@ -45,7 +46,8 @@ class Queries:
         self._parked: list[Flight] = []
         self._boarding: tuple[list[Flight], list[Flight]] = ([], [])  # for the agents, and for the ranks
         self._sent_at, self._gap_s = [-math.inf, -math.inf], 0.0
-        self._timers: list[asyncio.Handle | None] = [None, None, None]  # those two batches', and the sweep's
+        self._timers: list[asyncio.Handle | None] = [None] * 4  # those two batches', the sweep's and the pump's
+        self._last_refusal = (-math.inf, Overloaded(""))
         self._untried: dict[object, Flight] = {}  # kinds whose cost isn't known yet go one at a time
         self._window = window.Window()
         # Old queries that start again queue as one heavy caller, so that a node's return holds up no new query.
@@ -68,7 +70,7 @@ class Queries:
         now, timeout_s = self._loop.time(), request.timeout_s
         deadline = now + (timeout_s - 0.25 if timeout_s > 2.5 else 0.9 * timeout_s)
         flight = Flight(caller, request, respond, now, deadline, path)
-        if self._queue.size and self._queue.is_full(caller.account):
+        if self._queue.size and self._queue.turns_away(caller.account, now):
             return self.fail(flight, self._refusal())
         if not (mark := self._place(flight, now, False)):
             return
@@ -158,6 +160,13 @@ class Queries:
         return not self._spending.shortage(saved_s) and not self._queue.size
 
     def pump(self) -> None:
+        if self._queue.callers <= _FEW_CALLERS:
+            self._serve_queue()
+        elif not self._timers[3]:
+            self._timers[3] = self._loop.call_soon(self._serve_queue)
+
+    def _serve_queue(self) -> None:
+        self._timers[3] = None
         if self._queue.size:
             now = self._loop.time()
             taken: list[tuple[Flight, tree.Mark | None]] = []
@@ -320,7 +329,13 @@ class Queries:
             self._flights.launch(flights, mark)
 
     def _refusal(self) -> Overloaded:
-        saved_s = self._spending.saved_s(self._loop.time(), self._run_state.vitals.step_s)
+        now = self._loop.time()
+        if now > self._last_refusal[0] + SWEEP_S:
+            self._last_refusal = now, self._word_refusal(now)
+        return self._last_refusal[1]
+
+    def _word_refusal(self, now: float) -> Overloaded:
+        saved_s = self._spending.saved_s(now, self._run_state.vitals.step_s)
         short = self._spending.shortage(saved_s) > 0 or self._run_state.funds.loan_s or self._spending.in_flight_s
         cause = (
             explain_budget(self._run_state.vitals) if short else "replies are being asked for faster than they are read"

@@ -4,7 +4,8 @@ Whoever has had the least work done lately goes next. So a modest client never w
 when the queue is full it is the longest backlog that loses a place.
 
 A burst is only delayed. Waiting would not help a backlog that goes on growing, so that loses its oldest queries. It may
-be one caller's, or that of a crowd in which nobody has many.
+be one caller's, or that of a crowd in which nobody has many. Queueing a query costs half as much as answering it, so
+once many are being lost, their callers may for a while queue only as many as they have lately been served in time.
 """
 
 from __future__ import annotations
@@ -23,6 +24,8 @@ _CROWD = 64  # callers; fewer, with one query each, wait for as long as they hav
 _HEAVY_S_MIN = 2e-3  # of recent work: a few queries make nobody heavy, even on a run that nobody else is watching
 _GROWTH_MIN = 3  # queries
 _TREND_S = constants.BACKLOG_S / 2  # growth is judged over this long, and it is the wait in an overload that lasts
+_MANY = 8  # queries that are shed at once; fewer cost too little to limit their callers for
+_LIMITED_S, _RATE_S = 1.0, 0.5  # how long that limit lasts, and over how long a caller's service is averaged
 _Item = TypeVar("_Item")
 
 
@@ -35,12 +38,17 @@ class Turn(Enum):
 class Account(Generic[_Item]):
     """One connection's place in the queue. `used` is in the queue's own units, which shrink as time passes."""
 
-    __slots__ = ("cut_at", "epoch", "items", "patient", "used", "user")
+    __slots__ = ("cut_at", "epoch", "items", "lost_at", "patient", "served", "served_at", "turned_at", "used", "user")
 
     def __init__(self, user: Hashable, patient: bool = False) -> None:
         self.user, self.patient = user, patient
         self.items: deque[tuple[float, _Item, float]] = deque()  # with when each was queued, and its likely cost
-        self.used, self.epoch, self.cut_at = 0.0, 0, -math.inf
+        self.used, self.epoch, self.served = 0.0, 0, 0.0
+        self.turned_at = self.served_at = self.cut_at = self.lost_at = -math.inf
+
+    def served_lately(self, now: float) -> float:
+        """From the queue, in about the last _RATE_S."""
+        return self.served * math.exp((self.served_at - now) / _RATE_S)
 
     def is_of_crowd(self, now: float) -> bool:
         """Whether it has no backlog of its own."""
@@ -56,8 +64,13 @@ class FairQueue(Generic[_Item]):
         self._users: dict[Hashable, float] = {}
         self._total, self._epoch = 0.0, 0
         self._served_at = self._held_at = self._crowd_cut_at = -math.inf
+        self._slack_s = 0.0
         self._excess = 0  # of the crowd's queries that have come, over those that have been served
         self._excesses: deque[tuple[float, int]] = deque()  # lately
+
+    @property
+    def callers(self) -> int:
+        return len(self._waiting)
 
     def advance(self, now: float) -> None:
         epoch = int(2 * now / constants.RECENT_S)
@@ -66,10 +79,21 @@ class FairQueue(Generic[_Item]):
             self._total *= kept
             self._users = {user: used * kept for user, used in self._users.items() if used * kept > 1e-9}
 
-    def is_full(self, account: Account[_Item]) -> bool:
-        """Whether this caller's next item would be the one to lose its place."""
+    def turns_away(self, account: Account[_Item], now: float) -> bool:
+        """Whether this caller's next item would only lose its place. If so, it counts as having come and been cut."""
         count = len(account.items)
-        return count >= CALLER_QUEUED_MAX or (self.size >= QUEUED_MAX and count >= len(self._longest().items) - 1)
+        if count >= CALLER_QUEUED_MAX or (self.size >= QUEUED_MAX and (count + 1) * self.callers >= self.size):
+            return True
+        if now > account.lost_at + _LIMITED_S:
+            return False
+        if count <= account.served_lately(now) / _RATE_S * (_TREND_S + self._slack_s):
+            return False
+        account.turned_at = now
+        if account.is_of_crowd(now):
+            self._excess += 1
+        else:
+            account.cut_at = now
+        return True
 
     def put(self, account: Account[_Item], item: _Item, cost_s: float, now: float) -> _Item | None:
         """Returns the item that lost its place to this one, if any."""
@@ -104,6 +128,7 @@ class FairQueue(Generic[_Item]):
                 return False
             if turn is Turn.GO:
                 self._served_at, self._excess = now, self._excess - account.is_of_crowd(now)
+                account.served, account.served_at = account.served_lately(now) + 1, now
                 self._take(account)
                 if account.items:
                     heapq.heappush(heap, (self._turn(account), place, account))
@@ -117,21 +142,27 @@ class FairQueue(Generic[_Item]):
         Waits count from `since` at the earliest, and may be `slack_s` longer, if room comes only that often.
         """
         crowd_before, long_ago = self._watch_crowd(now, since, slack_s), now - constants.QUEUED_S - slack_s
-        kept = int(len(self._waiting) <= _CROWD)
+        kept, self._slack_s = int(self.callers <= _CROWD), slack_s
         shed: list[_Item] = []
+        losses: tuple[list[Account[_Item]], list[Account[_Item]]] = [], []  # one for each item: backlogs', the crowd's
         for account in list(self._waiting):
-            items = account.items
-            if account.is_of_crowd(now):
-                if self._cut(account, crowd_before, 0, shed):
+            items, count, of_crowd = account.items, len(shed), account.is_of_crowd(now)
+            limited = account.turned_at > now - _TREND_S - slack_s  # so its backlog can't be seen to grow
+            if of_crowd:
+                before = _cut_before(now, account.lost_at, since, slack_s) if limited else crowd_before
+                if self._cut(account, before, 0, shed):
                     self._crowd_cut_at = now
-            elif not account.patient and items[-1][0] > now - _TREND_S - slack_s:
+            elif not account.patient and (limited or items[-1][0] > now - _TREND_S - slack_s):
                 before = _cut_before(now, account.cut_at, since, slack_s)
                 if self._cut(account, before, 0, shed):
                     account.cut_at = now
+            losses[of_crowd].extend([account] * (len(shed) - count))
             if not account.patient and since < long_ago:
                 self._cut(account, long_ago, kept, shed)
             while items and expired(items[0][1]):
                 shed.append(self._take(account))
+        for account in [it for some in losses if len(some) >= _MANY for it in some]:
+            account.lost_at = now
         return shed
 
     def _cut(self, account: Account[_Item], before: float, kept: int, shed: list[_Item]) -> bool:
