@@ -32,6 +32,7 @@ class Setting:
     cores_per_node: int = 0  # that its ranks share; 0 for a core each
     patches: int = 7800
     patch_size: int = 32
+    plate_size: float = 1.0  # of the stencil example
     gateways: int = 1
     placement: str = "spare"  # or "shared": agents run on their ranks' cores
     ownership: str = "curve"

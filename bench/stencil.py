@@ -58,7 +58,7 @@ def _run(told: dict[str, Any], steps: int, first: int, visit: Callable[[Names], 
     names: Names = {"__name__": "__main__", "begin": begin, "visit": lambda: visit(names)}
     source = rewritten(EXAMPLE.read_text(), told["share"])
     source = source.replace("livesteer.attach(comm", f"livesteer.attach(comm, replay={told.get('replay')!r}")
-    sys.argv[1:] = [str(steps)]
+    sys.argv[1:] = [str(steps), f"--size={told['size']}"]
     exec(compile(source, EXAMPLE.name, "exec"), names)
     return names
 
@@ -121,6 +121,7 @@ def _is_right(asked: Asked, plate: np.ndarray, edges: np.ndarray, dx: float) -> 
 @contextmanager
 def stencil_system(setting: Setting, solver: dict[str, Any], folder: Path) -> Iterator[Served]:
     told = {"pin": solver["pin"], "share": setting.frames == "shared", "step_log": str(solver["step_log"])}
+    told["size"] = setting.plate_size
     start = ["env", "-C", str(EXAMPLE.parents[1]), sys.executable, "-m", "bench.stencil"]
 
     def judge(record: Record) -> list[tuple[Asked, str]]:

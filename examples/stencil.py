@@ -15,10 +15,10 @@ import livesteer  # steering
 
 parser = argparse.ArgumentParser()
 parser.add_argument("steps", type=int, nargs="?", default=10**9)
-parser.add_argument("--size", type=int, default=1, help="makes the plate this many times as long and as wide")
+parser.add_argument("--size", type=float, default=1, help="makes the plate this many times as long and as wide")
 parser.add_argument("--in-place", action="store_true")
 options, comm = parser.parse_args(), MPI.COMM_WORLD
-steps, nx, ny = options.steps, 800 * options.size, 400 * options.size
+steps, nx, ny = options.steps, round(800 * options.size), round(400 * options.size)
 dx, dt, diffusivity, power = 0.0025, 0.01, 1e-4, 5.0
 
 # Each rank owns a band of rows, with one ghost cell all round. The plate's edge stays at 20 degrees.
