@@ -1,6 +1,6 @@
 """What steering adds to the C and Fortran examples.
 
-    python experiments/embedding/overhead.py [ROUNDS [WORK]]
+    python experiments/embedding/overhead.py [ROUNDS [WORK [explain]]]
 
 One rank shares a core with its agent; the other processes have a second core. Bare, idle and watched runs take turns.
 A watched run gets 20 windows, 20 maxima and 2 commands a second.
@@ -32,10 +32,10 @@ CASES = {
 }
 
 
-def steered(folder, program, cores, mesh, field, watched):
+def steered(folder, program, cores, mesh, field, watched, explain):
     pins = Pins(agents=cores[:1], stations=cores[1:], gateways=cores[1:])
     with LocalCluster(folder, nodes=1, command=program, pins=pins) as cluster, cluster.connect(timeout=2) as run:
-        asked, started = 0, time.monotonic()
+        asked, started, charged = 0, time.monotonic(), None
         while cluster.simulation_running():
             time.sleep(max(0.0, started + (asked := asked + 1) / 40 - time.monotonic()))
             with suppress(livesteer.SteeringError):
@@ -43,14 +43,22 @@ def steered(folder, program, cores, mesh, field, watched):
                     run[mesh].query("window" if asked % 2 else "max", field)
                 if watched and asked % 20 == 0:
                     run[mesh].add(field, 0.001, region=[0.5, 0.5, 0.7, 0.7])
-        return json.loads(cluster.output("simulation").splitlines()[-1])
+                if explain and asked == 200:
+                    charged = (
+                        (it := run.status()).lane,
+                        {kind: round(100 * part, 2) for kind, part in it.shares.items()},
+                    )
+        result = json.loads(cluster.output("simulation").splitlines()[-1])
+        if explain:
+            print(f"  us a step: {result['calls']}; charged: {charged}")
+        return result
 
 
 def stretch(result):
     return result["step_ms"] / result["solver_ms"]
 
 
-def main(rounds="5", work="0"):
+def main(rounds="5", work="0", explain=""):
     cores = tuple(sorted(os.sched_getaffinity(0))[:2])
     os.sched_setaffinity(0, cores[1:])
     os.environ["WORK"] = work
@@ -62,7 +70,7 @@ def main(rounds="5", work="0"):
             for _ in range(int(rounds)):
                 bare = json.loads(subprocess.check_output(program, env=os.environ | {"BARE": "1"}))
                 for load, found in results.items():
-                    it = steered(f"{folder}/run", program, cores, mesh, field, load == "watched")
+                    it = steered(f"{folder}/run", program, cores, mesh, field, load == "watched", explain)
                     found.append((bare["step_ms"], 100 * (stretch(it) / stretch(bare) - 1), 1e3 * it["inside_ms"]))
             for load, found in results.items():
                 spans = [

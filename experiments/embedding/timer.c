@@ -4,6 +4,7 @@
  */
 #include <livesteer.h>
 #include <math.h>
+#include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -23,22 +24,33 @@ static double cpu_s(void) { return read_s(CLOCK_THREAD_CPUTIME_ID); }
 
 #define TIMED(name, parameters, ...)                         \
     int __real_livesteer_##name parameters;                  \
+    static double name##_s;                                  \
     static int timed_##name parameters {                     \
         double before_s = cpu_s();                           \
         int result = __real_livesteer_##name(__VA_ARGS__);   \
-        inside_s += cpu_s() - before_s;                      \
+        double spent_s = cpu_s() - before_s;                 \
+        inside_s += spent_s, name##_s += spent_s * !!steps;  \
         return result;                                       \
     }
 #define SKIPPED(name, parameters, ...)    \
     TIMED(name, parameters, __VA_ARGS__)  \
     int __wrap_livesteer_##name parameters { return bare ? 0 : timed_##name(__VA_ARGS__); }
 
-SKIPPED(agree, (double *value), value)
+TIMED(agree, (double *value), value)
 SKIPPED(apply, (int64_t step, double time), step, time)
 SKIPPED(set_layout, (const char *a, size_t b, int c, int *d, int *e, int *f), a, b, c, d, e, f)
 SKIPPED(bind_patches, (const char *a, const char *b, livesteer_type c, void **d), a, b, c, d)
 TIMED(get, (const char *owner, const char *name, double *value), owner, name, value)
 TIMED(publish, (int64_t step, double time), step, time)
+
+/* The example's `agree` takes the place of a reduction. */
+int __wrap_livesteer_agree(double *value) {
+    if (!bare) return timed_agree(value);
+    double before_s = cpu_s();
+    int result = MPI_Allreduce(MPI_IN_PLACE, value, 1, MPI_DOUBLE, MPI_MIN, MPI_COMM_WORLD);
+    inside_s += cpu_s() - before_s;
+    return result;
+}
 
 int __wrap_livesteer_get(const char *owner, const char *name, double *value) {
     static double known[128];
@@ -57,8 +69,12 @@ int __wrap_livesteer_publish(int64_t step, double time) {
     if (!steps++) started_s = clock_s(), started_cpu_s = cpu_s(), inside_s = 0;
     if (clock_s() > started_s + 4) {
         double each_ms = 1e3 / (steps - 1), solver_s = cpu_s() - started_cpu_s - inside_s;
-        printf("{\"step_ms\": %f, \"solver_ms\": %f, \"inside_ms\": %f}\n", each_ms * (clock_s() - started_s),
+        printf("{\"step_ms\": %f, \"solver_ms\": %f, \"inside_ms\": %f, ", each_ms * (clock_s() - started_s),
                each_ms * solver_s, each_ms * inside_s);
+        double each_us = 1e3 * each_ms;
+        printf("\"calls\": \"agree %.1f, apply %.1f, publish %.1f, get %.1f, set_layout %.1f, bind_patches %.1f\"}\n",
+               each_us * agree_s, each_us * apply_s, each_us * publish_s, each_us * get_s, each_us * set_layout_s,
+               each_us * bind_patches_s);
         fflush(stdout);
         _Exit(0);
     }

@@ -184,3 +184,15 @@ def test_an_array_that_no_frame_saw_is_lent_again_only_in_its_own_form(run):
     assert steering.empty(SHAPE, np.float32).dtype == np.float32
     steering.release(other)
     assert steering.empty((2, 8)).shape == (2, 8)
+
+
+def test_a_bindings_own_time_is_charged_as_upkeep_apart_from_starting_up(run, periods):
+    def upkeep_share():
+        for _ in range(4000):
+            run.advance()
+        late = [usage for usage, *_ in periods[-5:]]
+        return sum(it.upkeep_us for it in late) / sum(it.elapsed_us for it in late)
+
+    plain = upkeep_share()
+    run.steering.charge_binding(lambda: 1000 + 0.01 * run.now)
+    assert upkeep_share() - plain == pytest.approx(0.01, abs=0.002)

@@ -40,6 +40,26 @@ static int64_t note(void *data) {
     return *static_cast<int *>(data);
 }
 
+// The shim remembers numbers, and must forget them whenever they may have changed.
+static void remembered_numbers() {
+    double real;
+    int64_t whole;
+    OK(livesteer_parameters("brief", "n = {default = 2, type = 'int'}", 0, nullptr, nullptr));
+    for (int n = 3; n < 5; n++) {
+        OK(livesteer_set("brief", "n", n));
+        for (int again = 0; again < 2; again++) {
+            OK(livesteer_get("brief", "n", &real));
+            OK(livesteer_get_int("brief", "n", &whole));
+            MUST(real == n && whole == n);
+        }
+    }
+    MISUSE(livesteer_get("brief", "n", nullptr), "null pointer");
+    MISUSE(livesteer_get("physics", "n", &real), "no parameter");
+    OK(livesteer_delete("brief"));
+    MISUSE(livesteer_get("brief", "n", &real), "no parameters object");
+    MISUSE(livesteer_agree(nullptr), "null pointer");
+}
+
 static void mistakes(std::vector<double> &eight) {
     double value;
     MISUSE(livesteer_attach(nullptr, nullptr, 0, nullptr), "attached already");
@@ -107,6 +127,7 @@ int main() {
     OK(livesteer_react("noted", 1, [](void *) -> int64_t { return livesteer_set("physics", "reactions", ++reactions); },
                        nullptr));
     mistakes(eight);
+    remembered_numbers();
 
     void *age = nullptr;
     for (int64_t step = 1, stop = 0; !stop; step++) {
@@ -123,6 +144,9 @@ int main() {
         OK(livesteer_apply(step, step * dt));
         OK(livesteer_publish(step, step * dt));
         OK(livesteer_get_int("physics", "stop", &stop));
+        double counted;
+        OK(livesteer_get("physics", "reactions", &counted));
+        MUST(dt == 1 && counted == reactions && (!stop || livesteer_caused("applied")));
         usleep(3000);
     }
     OK(livesteer_close());

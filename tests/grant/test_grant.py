@@ -20,7 +20,7 @@ def grant() -> Grant:
     return settle(Grant(BUDGET), 10)
 
 
-@pytest.mark.parametrize("upkeep", [0.0, 0.005, 0.02])
+@pytest.mark.parametrize("upkeep", [0.0, 0.005, 0.02, 0.03])
 @pytest.mark.parametrize("kinds", [["answers_us"], ["agents_us"], ["commands_us"], ["answers_us", "commands_us"]])
 def test_those_who_spend_all_that_they_may_get_most_of_the_budget_and_never_more(grant, kinds, upkeep):
     spent_us, upkeep_us = dict.fromkeys(kinds, 0), int(upkeep * STEPS * STEP_US)
@@ -143,3 +143,21 @@ def test_a_run_that_has_to_copy_makes_its_first_two_copies_at_once():
             grant.note_lasting_frame()
         settle(grant, frame_us=20_000)
     assert made == [True, True, False, False, False, False]
+
+
+def short_steps(grant: Grant, ballot_us: int, periods: int = 40, pause_us: int = 0, **usage: int) -> Grant:
+    for _ in range(periods):
+        ballots = 1000 // (grant.skipped_steps + 1) + 1
+        grant.settle(Usage(200_000 + pause_us, upkeep_us=ballot_us * ballots, **usage), 1000, ballots, 0)
+    return grant
+
+
+def test_a_pause_that_is_over_brings_no_more_ballots_but_longer_steps_do(grant):
+    usual = short_steps(grant, 400, last_step_us=200).skipped_steps
+    assert short_steps(grant, 400, 1, pause_us=600_000, last_step_us=200).skipped_steps > 0.85 * usual
+    assert short_steps(grant, 400, 1, pause_us=600_000, last_step_us=5000).skipped_steps < 0.3 * usual
+
+
+@pytest.mark.parametrize(("ballot_us", "regular"), [(150, True), (450, False)])
+def test_fresh_frames_give_way_where_short_steps_make_upkeep_dear(grant, ballot_us, regular):
+    assert short_steps(grant, ballot_us, frame_us=500, watched=1).regular is regular

@@ -12,11 +12,12 @@ import numpy as np
 
 from livesteer.embed import declarations
 from livesteer.embed.arrays import Arrays
-from livesteer.embed.comm import CompiledComm
+from livesteer.embed.comm import CompiledComm, Reduce
 from livesteer.embed.memory import Allocations, array_at, dtype_of, present
 from livesteer.model.errors import SteeringError, UsageError
 from livesteer.model.params import offer
 from livesteer.model.region import Region, brief
+from livesteer.rank.commands import NOTHING
 from livesteer.rank.objects import Fielded, Mesh, Parameters, Points, Steerable
 from livesteer.rank.steering import Steering, attach
 
@@ -31,7 +32,9 @@ class CallbackError(SteeringError):
 
 
 class Bridge:
-    def __init__(self, call_back: int, message: int) -> None:
+    def __init__(self, call_back: int, message: int, spent_s: int, reduce: Reduce) -> None:
+        """The first three are addresses in the shim."""
+        self._spent_s, self._reduce = c_double.from_address(spent_s), reduce
         self._call_back, self._message = ctypes.CFUNCTYPE(c_int64, c_void_p, c_void_p)(call_back), message
         self._steering: Steering | None = None
         self._is_open = False
@@ -50,7 +53,9 @@ class Bridge:
     def attach(self, comm: int, resume: bytes | None, options: str | None) -> None:
         if self._is_open:
             raise UsageError("this process is attached already; close that run first")
-        self._steering = attach(CompiledComm(comm) if comm else None, resume=resume, **declarations.keywords(options))
+        ranks = CompiledComm(comm, self._reduce) if comm else None
+        self._steering = attach(ranks, resume=resume, **declarations.keywords(options))
+        self._steering.charge_binding(lambda: self._spent_s.value)
         self._is_open, self._objects, self._arrays, self._effects = True, {}, {}, frozenset()
 
     def close(self) -> None:
@@ -67,16 +72,19 @@ class Bridge:
             if address:
                 c_int64.from_address(address).value = value
 
-    def agree(self, value: int) -> None:
-        number = c_double.from_address(present(value, "value"))
-        number.value = self._run.agree(number.value)
+    def agree(self, value: float | None) -> float:
+        if value is None:
+            raise UsageError("value is a null pointer")
+        return self._run.agree(value)
 
     def looking(self) -> bool:
         return bool(self._run.looking)
 
-    def apply(self, step: int, time: float) -> None:
-        self._effects = frozenset()
-        self._effects = self._run.apply(step, time)
+    def apply(self, step: int, time: float) -> bool:
+        """True if any command ran."""
+        self._effects = NOTHING
+        self._effects = effects = self._run.apply(step, time)
+        return bool(effects)
 
     def caused(self, effect: str) -> bool:
         return effect in self._effects

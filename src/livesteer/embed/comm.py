@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from ctypes import CFUNCTYPE, Structure, addressof, c_char, c_int, c_void_p
 from typing import Any
 
@@ -9,7 +10,7 @@ import numpy as np
 
 from livesteer.model.errors import SteeringError, UsageError
 
-_REDUCE = CFUNCTYPE(c_int, c_void_p, c_void_p, c_int)
+Reduce = Callable[[int, int, np.ndarray], int]  # the shim's: calls the function at an address, with data and values
 _PIECE_BYTES_MAX = 1 << 30  # counts are C ints
 # MPI writes to a request's array even if the run has been dropped.
 _under_way: dict[int, np.ndarray] = {}
@@ -20,24 +21,26 @@ class _Functions(Structure):
         ("rank", c_int),
         ("size", c_int),
         ("data", c_void_p),
-        ("minimum", _REDUCE),
+        ("minimum", c_void_p),
         ("broadcast", CFUNCTYPE(c_int, c_void_p, c_void_p, c_int, c_int)),
-        ("start_minimum", _REDUCE),
+        ("start_minimum", c_void_p),
         ("finish_minimum", CFUNCTYPE(c_int, c_void_p, c_int, c_void_p)),
     )
 
 
 class CompiledComm:
-    def __init__(self, address: int) -> None:
+    def __init__(self, address: int, reduce: Reduce) -> None:
         self._functions = it = _Functions.from_buffer_copy(_Functions.from_address(address))
         if not (0 <= it.rank < it.size and it.minimum and it.broadcast):
             raise UsageError("a livesteer_comm needs a rank below its size, a minimum and a broadcast")
-        self.rank, self.size, self._data, self._minimum = it.rank, it.size, it.data, it.minimum
+        self.rank, self.size, self._data, self._minimum = it.rank, it.size, it.data or 0, it.minimum
+        self._reduce = reduce
         if it.start_minimum and it.finish_minimum:
             self.start_minimum = self._start_minimum
 
     def minimum(self, values: np.ndarray) -> None:
-        _check(self._minimum(self._data, _address(values), values.size))
+        if code := self._reduce(self._minimum, self._data, values):
+            _check(code)
 
     def broadcast(self, data: bytes | None, root: int) -> bytes:
         size = np.array([len(data or b"")], np.int64)
@@ -51,7 +54,7 @@ class CompiledComm:
     def _start_minimum(self, values: np.ndarray) -> CompiledComm:
         """One is under way at a time, so the communicator is its own request."""
         _under_way[self._data] = values
-        _check(self._functions.start_minimum(self._data, _address(values), values.size))
+        _check(self._reduce(self._functions.start_minimum, self._data, values))
         return self
 
     def Test(self) -> bool:

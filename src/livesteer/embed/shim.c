@@ -1,6 +1,7 @@
 /* Starts Python inside the solver, and passes each call to the method of that name in bridge.py.
  *
- * Pointers cross as integers, and the bridge reads and writes through them, so nothing here knows about steering.
+ * Pointers cross as integers, and the bridge reads and writes through them. With cold caches a crossing takes about 5 us,
+ * so what a solver asks at every step is answered here until a command has run: parameters' numbers, and effects.
  * `livesteer config` compiles this file, with the paths of its own interpreter and package.
  */
 #define PY_SSIZE_T_CLEAN
@@ -8,16 +9,31 @@
 
 #include <fenv.h>
 #include <stdarg.h>
+#include <time.h>
 
 #include "livesteer.h"
 
-#define INTERFACE 1 /* as in bridge.py */
+#define INTERFACE 2 /* as in start.py */
 #define AT(pointer) ((unsigned long long)(uintptr_t)(pointer))
 #define SIZE(count) ((unsigned long long)(count))
 
 static PyObject *bridge;
 static char message[2048];
 static fenv_t *solver_floats; /* as the solver had them at the innermost call */
+static double returned;       /* the last method's result, if that was a float */
+static double spent_s;        /* in the binding, apart from the methods that charge their own time */
+static bool has_effects;      /* the last `apply` returned some */
+
+enum { METHODS = 64, NUMBERS_MAX = 64, NAME_BYTES = 48 };
+static struct { const char *name; PyObject *bound; } methods[METHODS];
+static struct { char owner[NAME_BYTES], name[NAME_BYTES], bytes[8]; const char *method; } numbers[NUMBERS_MAX];
+static int numbers_known;
+
+static double clock_s(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return (double)now.tv_sec + 1e-9 * (double)now.tv_nsec;
+}
 
 const char *livesteer_error(void) { return message; }
 
@@ -34,6 +50,20 @@ static int64_t call_back(livesteer_callback function, void *data) {
     fegetenv(floats);
     fesetenv(FE_DFL_ENV);
     return result;
+}
+
+/* reduce(function, data, values) calls one of a communicator's reductions, and gives its code. ctypes takes far longer. */
+static PyObject *reduce(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 3) return PyErr_Format(PyExc_TypeError, "reduce takes three arguments");
+    int (*function)(void *, double *, int) = (int (*)(void *, double *, int))(uintptr_t)PyLong_AsVoidPtr(args[0]);
+    void *data = PyLong_AsVoidPtr(args[1]);
+    Py_buffer values;
+    if (PyErr_Occurred() || PyObject_GetBuffer(args[2], &values, PyBUF_WRITABLE)) return NULL;
+    PyThreadState *thread = PyEval_SaveThread();
+    int code = function(data, values.buf, (int)(values.len / sizeof(double)));
+    PyEval_RestoreThread(thread);
+    PyBuffer_Release(&values);
+    return PyLong_FromLong(code);
 }
 
 /* Turns Python's exception into a code and a message. */
@@ -83,15 +113,28 @@ static int load_bridge(void) {
     if (is_ours && (python_failed = start_python())) return python_failed;
     PyGILState_STATE lock = PyGILState_Ensure();
     PyObject *module = PyImport_ImportModule("livesteer.embed.start");
-    if (module) bridge = PyObject_CallMethod(module, "start", "iiKK", INTERFACE, is_ours, AT(call_back), AT(message));
+    static PyMethodDef reducing = {"reduce", (PyCFunction)(void (*)(void))reduce, METH_FASTCALL, NULL};
+    if (module)
+        bridge = PyObject_CallMethod(module, "start", "iiKKKN", INTERFACE, is_ours, AT(call_back), AT(message),
+                                     AT(&spent_s), PyCFunction_New(&reducing, NULL));
     int code = bridge ? LIVESTEER_OK : take_exception();
     Py_XDECREF(module);
     PyGILState_Release(lock);
     return code;
 }
 
-/* Gives the method's result if that is true or false, and otherwise 0 or a failure's code. */
-static int call(const char *name, const char *format, ...) {
+/* A borrowed reference. Names are string literals, so their addresses tell them apart. */
+static PyObject *method_named(const char *name) {
+    size_t at = (uintptr_t)name % METHODS;
+    while (methods[at].name && methods[at].name != name) at = (at + 1) % METHODS;
+    if (!methods[at].name && (methods[at].bound = PyObject_GetAttrString(bridge, name))) methods[at].name = name;
+    return methods[at].bound;
+}
+
+/* Gives the method's result if that is true or false, and otherwise 0 or a failure's code. A collective method's own
+ * time is left out of `spent_s`, since it has waits in it, and the library counts the rest. */
+static int cross(bool collective, const char *name, const char *format, ...) {
+    double started_s = clock_s(), method_s = 0;
     fenv_t floats, *outer = solver_floats;
     fegetenv(solver_floats = &floats);
     fesetenv(FE_DFL_ENV);
@@ -102,38 +145,78 @@ static int call(const char *name, const char *format, ...) {
         va_start(list, format);
         PyObject *arguments = Py_VaBuildValue(format, list);
         va_end(list);
-        PyObject *method = arguments ? PyObject_GetAttrString(bridge, name) : NULL;
+        PyObject *method = arguments ? method_named(name) : NULL;
+        if (collective) method_s = clock_s();
         PyObject *result = method ? PyObject_CallObject(method, arguments) : NULL;
+        if (collective) method_s = clock_s() - method_s;
+        if (result && PyFloat_Check(result)) returned = PyFloat_AS_DOUBLE(result);
         code = result ? result == Py_True : take_exception();
         Py_XDECREF(result);
-        Py_XDECREF(method);
         Py_XDECREF(arguments);
         PyGILState_Release(lock);
     }
+    if (!outer) spent_s += clock_s() - started_s - method_s;
     solver_floats = outer;
     fesetenv(&floats);
     return code;
 }
 
-int livesteer_attach(const livesteer_comm *comm, const void *resume, size_t resume_bytes, const char *options) {
-    return call("attach", "(Ky#s)", AT(comm), (const char *)resume, (Py_ssize_t)resume_bytes, options);
+#define call(...) cross(false, __VA_ARGS__)
+#define collective(...) cross(true, __VA_ARGS__)
+
+/* For a call after which a parameter may have another value, or be gone. */
+static int forgetting(int code) {
+    numbers_known = 0;
+    return code;
 }
 
-int livesteer_close(void) { return call("close", "()"); }
+/* `value` is a double or an int64_t. Inside a callback, commands are still changing the values. */
+static int get_number(const char *method, const char *owner, const char *name, void *value) {
+    if (solver_floats || !owner || !name || !value) return call(method, "(ssK)", owner, name, AT(value));
+    for (int at = 0; at < numbers_known; at++)
+        if (numbers[at].method == method && !strcmp(numbers[at].name, name) && !strcmp(numbers[at].owner, owner)) {
+            memcpy(value, numbers[at].bytes, sizeof numbers[at].bytes);
+            return LIVESTEER_OK;
+        }
+    int code = call(method, "(ssK)", owner, name, AT(value));
+    if (!code && numbers_known < NUMBERS_MAX && strlen(owner) < NAME_BYTES && strlen(name) < NAME_BYTES) {
+        strcpy(numbers[numbers_known].owner, owner);
+        strcpy(numbers[numbers_known].name, name);
+        memcpy(numbers[numbers_known].bytes, value, sizeof numbers->bytes);
+        numbers[numbers_known++].method = method;
+    }
+    return code;
+}
 
-int livesteer_checkpoint(const void **bytes, size_t *count) { return call("checkpoint", "(KK)", AT(bytes), AT(count)); }
+int livesteer_attach(const livesteer_comm *comm, const void *resume, size_t resume_bytes, const char *options) {
+    return forgetting(collective("attach", "(Ky#s)", AT(comm), (const char *)resume, (Py_ssize_t)resume_bytes, options));
+}
+
+int livesteer_close(void) { return forgetting(collective("close", "()")); }
+
+int livesteer_checkpoint(const void **bytes, size_t *count) {
+    return collective("checkpoint", "(KK)", AT(bytes), AT(count));
+}
 
 int livesteer_progress(int64_t *step, int64_t *index) { return call("progress", "(KK)", AT(step), AT(index)); }
 
-int livesteer_agree(double *value) { return call("agree", "(K)", AT(value)); }
+int livesteer_agree(double *value) {
+    int code = value ? collective("agree", "(d)", *value) : call("agree", "(s)", NULL);
+    if (!code) *value = returned;
+    return code;
+}
 
 bool livesteer_looking(void) { return call("looking", "()") != 0; }
 
-int livesteer_apply(int64_t step, double time) { return call("apply", "(Ld)", (long long)step, time); }
+int livesteer_apply(int64_t step, double time) {
+    int code = collective("apply", "(Ld)", (long long)step, time);
+    has_effects = code == 1;
+    return code ? forgetting(has_effects ? LIVESTEER_OK : code) : LIVESTEER_OK;
+}
 
-bool livesteer_caused(const char *effect) { return call("caused", "(s)", effect) == 1; }
+bool livesteer_caused(const char *effect) { return has_effects && call("caused", "(s)", effect) == 1; }
 
-int livesteer_publish(int64_t step, double time) { return call("publish", "(Ld)", (long long)step, time); }
+int livesteer_publish(int64_t step, double time) { return collective("publish", "(Ld)", (long long)step, time); }
 
 int livesteer_mesh(const char *name, int dim, const double *domain, const int *cells, int levels, const int *ratios,
                    int ghosts, const char *fields, const char *options) {
@@ -166,7 +249,7 @@ int livesteer_view(const char *object, const char *name, const char *path) {
     return call("view", "(sss)", object, name, path);
 }
 
-int livesteer_delete(const char *object) { return call("delete", "(s)", object); }
+int livesteer_delete(const char *object) { return forgetting(call("delete", "(s)", object)); }
 
 int livesteer_bind(const char *object, const char *field, livesteer_type type, void *data, size_t count) {
     return call("bind", "(ssiKK)", object, field, (int)type, AT(data), SIZE(count));
@@ -204,11 +287,11 @@ int livesteer_react(const char *effect, int per_step, livesteer_callback reactio
 bool livesteer_given(const char *owner, const char *name) { return call("given", "(ss)", owner, name) == 1; }
 
 int livesteer_get(const char *owner, const char *name, double *value) {
-    return call("get", "(ssK)", owner, name, AT(value));
+    return get_number("get", owner, name, value);
 }
 
 int livesteer_get_int(const char *owner, const char *name, int64_t *value) {
-    return call("get_int", "(ssK)", owner, name, AT(value));
+    return get_number("get_int", owner, name, value);
 }
 
 int livesteer_get_text(const char *owner, const char *name, char *text, size_t capacity) {
@@ -225,5 +308,5 @@ int livesteer_contains(const char *owner, const char *name, int dim, size_t coun
 }
 
 int livesteer_set(const char *parameters, const char *name, double value) {
-    return call("set", "(ssd)", parameters, name, value);
+    return forgetting(call("set", "(ssd)", parameters, name, value));
 }

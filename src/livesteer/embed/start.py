@@ -4,19 +4,19 @@ from __future__ import annotations
 
 import os
 import signal
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from livesteer.model.errors import UsageError
 
 if TYPE_CHECKING:
     from livesteer.embed.bridge import Bridge
 
-INTERFACE = 1  # as in shim.c; it goes up when a method of the bridge changes its arguments
+INTERFACE = 2  # as in shim.c; it goes up when a method of the bridge changes its arguments
 _BLAS_THREADS = "OPENBLAS_NUM_THREADS"
 
 
-def start(interface: int, is_ours: bool, call_back: int, message: int) -> Bridge:
-    """`is_ours` is false if the solver had started Python itself. The last two are addresses in the shim."""
+def start(interface: int, is_ours: bool, *shim: Any) -> Bridge:
+    """`is_ours` is false if the solver had started Python itself. The rest is for the bridge."""
     if interface != INTERFACE:
         raise UsageError("the program was linked with another release of livesteer; build it again")
     if is_ours:
@@ -34,4 +34,4 @@ def start(interface: int, is_ours: bool, call_back: int, message: int) -> Bridge
     finally:
         if is_unset:
             del os.environ[_BLAS_THREADS]
-    return Bridge(call_back, message)
+    return Bridge(*shim)

@@ -3,7 +3,7 @@
 # What the ranks earn.
 PERIOD_S, ACCOUNTS_SHARE = 0.2, 0.03  # the accounts are settled this often, or less if that would cost over this share
 EARNED_SHARE = 0.85  # the rest is left for what no clock shows, such as the solver's caches going cold
-UPKEEP_SHARE = 0.6  # of the income, at most, with fresh frames: they must never shut everybody out
+UPKEEP_SHARE = 0.75  # of the income, at most, with fresh frames: they must never shut everybody out
 COMMANDS_SHARE = 0.5  # of what is left after upkeep and the loan, at most; queries get the remainder
 LOAN_SHARE = 0.1  # of what is left after upkeep, while there is a loan to repay; and whatever the balances can't hold
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of a second, or of four steps or periods

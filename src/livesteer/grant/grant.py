@@ -43,6 +43,7 @@ class Usage(NamedTuple):
     watched: int = 0  # somebody has used the run lately
     wanted: int = 0  # a request is waiting for a frame
     cramped: int = 0  # some rank can't keep frames
+    last_step_us: int = 0  # what the period's last steps took, each; 0 if that is not known
 
 
 class Funds(Struct, frozen=True, array_like=True, gc=False):
@@ -133,9 +134,11 @@ class Grant:
             self.command_us = _follow(self.command_us, usage.commands_us // commands + 1, 4)
         self._earn(elapsed_us, usage.upkeep_us + usage.frames_us, usage.commands_us)
         self._charge(usage.commands_us, usage.answers_us + usage.agents_us, usage.lasting_us)
-        step_us = max(usage.elapsed_us // (steps or 1) + 1, self.step_us)  # as soon as steps lengthen, none is left out
+        # As soon as steps lengthen, none is left out. A pause that is over says nothing about those to come.
+        mean_us = usage.elapsed_us // (steps or 1) + 1
+        step_us = max(min(usage.last_step_us or mean_us, mean_us), self.step_us)
         self._plan_ballots(usage.upkeep_us // (ballots or 1), step_us)
-        self._choose_lane(usage)
+        self._choose_lane(usage, step_us)
         self._plan_frames(usage, step_us)
         kept = max(1 - elapsed_us / (constants.RECENT_S * 1e6), 0.5)
         spent_us = (elapsed_us, *usage._replace(frames_us=usage.frames_us + usage.lasting_us)[1 : 1 + len(KINDS)])
@@ -191,9 +194,13 @@ class Grant:
         gap_us = min(self._ballot_us / (self.budget * constants.BALLOTS_SHARE), _BALLOT_GAP_US_MAX)
         self.skipped_steps = min(max(int(gap_us / step_us) - 1, 0), _SKIPPED_MAX) if self.period_s else 0
 
-    def _choose_lane(self, usage: Usage) -> None:
+    def _choose_lane(self, usage: Usage, step_us: int) -> None:
+        """Where steps are so short that their calls take more than the ballots' share allows, frames get that less."""
         self.frame_us = usage.frame_us
         share = constants.FRAMES_SHARE if usage.watched else constants.SPARE_FRAMES_SHARE
+        if self.skipped_steps and usage.watched:
+            upkeep_share = self._ballot_us / ((self.skipped_steps + 1) * step_us * self.budget)
+            share = min(max(share + 2 * constants.BALLOTS_SHARE - upkeep_share, constants.SPARE_FRAMES_SHARE), share)
         over_us = max(self.step_us, constants.FRESH_S * 1e6) if usage.watched else self.step_us
         affordable_us = self.budget * share * over_us * (_HYSTERESIS if self.regular else 1)
         self.regular = self.frame_us <= affordable_us and not usage.cramped

@@ -27,8 +27,9 @@ from livesteer.rank.opening import AttemptStart
 from livesteer.rank.publisher import Publisher
 from livesteer.rank.voter import Voter
 
-# What `apply` and `publish` are charged when they have nothing to do, and when skipped. Timing that would double it.
-_CALLS_S, _SKIPPED_S = 1e-5, 5e-6
+# What `apply` and `publish` are charged when they have nothing to do, since timing that would double it. Skipped ones
+# cost less, but more the longer the step has had to push them out of the caches.
+_CALLS_S, _SKIPPED_S, _COOLING = 1e-5, 2.5e-6, 0.003
 _FIRST_FRAMES = 3  # they fault their pages in, which is part of starting up, and says nothing of those to come
 
 
@@ -48,9 +49,9 @@ class Boundary:
 
     __slots__ = (
         *("_agreed", "_announced", "_answering", "_applied_at", "_attempt", "_comm", "_commanding", "_commands"),
-        *("_costs", "_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_life"),
+        *("_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_life"),
         *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
-        *("_skips", "_unframed_steps", "_voter", "_writer", "looking"),
+        *("_skips", "_unframed_steps", "_voter", "_writer", "costs", "looking"),
     )
 
     def __init__(
@@ -65,9 +66,9 @@ class Boundary:
         self._comm, self._writer, self._publisher, self._commands = comm, writer, publisher, commands
         self._objects, self._ledger, self._attempt = objects, commands.ledger, opening.attempt
         self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
-        self._costs = Costs(opening.budget, comm.rank, comm.size)
-        self._voter = Voter(commands, comm, writer, self._costs, objects, self._gateways)
-        self._grant, self._lane = self._costs.grant, self._voter.lane
+        self.costs = Costs(opening.budget, comm.rank, comm.size)
+        self._voter = Voter(commands, comm, writer, self.costs, objects, self._gateways)
+        self._grant, self._lane = self.costs.grant, self._voter.lane
         self.looking = True
         self._commanding = True  # `apply` may have more to do than to note what is due
         self._node: Node | None = None
@@ -102,7 +103,7 @@ class Boundary:
         value = voter.count()
         self._settle()
         self.looking = self._is_due()
-        self._costs.upkeep_s += thread_time() - started + cast_s + _CALLS_S
+        self.costs.upkeep_s += thread_time() - started + cast_s + _CALLS_S
         return value
 
     def apply(self, step: int, time: float | None) -> frozenset[str]:
@@ -114,12 +115,12 @@ class Boundary:
         if self._idle:
             self.catch_up()
         voter = self._voter
-        self._costs.steps += 1
+        self.costs.steps += 1
         self._unframed_steps += 1
         if self._skips:
             self._skips -= 1
             self._life[0] += 1
-            self._costs.upkeep_s += _CALLS_S
+            self.costs.upkeep_s += _CALLS_S
         else:
             if not self._agreed:
                 self._vote_alone(step)
@@ -148,8 +149,8 @@ class Boundary:
         if self._passed:
             self._commands.reach(*self._passed)
             steps = self._idle - self._skips
-            self._costs.steps += steps
-            self._costs.upkeep_s += steps * _SKIPPED_S
+            self.costs.steps += steps
+            self.costs.upkeep_s += steps * min(_SKIPPED_S + _COOLING * self._grant.step_us / 1e6, _CALLS_S)
             self._unframed_steps += steps
         self._idle, self._passed, self._passed_before = 0, None, None
 
@@ -173,7 +174,7 @@ class Boundary:
     def _publish(self, step: int, time: float) -> None:
         objects = self._objects
         if self._applied_at:
-            self._costs.note_aftermath(monotonic() - self._applied_at[0], self._applied_at[1])
+            self.costs.note_aftermath(monotonic() - self._applied_at[0], self._applied_at[1])
             self._applied_at = None
         if news := self._commands.publish(time):
             self._commanding = self._has_commands()
@@ -194,7 +195,7 @@ class Boundary:
         return value
 
     def _vote_alone(self, step: int) -> None:
-        self._costs.upkeep_s += _CALLS_S
+        self.costs.upkeep_s += _CALLS_S
         if self._voter.vote_alone(step):
             self._settle()
         elif self._voter.in_step and self._grant.regular and self._frame is _NONE:
@@ -228,7 +229,7 @@ class Boundary:
             self._objects.compare(self._comm)
         changes, reductions_max = commands.changes, math.inf
         if self._last > self._ledger.applied:
-            self._costs.frames_s += self._publisher.take_editing_s()
+            self.costs.frames_s += self._publisher.take_editing_s()
             reductions_max = max(self._grant.commands_us, 0) / (1e6 * voter.collective_s + 1)
         effects = commands.apply(self._last, reductions_max)
         if commands.changes != changes:
@@ -241,7 +242,7 @@ class Boundary:
         return self._commands.busy or self._last > self._ledger.applied or self._voter.compare_due
 
     def _charge_commands(self) -> None:
-        costs, spent = self._costs, self._commands.take_spent()
+        costs, spent = self.costs, self._commands.take_spent()
         costs.commands += spent.commands
         self._grant.note_commands(spent.commands)
         costs.add_commands(self._node, spent.cpu_s)
@@ -250,7 +251,7 @@ class Boundary:
 
     def _show(self, step: int, time: float, news: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
-        costs, writer, node, keeping, started = self._costs, self._writer, self._node, self._keeping, thread_time()
+        costs, writer, node, keeping, started = self.costs, self._writer, self._node, self._keeping, thread_time()
         if news:
             self._charge_commands()
         if self._answering:
@@ -299,7 +300,7 @@ class Boundary:
         voter, pool, lasting = self._voter, self._writer.pool if self._writer else None, kind is _LASTING
         allocating_s = pool.allocating_s if pool else 0.0
         voter.published += 1
-        self._costs.cramped = not self._publisher.publish(
+        self.costs.cramped = not self._publisher.publish(
             voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting
         )
         self._shown, self._frame, self._unframed_steps = self._commands.changes, _NONE, 0
@@ -310,7 +311,7 @@ class Boundary:
         return pool.allocating_s - allocating_s if pool else 0.0
 
     def _charge_frame(self, lasting: bool, spent_s: float, aside_s: float) -> None:
-        costs, publisher, objects = self._costs, self._publisher, self._objects.own
+        costs, publisher, objects = self.costs, self._publisher, self._objects.own
         spent_s += publisher.take_editing_s()
         early = self._voter.published <= _FIRST_FRAMES
         if early or (lasting and not self._grant.regular):  # a rare frame finds everything changed, and cold

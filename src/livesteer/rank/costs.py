@@ -13,7 +13,7 @@ from __future__ import annotations
 
 import math
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from time import monotonic
 
 from livesteer.frames import board, outbox
@@ -29,7 +29,7 @@ _SPREAD_S, _LANE_TURN_S = 2.0, 3.0
 class Costs:
     """The costs are seconds that have yet to be charged. The last two are common to all ranks."""
 
-    WIDTH = 13
+    WIDTH = 14
 
     def __init__(self, budget: float, rank: int, size: int) -> None:
         self.grant = Grant(budget)
@@ -38,6 +38,9 @@ class Costs:
         self.steps = self.ballots = self.commands = self.collectives = 0  # the same on all ranks
         self.cramped = False  # this rank could not keep its last frame
         self.wanted = 0  # the agent's count of requests for a frame, as last seen
+        self._binding_clock: Callable[[], float] = float  # the seconds that a binding has used
+        self._binding_s: float | None = None
+        self._called_at, self._called_steps = 0.0, 0
         self._first, self._cast_at = rank == 0, monotonic()
         self._least_share = min(max(constants.NEIGHBOURS / size, constants.BUSIEST_SHARE), 1.0)
         self._answers_s = self._step_answers_s = self._step_commands_s = 0.0
@@ -64,6 +67,13 @@ class Costs:
         else:
             self._plain_s += (seconds - self._plain_s) / 4
 
+    def follow_binding(self, clock: Callable[[], float]) -> None:
+        self._binding_clock, self._binding_s = clock, None
+
+    def note_call(self) -> None:
+        """The next ballot will settle the accounts. The steps until then show how long one takes now."""
+        self._called_at, self._called_steps = monotonic(), self.steps
+
     def add_commands(self, node: Node | None, seconds: float) -> None:
         self._step_commands_s += seconds
         if self._group and node:  # an addition that is lost in a race does no harm
@@ -88,7 +98,7 @@ class Costs:
 
     def cast(self, node: Node | None, now: float, wait_s: float) -> tuple[float, ...]:
         """Votes, to be combined by minimum. `wait_s` is what a collective takes."""
-        budget, watched, crowding, staging_s = math.inf, False, 1.0, 0.0
+        budget, watched, crowding, staging_s, cramped = math.inf, False, 1.0, 0.0, self.cramped
         if node:
             floats, words = node.board.floats, node.outbox.ints
             if (group := words[outbox.GROUP] * board.COSTS) != self._group:
@@ -103,7 +113,9 @@ class Costs:
             before, self._agent_upkeep_s = self._agent_upkeep_s, floats[board.AGENT_UPKEEP_S]
             self.frames_s += 0.0 if before is None else (self._agent_upkeep_s - before) / crowding  # mostly reports
             budget, watched = floats[board.BUDGET] or math.inf, floats[board.WATCHED_UNTIL] > now
-            self.wanted = node.board.ints[board.WANTED]
+            self.wanted, cramped = node.board.ints[board.WANTED], cramped or bool(node.board.ints[board.HANDED_OVER])
+        before, self._binding_s = self._binding_s, self._binding_clock()
+        self.upkeep_s += 0.0 if before is None else self._binding_s - before  # the first is of starting up
         due = min((now - self._cast_at) / _SPREAD_S, 0.25)
         upkeep_s, frames_s = due * self.upkeep_s, due * self.frames_s
         votes = (
@@ -119,10 +131,11 @@ class Costs:
             -self._lasting_s * crowding,
             -watched,
             -(self.wanted != self._served),
-            -(self.cramped or (self._lane != "" and self._keeps_no_frames(now))),
+            -(cramped or (self._lane != "" and self._keeps_no_frames(now))),
+            (self._called_at - now) / (self.steps - self._called_steps or 1) * self._first,
         )
         self._counts, self._cast_at = (self.steps, self.ballots, self.commands), now
-        self.steps = self.ballots = self.commands = self.collectives = 0
+        self.steps = self.ballots = self.commands = self.collectives = self._called_steps = 0
         self.upkeep_s, self.frames_s = self.upkeep_s - upkeep_s, self.frames_s - frames_s
         self.commands_s = self._answers_s = self._lasting_s = self._aftermath_s = self.waited_s = 0.0
         return votes

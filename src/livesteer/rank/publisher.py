@@ -23,6 +23,7 @@ from livesteer.wire import codec
 
 _FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 2e-6, 3e9  # the last with all of a node's ranks copying at once
 _COPIES_BYTES_PER_S, _NAMED_BYTES_PER_S = 4e6, 1e6  # how fast unannounced writes are looked for
+_LENT_CHECKED_MAX = 16
 _IMMUTABLE = (float, int, bool, str, type(None))
 _encode = msgpack.Encoder().encode
 logger = logging.getLogger(__name__)
@@ -41,6 +42,7 @@ class Publisher:
         self._contents = ContentsIndex(Block(0, 0, 0), {})
         self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
         self._revision = 0
+        self.may_name_lent = False  # if not, no frame names a lent array, and `writing` has nothing to do
         self.redeclared = False  # since the caller cleared this
         self._problems: dict[str, str] = {}  # by subject
         self._logged: set[str] = set()
@@ -83,6 +85,8 @@ class Publisher:
                         showing.verify_stretches(named)
                         self._editor.spent_s += thread_time() - started
                 pool.withdraw(*named)
+            if len(pool.lent) <= _LENT_CHECKED_MAX:
+                self.may_name_lent = any([it.first for it in pool.lent.values()])
 
     def enrol(self, owner: Fielded) -> None:
         self.forget(owner.key)
@@ -165,6 +169,7 @@ class Publisher:
         writer = self._writer
         if not writer:
             return False
+        self.may_name_lent = True
         try:
             writer.begin(serial)
             fleeting = self._update(serial, objects, lasting)

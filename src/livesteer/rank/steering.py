@@ -172,7 +172,8 @@ class Steering:
 
     def writing(self, *arrays: np.ndarray) -> None:
         """Say that these arrays from `share`, or else all of them, are about to be written to. It never waits."""
-        self._publisher.writing(arrays)
+        if self._publisher.may_name_lent:
+            self._publisher.writing(arrays)
 
     def release(self, array: np.ndarray) -> None:
         """Give back an array from `empty` or `share`. It is reused only when no kept frame names it."""
@@ -229,6 +230,10 @@ class Steering:
         self._publisher.close()
         if self._writer:
             self._writer.close()
+
+    def charge_binding(self, clock: Callable[[], float]) -> None:
+        """For a binding to another language: `clock` gives the seconds it has used, which count as upkeep."""
+        self._boundary.costs.follow_binding(clock)
 
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if spec.name in self._objects.own:

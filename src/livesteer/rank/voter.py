@@ -142,6 +142,7 @@ class Voter:
             self._count_news()
         if words[_CALL] < 0.0:
             self._called, words[_CALL] = True, 0.0
+            costs.note_call()
         if writer := self._writer:
             ints = writer.ints
             if (kept := words[_KEPT]) > self._proved:
