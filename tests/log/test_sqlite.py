@@ -102,9 +102,11 @@ async def test_damaged_and_newer_logs_name_the_cause(log, tmp_path, monkeypatch)
         with closing(sqlite3.connect(tmp_path / name)) as database, database:
             database.execute(change)
     (tmp_path / "text").write_text("not a log\n" * 100)
-    for name, cause in (("flipped", "checksum"), ("holed", "follow"), ("text", "not a database"), ("none", "open")):
+    causes = {"flipped": "checksum", "holed": "follow", "text": "not a database", "none": "unable to open"}
+    for name, cause in causes.items():
         with pytest.raises(UsageError, match=cause):
             read_script(tmp_path / name)
+    assert not (tmp_path / "none").exists()
     monkeypatch.setattr(records, "FORMAT", 0)
     with pytest.raises(UsageError, match="upgrade"):
         read_script(log_path(CLUSTER, tmp_path))

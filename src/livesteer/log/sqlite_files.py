@@ -32,7 +32,7 @@ def reading(path: Path) -> Iterator[sqlite3.Connection]:
     """The log as of one moment. Its files are neither locked nor changed, and its gateway may be running."""
     path = path.resolve()
     with ExitStack() as stack:
-        uri = f"{path.as_uri()}?immutable=1"
+        uri = f"{path.as_uri()}?mode=ro&immutable=1"
         if _has_side_files(path):
             uri = _copy(path, Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="livesteer-")))).as_uri()
         yield stack.enter_context(closing(sqlite3.connect(uri, uri=True)))
