@@ -15,7 +15,7 @@ def wait_for_next_frame(triangles):
     wait_until(lambda: triangles.max("stage").step > now)
 
 
-@pytest.mark.parametrize("ranks", [1, 2, 4])
+@pytest.mark.parametrize("ranks", [1, 2, pytest.param(4, marks=pytest.mark.thorough)])
 def test_stage_speed_and_inflow_are_anugas_own(start_cluster, tmp_path, monkeypatch, ranks):
     monkeypatch.setenv("PYTHONPATH", str(EXAMPLES / "anuga"), prepend=":")
     monkeypatch.chdir(tmp_path)

@@ -74,8 +74,13 @@ class Scheduler:
             elif process.frozen:
                 process.backlog.append(event)
             else:
-                with process.current():
+                self.running = process  # as `process.current` does, which would take a twentieth of a run
+                asyncio._set_running_loop(process)
+                try:
                     handle._run()
+                finally:
+                    self.running = None
+                    asyncio._set_running_loop(None)
             if self.events > EVENTS_MAX:
                 self.fail("spinning", f"{self.events} events by time {self.now:.3f}")
             if self.failure:

@@ -46,6 +46,7 @@ if TYPE_CHECKING:
 _SIMULATED = ("agent", "client", "frames", "front", "gateway", "log", "model", "rank", "station", "tree", "wire")
 _CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
 _LANE_TURN_S = 0.7
+_TOY_PLACES = 200  # a rank's search for its solver's arrays would go on from the toy's through the whole world
 _BULK = ("agent.agent.BulkPort", "gateway.gateway.BlobStore")
 
 
@@ -134,6 +135,7 @@ def installed(world: World) -> Iterator[None]:
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         patch("livesteer.agent.agent.Listener", _NoListener),
+        patch("livesteer.rank.swaps._VISITS", _TOY_PLACES),
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),
