@@ -76,7 +76,7 @@ def main(size, rate, seconds="6", share="own"):
     with scratch(None) as folder:
         root, result = str(Path(__file__).parents[2]), folder / "span"
         command = ["env", "-C", root, sys.executable, "-m", __spec__.name, "rank", size, share, str(result)]
-        asked = {"rate": float(rate), "command_rate": float(rate) / 100, "clients": 40 if float(rate) > 40 else 1}
+        asked = {"rate": float(rate), "command_rate": 4 * (float(rate) > 1), "clients": 40 if float(rate) > 40 else 1}
         load = Load(fresh_seed(), float(seconds), warm_up_s=2.0, processes=1, solver="stencil", **asked)
         with (
             local_cluster(setting, folder / "run", command=command, mpi=True) as cluster,

@@ -196,3 +196,28 @@ def test_a_bindings_own_time_is_charged_as_upkeep_apart_from_starting_up(run, pe
     plain = upkeep_share()
     run.steering.charge_binding(lambda: 1000 + 0.01 * run.now)
     assert upkeep_share() - plain == pytest.approx(0.01, abs=0.002)
+
+
+def test_with_no_reduction_waits_after_commands_space_out_commands_and_not_ballots(run, monkeypatch):
+    monkeypatch.setattr(commands, "monotonic", lambda: run.now)
+    ballots, meetings = [], []
+
+    def minimum(values):
+        if len(values) > 40:
+            ballots.append(run.step)
+        else:  # the ranks compare a batch's outcomes
+            meetings.append(run.step)
+            run.now += 0.005
+
+    run.minimum = minimum
+    for _ in range(200):
+        run.advance(0.04, trials=0)
+    ballots.clear()
+    for gain in range(300):
+        run.stage(float(gain))
+        run.advance(0.04, trials=0)
+    assert len(ballots) == 300
+    assert 0.005 < 0.005 * len(meetings) / (300 * 0.04) < 0.015
+    for _ in range(20):
+        run.advance(0.04, trials=0)
+    assert run.knobs["gain"] == 299

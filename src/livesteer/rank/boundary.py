@@ -197,7 +197,7 @@ class Boundary:
     def _vote_alone(self, step: int) -> None:
         self.costs.upkeep_s += _CALLS_S
         if self._voter.vote_alone(step):
-            self._settle()
+            self._settle(self._voter.holds_commands)
         elif self._voter.in_step and self._grant.regular and self._frame is _NONE:
             self._frame = _FRESH if self._unframed_steps >= self._grant.frame_steps else _NONE
 
@@ -206,13 +206,13 @@ class Boundary:
             return True
         return self._commanding and (self._last > self._ledger.applied or self._commands.expecting)
 
-    def _settle(self) -> None:
+    def _settle(self, holding_commands: bool = False) -> None:
         """After a ballot."""
         grant, voter, applied = self._grant, self._voter, self._ledger.applied
         if voter.eventful:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
-        if waiting := voter.ballot.frontier > applied:
+        if waiting := voter.ballot.frontier > applied and not holding_commands:
             self._last, self._commanding = min(voter.ballot.frontier, applied + grant.commands_affordable), True
         if grant.lasting_due:
             self._frame = _LASTING if self._gateways else _NONE
@@ -247,7 +247,7 @@ class Boundary:
         self._grant.note_commands(spent.commands)
         costs.add_commands(self._node, spent.cpu_s)
         costs.collectives += spent.reductions
-        self._voter.blocked_s += spent.blocked_s
+        self._voter.commands_blocked_s += spent.blocked_s
 
     def _show(self, step: int, time: float, news: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""

@@ -32,8 +32,9 @@ from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 
 # The value, the least and the greatest step, the last frame, the step's work, the wait in the reduction before, that
-# less its own step's work, time blocked, a call for the accounts, and whether there is news. The lane's votes follow.
-_VALUE, _FIRST, _LAST, _KEPT, _WORK, _WAIT, _SLACK, _BLOCKED, _CALL, _NEWS, _LANE = range(11)
+# less its own step's work, time blocked in a ballot and after commands, a call for the accounts, and whether there is
+# news. The lane's votes follow.
+_VALUE, _FIRST, _LAST, _KEPT, _WORK, _WAIT, _SLACK, _BLOCKED, _HELD, _CALL, _NEWS, _LANE = range(12)
 _TOPICS = struct.Struct("2d")  # the news begins with whether it is of commands, and of declarations
 _ACCOUNTS, _BALLOT = struct.Struct(f"{Costs.WIDTH}d"), struct.Struct(f"{Ballot.WIDTH}d")
 _ACCOUNTS_AT, _BALLOT_AT = _TOPICS.size, _TOPICS.size + _ACCOUNTS.size
@@ -50,13 +51,17 @@ def _disagreement(first: int, last: int) -> UsageError:
     return UsageError(f"ranks gave apply steps from {first} to {last} at one boundary")
 
 
+def _lengthened(steps: float) -> float:
+    return min(1.25 * steps + 1, _DRIFT_STEPS_MAX)
+
+
 class Voter:
     __slots__ = (
-        *("_batches", "_call_at", "_called", "_calls", "_calls_left", "_cast_at", "_comm", "_commands", "_copy"),
-        *("_costs", "_drift_steps", "_have", "_ledger", "_longest", "_news", "_objects", "_proved", "_reductions"),
-        *("_relayed", "_request", "_short", "_short_votes", "_take_at", "_votes", "_wait_s", "_words", "_work_s"),
-        *("_writer", "ballot", "blocked_s", "collective_s", "compare_due", "eventful", "lane", "node", "published"),
-        *("settled", "under_way", "voted"),
+        *("_batches", "_blocked_s", "_call_at", "_called", "_calls", "_calls_left", "_cast_at", "_comm", "_commands"),
+        *("_copy", "_costs", "_drift_steps", "_have", "_hold_steps", "_ledger", "_longest", "_news", "_objects"),
+        *("_owed_us", "_proved", "_reductions", "_relayed", "_request", "_short", "_short_votes", "_take_at"),
+        *("_votes", "_wait_s", "_words", "_work_s", "_writer", "ballot", "collective_s", "commands_blocked_s"),
+        *("compare_due", "eventful", "lane", "node", "published", "settled", "under_way", "voted"),
     )
 
     def __init__(
@@ -77,7 +82,8 @@ class Voter:
         self.under_way = False  # one that `vote_alone` has begun
         self.compare_due = False  # some rank has declarations that the ranks have not compared
         self.collective_s = 0.0  # the least wait of any rank in a reduction, which is what one takes
-        self.blocked_s = 0.0  # waits for other ranks since the last votes were cast
+        self.commands_blocked_s = 0.0  # waits for other ranks, since `vote_alone` last cast its votes
+        self._blocked_s = self._owed_us = 0.0  # the same in ballots; and what commands' waits have overdrawn
         self._commands, self._ledger, self._comm, self._writer = commands, commands.ledger, comm, writer
         self._costs, self._objects = costs, objects
         self._copy = bytearray(_BALLOT_AT + _BALLOT.size)  # of this rank's last ballot, with no topics
@@ -89,7 +95,7 @@ class Voter:
         self._short: Any = self._short_votes.data
         self._called, self._have, self._batches = True, -1, -1  # the last two as in that ballot
         self._cast_at = self._call_at = monotonic()
-        self._wait_s = self._work_s = self._drift_steps = self._take_at = self._proved = 0.0
+        self._wait_s = self._work_s = self._drift_steps = self._hold_steps = self._take_at = self._proved = 0.0
         self._reductions = self._relayed = self._calls = self._calls_left = 0
         self._request: Any = None
 
@@ -113,8 +119,7 @@ class Voter:
         words[_KEPT] = 0 if costs.cramped else self.published
         words[_WAIT], words[_SLACK] = self._wait_s, self._wait_s - self._work_s
         self._work_s = costs.take_work_s(node) if node else 0.0
-        words[_WORK], words[_BLOCKED] = -self._work_s, -self.blocked_s
-        self._cast_at, self.blocked_s = now, 0.0
+        words[_WORK], self._cast_at = -self._work_s, now
         self._reductions += 1
         # While agents answer, the ranks don't work out who is last.
         last = node is not None and (costs.grant.regular or node.votes_last(self._reductions))
@@ -156,6 +161,11 @@ class Voter:
         """Whether the ballot under way is so short that no rank gets far ahead, and frames need not wait for it."""
         return self._calls <= _IN_STEP_CALLS_MAX
 
+    @property
+    def holds_commands(self) -> bool:
+        """After `vote_alone`: whether commands must wait, since the ranks have lately had to meet for too long."""
+        return self._owed_us > 0
+
     def vote_alone(self, step: int) -> bool:
         """For a solver with no reduction of its own: run a ballot over a few steps. True when one is counted.
 
@@ -166,12 +176,12 @@ class Voter:
         if not self._calls_left:
             self._calls = self._calls_left = 1 + round(self._drift_steps)
             if start:
-                self._request, self.under_way = start(self.cast(0.0, step)), True
+                self._request, self.under_way = start(self._cast_alone(step)), True
         self._calls_left -= 1
         if self._calls_left and self._request:
             self._request.Test()
         elif not self._calls_left and not start:
-            self.cast(0.0, step)
+            self._cast_alone(step)
         self._costs.upkeep_s += thread_time() - started
         if self._calls_left:
             if self._writer:
@@ -191,6 +201,11 @@ class Voter:
             self._request.Wait()
             self._request, self.under_way = None, False
             self._timed_count(started, blocking=False)
+
+    def _cast_alone(self, step: int) -> np.ndarray:
+        self._words[_BLOCKED], self._words[_HELD] = -self._blocked_s, -self.commands_blocked_s
+        self._blocked_s = self.commands_blocked_s = 0.0
+        return self.cast(0.0, step)
 
     def _cast_news(self, commanded: bool, now: float) -> None:
         ledger = self._ledger
@@ -233,14 +248,28 @@ class Voter:
     def _timed_count(self, blocked_at: float, blocking: bool) -> None:
         """Lengthen the next ballot quickly if the one before made ranks wait, and otherwise shorten it slowly."""
         started, grant = thread_time(), self._costs.grant
-        self.blocked_s += (blocked_s := monotonic() - blocked_at)
+        self._blocked_s += (blocked_s := monotonic() - blocked_at)
         self.count(blocking)
-        spanned_us = grant.step_us * (grant.skipped_steps + 1) * self._calls
-        if -1e6 * self._words[_BLOCKED] > 4 * constants.BALLOTS_SHARE * grant.budget * spanned_us:
-            self._drift_steps = min(1.25 * self._drift_steps + 1, _DRIFT_STEPS_MAX)
+        share, call_us = constants.BALLOTS_SHARE * grant.budget, grant.step_us * (grant.skipped_steps + 1)
+        self._space_commands(-1e6 * self._words[_HELD], 2 * share, call_us)
+        if -1e6 * self._words[_BLOCKED] > 4 * share * call_us * self._calls:
+            self._drift_steps = _lengthened(self._drift_steps)
         else:
             self._drift_steps *= 0.95
         self._costs.upkeep_s += thread_time() - started + min(blocked_s, _WAIT_CHARGED_S)
+
+    def _space_commands(self, waited_us: float, share: float, call_us: int) -> None:
+        """Keep the waits after commands to a share of the time. Longer ballots would too, but queries wait for those.
+
+        A debt is forgiven beyond what a few steps repay, unless it keeps coming back: one slow step is no habit.
+        """
+        owed_us = self._owed_us + waited_us
+        if waited_us and owed_us > share * call_us * self._hold_steps:
+            self._hold_steps = _lengthened(self._hold_steps)
+            owed_us = min(owed_us, share * call_us * self._hold_steps)
+        elif owed_us <= 0:
+            self._hold_steps *= 0.95
+        self._owed_us = max(owed_us - share * call_us * self._calls, -1e6 * share * constants.SAVED_S)
 
     def _take_staged(self, box: Mailbox, now: float) -> None:
         if self._ledger.full or now < self._take_at:
