@@ -12,7 +12,7 @@ from livesteer.grant.constants import COSTLY_SHARE
 from livesteer.grant.grant import Funds
 from livesteer.model.view import Plan
 
-_KINDS_MAX, _SAVED_TURNS = 1024, 3
+_KINDS_MAX, _SAVED_TURNS, _LEAP = 1024, 3, 3.0
 _SCALE_FIRST, _SCALE_MIN, _KEPT = 0.1, 0.03, 0.75
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.125
 _FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 4, 0.012  # in a step, and the least gap, where agents are dear
@@ -36,7 +36,7 @@ class Spending:
         self._gateways, self._scale = gateways, gateways * max(1 / nodes, _SCALE_FIRST)
         self._funds, self._heard_at = Funds(), 0.0
         self._charged_s = self._estimated_s = 0.0
-        self._ratios: dict[object, tuple[float, float]] = {}  # of measured times and sizes to their plans' guesses
+        self._ratios: dict[object, tuple[float, float, float]] = {}  # to the plans' guesses: time, size, latest time
 
     def hear(self, funds: Funds, now: float) -> None:
         if funds.ballot != self._funds.ballot:
@@ -92,16 +92,20 @@ class Spending:
 
     def estimate(self, kind: object, plan: Plan) -> tuple[float, float]:
         """The CPU time on the busiest node, and the answer's bytes."""
-        time_ratio, size_ratio = self._ratios.get(kind, (1.0, 1.0))
+        time_ratio, size_ratio, _ = self._ratios.get(kind, (1.0, 1.0, 1.0))
         return plan.cost_s * time_ratio, plan.reply_bytes * size_ratio
 
     def learn(self, kind: object, plan: Plan, cost_s: float, size: int) -> None:
-        time_ratio, size_ratio = cost_s / (plan.cost_s if plan.cost_s > 1e-9 else 1e-9), size / (plan.reply_bytes or 1)
+        """The time is the longest of any rank's, and so often some hiccup. A leap counts only if it is repeated."""
+        time_ratio = latest = cost_s / (plan.cost_s if plan.cost_s > 1e-9 else 1e-9)
+        size_ratio = size / (plan.reply_bytes or 1)
         if usual := self._ratios.get(kind):
+            if time_ratio > _LEAP * usual[0]:
+                time_ratio = min(time_ratio, max(_LEAP * usual[0], usual[2]))
             time_ratio, size_ratio = 0.75 * usual[0] + 0.25 * time_ratio, 0.75 * usual[1] + 0.25 * size_ratio
         elif len(self._ratios) >= _KINDS_MAX:
             self._ratios.clear()
-        self._ratios[kind] = time_ratio, size_ratio
+        self._ratios[kind] = time_ratio, size_ratio, latest
 
 
 def frame_gap_s(step_s: float, shared: bool, price: float, nodes: int, shortage: float) -> float:
