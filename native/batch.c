@@ -130,9 +130,10 @@ static int record_failure(Batch *batch, RecordHead *record) {
     return take_body(result, record, &batch->out);
 }
 
-static double now_s(void) {
+/* A kernel never waits, so time without the core is another process's. A view in Python may wait, and holds others up. */
+static double now_s(int view) {
     struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
+    clock_gettime(view == IN_PYTHON ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID, &now);
     return now.tv_sec + 1e-9 * now.tv_nsec;
 }
 
@@ -140,7 +141,7 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
     Output *out = &batch->out;
     Mesh *mesh = find_object(batch, key, head->key_size);
     if (mesh && mesh->pieces == Py_None) return 0;
-    double began_s = now_s();
+    double began_s = now_s(head->view);
     size_t start = out->size;
     RecordHead record = {.number = head->number};
     Span body = {key + head->key_size, head->size - sizeof *head - head->key_size};
@@ -149,7 +150,7 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
         out->size = start + sizeof record;
         if (record_failure(batch, &record)) return -1;
     }
-    record.size = out->size - start, record.cost_s = now_s() - began_s;
+    record.size = out->size - start, record.cost_s = now_s(head->view) - began_s;
     memcpy(out->data + start, &record, sizeof record);
     return 0;
 }

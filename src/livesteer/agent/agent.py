@@ -119,9 +119,10 @@ class Agent:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
         answers = ranks.take_answers()
         if link := self._uplink.link:
+            reported = self._reporter.report(self._uplink, in_full)  # first, or outcomes would wait behind megabytes
             for message in answers:
                 send_up(link, message)
-            if not self._reporter.report(self._uplink, in_full):
+            if not reported:
                 return self._look(in_full)
             self._want()
         self.meter.charge(board.AGENT_S if answers else board.AGENT_UPKEEP_S)
