@@ -1,5 +1,6 @@
 """A million points that keep moving, and a view that takes seconds."""
 
+import itertools
 import time
 
 import numpy as np
@@ -7,6 +8,7 @@ import numpy as np
 import livesteer
 
 POINTS = 1_000_000
+CALLS = itertools.count(1)
 
 
 class Slow(livesteer.View):
@@ -14,7 +16,7 @@ class Slow(livesteer.View):
         until = time.monotonic() + 2
         while time.monotonic() < until:
             greatest = pieces["h"].max()
-        return [float(greatest), pieces.step]
+        return [float(greatest), pieces.step, next(CALLS)]
 
     def merge(self, partials, args):
         return partials[0]
