@@ -15,7 +15,7 @@ from tests.log.members import plain_etcd
 Opener = Callable[[], Awaitable[CommandLog]]
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")  # an idle etcd uses a thirtieth of a core
 def etcd_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
     with plain_etcd(tmp_path_factory.mktemp("etcd")) as url:
         yield url

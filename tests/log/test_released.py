@@ -18,7 +18,8 @@ from tests.support import wait_until
 @pytest.fixture
 def saved(tmp_path: Path) -> Path:
     with tarfile.open(Path(solver.__file__).with_name("run.tar.gz")) as archive:
-        archive.extractall(tmp_path, filter="tar")
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)  # which Python has from 3.11.4
+        archive.extractall(tmp_path)
     return tmp_path
 
 
