@@ -209,7 +209,7 @@ async def test_an_export_finds_the_log_where_the_gateway_put_it(tmp_path):
 @pytest.mark.parametrize("suffixes", [("",), ("-wal",), ("", "-wal")])
 async def test_a_backup_copied_over_the_live_files_stops_the_acks(tmp_path, monkeypatch, suffixes):
     """`cp` keeps the inodes. The copy must also be left as it is, since the gateway's pages don't belong in it."""
-    monkeypatch.setattr(sqlite, "JOURNAL_BYTES_MAX", 100_000)
+    monkeypatch.setattr(sqlite, "JOURNAL_BYTES_MAX", 25_000)  # so that the log itself changes too
     log, files = await open_log(CLUSTER, tmp_path), [Path(f"{log_path(CLUSTER, tmp_path)}{it}") for it in suffixes]
     await log.submit(command("a", 1))
     backup = [file.read_bytes() for file in files]
@@ -233,7 +233,7 @@ async def test_touching_the_files_is_harmless(log, tmp_path):
 
 
 async def test_readers_take_no_lock_change_nothing_and_see_every_earlier_ack(log, tmp_path, monkeypatch):
-    monkeypatch.setattr(sqlite, "JOURNAL_BYTES_MAX", 200_000)  # so that folds overlap the readers' copies
+    monkeypatch.setattr(sqlite, "JOURNAL_BYTES_MAX", 50_000)  # so that folds overlap the readers' copies
     path, opened, connect = log_path(CLUSTER, tmp_path), [], sqlite3.connect
     monkeypatch.setattr(sqlite3, "connect", lambda name, **options: opened.append(name) or connect(name, **options))
 

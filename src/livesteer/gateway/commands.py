@@ -70,9 +70,7 @@ class Commands:
             except Unavailable as error:
                 refuse(error)
                 return None
-            logged = self._log.submit(submission)
-            logged.add_done_callback(partial(self._answer, request, respond))
-            return logged
+            return self._log.submit(submission, partial(self._answer, request, respond))
 
         self._queue.offer(caller, Request(enter, refuse, size))
 

@@ -33,7 +33,6 @@ class LogFeed:
                 self._spawn(self._send(after, self._wants.pop(after)))
 
     async def _send(self, after: int, stations: list[Link]) -> None:
-        await asyncio.sleep(0)  # the acks go first, since these entries will wait for a boundary anyway
         while not all(link.closed for link in stations):
             try:
                 entries = await self._log.entries(after, BATCH_MAX, BATCH_BYTES)

@@ -38,6 +38,7 @@ PATIENCE_S = 5.0  # for a batch that keeps losing its position to other gateways
 LOSSES_BEFORE_CLAIM = 2
 CLAIM_S = 0.1  # the longest that a gateway is waited for after it has claimed a turn
 
+Answered = Callable[[asyncio.Future[Any]], None]
 logger = logging.getLogger(__name__)
 
 
@@ -46,15 +47,20 @@ class _Request(Struct):
     size: int
     future: asyncio.Future[Any]
     alone: bool = False  # it reads stored history, so no other request may come before it in its record
+    answered: Answered | None = None
+
+    def settle(self, answer: Any) -> None:
+        if not self.future.done():
+            (self.future.set_exception if isinstance(answer, Exception) else self.future.set_result)(answer)
+        if self.answered:
+            _call(self.answered, self.future)
 
 
-def _settle(future: asyncio.Future[Any], answer: Any) -> None:
-    if future.done():
-        return
-    if isinstance(answer, Exception):
-        future.set_exception(answer)
-    else:
-        future.set_result(answer)
+def _call(listener: Callable[..., None], *args: Any) -> None:
+    try:
+        listener(*args)
+    except Exception:
+        logger.exception("the command log's listener failed")
 
 
 class CommandLog:
@@ -151,12 +157,15 @@ class CommandLog:
         """The saved outcomes that follow `after`, as they stand after any forks."""
         return await self._history.outcomes(after, count_max)
 
-    def submit(self, submission: Submission) -> asyncio.Future[int]:
-        """Gives the entry's index. Raises Refused if that is final, and Unavailable if the fate is open."""
+    def submit(self, submission: Submission, answered: Answered | None = None) -> asyncio.Future[int]:
+        """Gives the entry's index. Raises Refused if that is final, and Unavailable if the fate is open.
+
+        `answered` gets the future as soon as it is done, before `on_change` and whatever else the loop has to do.
+        """
         refusal = submission.refusal
         size = 4 * min(len(refusal.message), MESSAGE_CHARS_MAX) if refusal else len(submission.body or b"")
         size = min(size, ENTRY_BYTES_MAX) + len(submission.client) + 128
-        return self._enqueue(lambda draft: draft.submit(submission), size)
+        return self._enqueue(lambda draft: draft.submit(submission), size, answered=answered)
 
     async def save_outcomes(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
         """Saves those that extend the saved prefix, and returns its length. BadRequest for another attempt's."""
@@ -198,19 +207,24 @@ class CommandLog:
         await self._enqueue(lambda draft: None, reserved=reserved)
 
     def _enqueue(
-        self, decide: Callable[[Draft], Any], size: int = 0, alone: bool = False, reserved: bool = False
+        self,
+        decide: Callable[[Draft], Any],
+        size: int = 0,
+        alone: bool = False,
+        reserved: bool = False,
+        answered: Answered | None = None,
     ) -> asyncio.Future[Any]:
         """The run's own requests are `reserved`: they have room that clients can't fill."""
-        future, room = self._loop.create_future(), 1.25 if reserved else 1
+        request, room = _Request(decide, size, self._loop.create_future(), alone, answered), 1.25 if reserved else 1
         if self._worker is None:
-            future.set_exception(Unavailable("the command log is closed"))
+            request.settle(Unavailable("the command log is closed"))
         elif len(self._queue) >= room * QUEUE_MAX or self._queue_bytes + size > room * QUEUE_BYTES_MAX:
-            future.set_exception(Unavailable("too many requests are waiting for the command log; try again"))
+            request.settle(Unavailable("too many requests are waiting for the command log; try again"))
         else:
-            self._queue.append(_Request(decide, size, future, alone))
+            self._queue.append(request)
             self._queue_bytes += size
             self._wake.set()
-        return future
+        return request.future
 
     def _hear(self, position: int, claimant: int | None) -> None:
         if claimant is not None and claimant != self._writer and self._written.get(claimant, 0) <= position:
@@ -269,11 +283,7 @@ class CommandLog:
                 self.store.claim(self.position, self._writer)
             draft = Draft(self._state)
             answers = await self._decide(draft)
-            if await self._offer(draft.record(self._writer, even_if_empty=claiming)):  # a record ends the claim
-                for answer in answers:
-                    request = self._queue.popleft()
-                    self._queue_bytes -= request.size
-                    _settle(request.future, answer)
+            if await self._offer(draft.record(self._writer, even_if_empty=claiming), answers):  # which ends the claim
                 return
             self.conflicts += 1
             losses += 1
@@ -294,20 +304,18 @@ class CommandLog:
             size += BATCH_BYTES_MAX if request.alone else request.size
         return answers
 
-    async def _offer(self, record: bytes | None) -> bool:
-        """Whether the draft that made `record` stands. Either way the state moves on."""
+    async def _offer(self, record: bytes | None, answers: list[Any]) -> bool:
+        """Whether the draft that made `record` stands, and so has given its answers. Either way the state moves on."""
         if record is None:
             found = await self.store.read(self.position + 1)
-            self._apply(found)
-            return not found
-        found = await self.store.append(self.position + 1, record, self._state.link)
-        if not found:
+        elif not (found := await self.store.append(self.position + 1, record, self._state.link)):
             raise Damaged(
                 f"the command log's store no longer holds record {self.position}: it was lost or rolled back; "
                 "restore it, or start a new run"
             )
-        self._apply(found)
-        return found[0] == record
+        stands = found[0] == record if found else True
+        self._apply(found, answers if stands else ())
+        return stands
 
     async def _catch_up(self) -> None:
         self._heard = 0
@@ -316,7 +324,7 @@ class CommandLog:
             if self._worker and (self._queue or len(found) == 1):
                 return
 
-    def _apply(self, found: list[bytes]) -> None:
+    def _apply(self, found: list[bytes], answers: Sequence[Any] = ()) -> None:
         for stored in found:
             record, entries = self._state.apply(stored)
             self._history.add(entries, record.outcomes)
@@ -326,11 +334,12 @@ class CommandLog:
             owed = record.writer == self._writer or self._worker is None  # one met while opening was never saved
             if self._state.unsnapped_bytes == 0 and owed and idle:
                 self._snapshotter = asyncio.create_task(self._snapshot(self.position, self._state.snapshot()))
+        for answer in answers:
+            request = self._queue.popleft()
+            self._queue_bytes -= request.size
+            request.settle(answer)
         if found:
-            try:
-                self.on_change()
-            except Exception:
-                logger.exception("the command log's listener failed")
+            _call(self.on_change)
 
     async def _snapshot(self, position: int, snapshot: bytes) -> None:
         try:
@@ -340,5 +349,5 @@ class CommandLog:
 
     def _fail_queue(self, why: str) -> None:
         while self._queue:
-            _settle(self._queue.popleft().future, Unavailable(why))
+            self._queue.popleft().settle(Unavailable(why))
         self._queue_bytes = 0

@@ -2,13 +2,12 @@
 
 from __future__ import annotations
 
-import asyncio
 import ctypes
 import os
 import sqlite3
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -16,6 +15,7 @@ from livesteer.log.disk import sync_folder
 from livesteer.log.records import Damaged, tag_of
 from livesteer.log.sqlite_files import Fingerprint, Ownership, reading
 from livesteer.log.store import READ_RECORDS_MAX, Store, page
+from livesteer.log.thread import DiskThread
 from livesteer.model.errors import Unavailable
 
 T = TypeVar("T")
@@ -23,6 +23,7 @@ JOURNAL_BYTES_MAX = 4 << 20
 
 _SETTINGS = (
     "locking_mode = EXCLUSIVE",  # before all else, so that there is no -shm file
+    "page_size = 1024",  # a sync that needs a new block takes twice as long, and most records then need none
     "journal_mode = WAL",
     "wal_autocheckpoint = 0",
     "synchronous = FULL",
@@ -45,7 +46,7 @@ class SqliteStore(Store):
 
     def __init__(self, path: Path, run_id: str, read_only: bool = False) -> None:
         self.path, self._run_id, self._read_only = path.absolute(), run_id, read_only
-        self._thread = ThreadPoolExecutor(1, "log")
+        self._thread = DiskThread()
         self._database: sqlite3.Connection | None = None
         self._opened = ExitStack()
         self._ownership: Ownership | None = None
@@ -55,7 +56,7 @@ class SqliteStore(Store):
         self._damage = ""
 
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
-        return await self._run(self._append, position, [record], link)
+        return await self._thread.run(partial(self._guarded, self._append, position, [record], link), hold=True)
 
     async def extend(self, position: int, records: list[bytes], link: bytes) -> None:
         """Appends many records with one sync."""
@@ -72,14 +73,14 @@ class SqliteStore(Store):
         await self._run(self._replace_snapshot, position, snapshot)
 
     async def close(self) -> None:
-        with suppress(RuntimeError):  # already closed
-            await asyncio.get_running_loop().run_in_executor(self._thread, self._finish)
-        self._thread.shutdown(wait=False)
+        if self._thread.end.alive:
+            await self._thread.run(self._finish)
+        self._thread.end()
 
     async def _run(self, work: Callable[..., T], *args: Any) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._thread, self._guarded, work, args)
+        return await self._thread.run(partial(self._guarded, work, *args))
 
-    def _guarded(self, work: Callable[..., T], args: tuple[Any, ...]) -> T:
+    def _guarded(self, work: Callable[..., T], *args: Any) -> T:
         if self._damage:
             raise Damaged(self._damage)
         try:
