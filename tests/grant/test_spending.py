@@ -154,3 +154,12 @@ def test_batches_go_at_once_on_spare_cores_and_are_spaced_out_as_credit_runs_dow
     assert 0 < pacing.frame_gap_s(0.025, True, 0.15, 4, 0.0) < pacing.frame_gap_s(0.025, True, 1.0, 4, 0.0)
     assert pacing.frame_gap_s(0.025, True, 1.0, 4, 0.0) < pacing.frame_gap_s(0.025, True, 1.0, 4, 1.0) < 0.15
     assert pacing.frame_gap_s(600.0, True, 1.0, 1000, 1.0) < 0.15
+
+
+def test_one_slow_answer_hardly_moves_an_estimate_and_a_second_does():
+    spending, plan = pacing.Spending(1), Plan({}, cost_s=1e-4)
+    for cost_s in (1e-4, 1e-4, 1e-2):
+        spending.learn("kind", plan, cost_s, 50)
+    assert spending.estimate("kind", plan)[0] < 2e-4
+    spending.learn("kind", plan, 1e-2, 50)
+    assert spending.estimate("kind", plan)[0] > 2e-3

@@ -21,6 +21,7 @@ from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 from unittest.mock import patch
 
+from livesteer.agent import portions
 from livesteer.agent.answers import Answerer
 from livesteer.agent.cores import Cores
 from livesteer.agent.frames import NodeFrames
@@ -136,6 +137,7 @@ def installed(world: World) -> Iterator[None]:
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         patch("livesteer.agent.agent.Listener", _NoListener),
         patch("livesteer.rank.swaps._VISITS", _TOY_PLACES),
+        patch.multiple("livesteer.agent.portions", _PORTION_BYTES=100, _WHOLE_BYTES_MAX=400),  # for toy answers
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),
@@ -250,6 +252,7 @@ def _marks(world: World) -> list[Any]:
         watch(RunState, "take_reports", after=reported),
         watch(Flights, "_reply", before=replying),
         watch(Board, "questions", after=lambda _, found: mark("batch missed", found[0] > found[1])),
+        watch(portions, "_cut", after=lambda _, parts: mark("answers in portions", len(parts) > 1)),
         watch(Ballot, "relay", before=lambda ballot: mark("relay")),
         watch(Ballot, "count", after=lambda ballot, _: mark("fork", ballot.forked)),
         watch(Uplink, "_adopt", before=linked),

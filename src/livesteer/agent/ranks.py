@@ -7,6 +7,7 @@ from pathlib import Path
 from time import monotonic
 from typing import NamedTuple
 
+from livesteer.agent.portions import in_portions
 from livesteer.frames import board, outbox
 from livesteer.frames.board import Board
 from livesteer.frames.outbox import Outbox
@@ -111,4 +112,4 @@ class NodeRanks:
             )
         for box, count in taken:
             box.take(count)
-        return messages
+        return in_portions(messages, self.board) if messages and self.board else messages

@@ -19,8 +19,10 @@ that it needs, checks that its guesses still hold, and the reply is made from th
 from __future__ import annotations
 
 import logging
+from bisect import bisect_left
 from collections.abc import Callable, Iterator, Sequence
 from functools import cache
+from itertools import accumulate
 from typing import Any, overload
 
 from msgspec import Raw, Struct
@@ -36,7 +38,20 @@ from livesteer.views.common import PartsView
 from livesteer.views.formats import ERROR, IN_PYTHON, NOTHING, PARTS, QUESTION, RECORD, VALUE, Buffer
 from livesteer.wire import codec
 
-__all__ = ["Abort", "Answer", "answer", "finish", "join", "keys", "merge", "numbers", "pack", "record", "split"]
+__all__ = [
+    "Abort",
+    "Answer",
+    "answer",
+    "finish",
+    "join",
+    "keys",
+    "merge",
+    "numbers",
+    "offsets",
+    "pack",
+    "record",
+    "split",
+]
 
 PARTIAL_BYTES_MAX = 24 << 20
 
@@ -108,6 +123,13 @@ def record(number: int, partial: Any, area: int = 0, error: str = "", cost_s: fl
 def join(answers: Sequence[Buffer]) -> bytes:
     """The answers of several ranks as one buffer, which does not refer to theirs."""
     return _native.join(answers)
+
+
+def offsets(joined: Buffer, numbers: Sequence[int]) -> list[int]:
+    """Where the records from each of these numbers on begin, in what `join` made. It sorts them by number."""
+    heads = [head for head, _ in _records(joined)]
+    starts, found = [0, *accumulate(head[0] for head in heads)], [head[1] for head in heads]
+    return [starts[bisect_left(found, number)] for number in numbers]
 
 
 def merge(answers: Sequence[Buffer], questions: Buffer) -> bytes:
