@@ -3,19 +3,43 @@
 **Problem.** With lent arrays and spare cores, the tree took 2.7 times the CPU of a bare tree that carries the same bytes, and the median wait
 was 3.6 times as long. The aim was 1.5 times at 400 queries a second, and twice at 4,000. And with 32 ranks a node, an agent took about 800 µs for a query.
 
-**The aim at 400 a second was missed.** `python -m bench roofline --unix`, with one node of one rank, on six cores of a machine at a load near 28. Each side had 16 s, so the
-waits are rough: the bare tree against itself read up to 1.7.
+## Where it stands
 
-| | 400/s: bare; Livesteer | Ratio | 4,000/s: bare; Livesteer | Ratio |
+Both runs were on six cores of a 32-core virtual machine at a load of 7 to 19, where a hop took 150 µs, twice as long as on Desk's. Each side had 40 s. A busy host slows the bare tree's
+extra hop too, so these ratios are likely to be better than Desk's, which was not run. Waits are in ms, CPU is in µs a query, and ratios have 95% intervals.
+
+1. `python -m bench roofline --nodes 1 --ranks-per-node 1 --patches 976 --work 2 --rounds 8 --turn 5 --commands 3 --boundary 0`
+2. `python experiments/query/roofline.py --rounds 8 --turn 5`: Desk's mesh and four nodes, on still water. Two agents share each core, and the bare station shares the ranks'.
+
+| | 1. Bare; Livesteer | Ratio | 2. Bare; Livesteer | Ratio |
 |---|---|---|---|---|
-| Median wait, ms | 0.64; 1.72 | 2.7 | 0.49; 2.37 | 4.9 |
-| p99, ms | 4.9; 8.2 | 1.7 | 6.4; 13.9 | 2.2 |
-| Gateway, µs a query | 167; 525 | 3.2 | 75; 207 | 2.8 |
-| Station | 181; 252 | 1.4 | 80; 72 | 0.9 |
-| Agent | 114; 277 | 2.4 | 53; 92 | 1.7 |
-| The tree | 462; 1,054 | 2.3 | 207; 371 | 1.8 |
+| 400/s, all served: median | 1.63; 2.03 | 1.24 (1.10-1.46) | 1.79; 2.42 | 1.35 (1.19-1.54) |
+| p99 | 9.9; 7.2 | 0.72 (0.65-0.85) | 10.1; 9.3 | 0.91 (0.81-1.03) |
+| The tree's CPU | 837; 907 | 1.08 (1.01-1.17) | 935; 1,362 | 1.46 (1.40-1.52) |
+| 4,000/s: served | 100% | | **92.3%** | |
+| p99 | 10.3; 15.9 | 1.54 (1.39-1.78) | 23; infinite | |
+| The tree's CPU | 286; 295 | 1.03 (0.99-1.07) | 390; 467 | 1.20 (1.12-1.26) |
 
-All queries were served at both rates, under the default budget. At 4,000 the gateway uses 83% of its core, and that sets the waits.
+**With four nodes, 4,000 a second is missed.** Three shorter runs served 97.0, 99.7 and 99.7%. [What holds it](query-capacity.md#what-holds-4000-a-second) is the gateway's one core.
+An earlier run of the first kind, with `--work 1` and 8 s a side, gave 1.78 for the median at 400 a second, so that row is not settled either.
+
+## Three changes, each by itself
+
+Runs in turn differ by a quarter, so each pair ran at the same time on the same cores: `python experiments/query/cost.py --at TIME --seconds 7`, with four nodes and 400 queries a second.
+Two copies of one commit differed by 0.2, 3.5 and 7.7%. The figures are µs a query, before and after.
+
+| Change | The gateway | The tree | Gain in the tree's CPU; in the median wait |
+|---|---|---|---|
+| No station for a few local nodes (3f9de64; timed at c1aae61, against `--cell-size 32`) | 338, 388; 337, 421; 377, 466 | 972, 768; 957, 823; 1,035, 888 | 14 to 21%; 15 to 29% |
+| Heaps in huge pages (b2c3d90) | 564, 525; 590, 563; 562, 555 | 1,009, 930; 1,047, 988; 989, 965 | 2 to 8%; -6 to 11% |
+| Fewer calls (b2c3d90 to c1aae61) | 553, 439; 556, 439; 554, 423 | 981, 823; 1,007, 845; 979, 820 | 16%; 21 to 22% |
+
+**Huge pages** were within the control, and an earlier trial had dropped them, so eleven more pairs ran from one copy of the code. In five, the kernel's count was read, and showed 6 to 18 MB of each role in huge pages.
+Those gained 5.2 to 7.8% of the tree's CPU. Of the other six, one gained 7.9% and five nothing. Perhaps the kernel had no huge pages to give them, but that was not looked at. None lost over 0.4%, so it stays.
+It is left off where a machine has over 32 nodes, whose roles must go on sharing their pages.
+
+**Fewer calls** is many small changes, which were timed only together. Plain arguments are checked in one call, the client makes lines and layouts as it does windows, and a query that finds none in flight goes at once.
+It also let the loop read the links, which c1aae61 undid after three pairs had shown the gateway 4 to 6% slower. Three new pairs showed it 3% slower, and 4 and 5% faster, so the older way stays for want of a difference.
 
 ## An agent with many ranks
 
@@ -35,16 +59,14 @@ and the table and its cover 0.7. Ranks could work out their own covers, but then
 
 ## The gateway
 
-Its profile is flat. At 400 a second, in mean µs: checking and planning 69, receiving 41, admitting 40, making and sending the batch 74, taking the answer 40, finishing the view 37,
+Before those changes its profile was flat, as it [still is](query-capacity.md#what-holds-4000-a-second). At 400 a second, in mean µs: checking and planning 69, receiving 41, admitting 40, making and sending the batch 74, taking the answer 40, finishing the view 37,
 and the reply 68. The same code takes 2.5 times as long at 400 a second as at 4,000, because the core sleeps between queries. The 20 ms sweep and the reports take 8 µs a query together, so I left them.
 
 | Attempt | Result |
 |---|---|
 | Links on one machine had sometimes [fallen back to TLS](links-security.md) | Fixed |
 | Reading 128 kB at once, not 16; copying parts under 32 kB into the message; no NumPy in probes and maxima; fewer comprehensions | 3 to 6% off each role at 400/s, kept. Runs in turn could not show it, since they differ by 25%. Three pairs of runs on the same cores at the same time did |
-| Huge pages for the roles' heaps, on the guess that a cold core misses in its TLB | Gateway 464 and 463 µs, against 512 and 431. Dropped |
-
-Meeting the aim would leave the gateway about 80 µs for all of its logic, with cold caches. I saw no way to that in Python.
+| Huge pages for the roles' heaps, on the guess that a cold core misses in its TLB | Gateway 464 and 463 µs, against 512 and 431. Dropped then, and taken up once pairs of runs showed a gain |
 
 ## A lone station inside its gateway
 
@@ -56,8 +78,9 @@ Meeting the aim would leave the gateway about 80 µs for all of its logic, with 
 | 3,000/s | 221, 89, 151; 222, 85, 155 | 228, 0, 126; 243, 0, 136 |
 | Median wait at 400/s, ms | 1.7; 1.5 | 1.1; 1.4 |
 
-That is a fifth less CPU, and I had expected more of it to move into the gateway. It was not adopted. The tree would still take about twice the bare one's CPU. The gateway, which saturates first, gets 3 to 16% more
-to do. And small runs, on which the fault tests kill and freeze stations, would no longer have the shape of large ones. It is the next thing to build if one machine's waits come to matter most.
+That is a fifth less CPU, and I had expected more of it to move into the gateway. It was not adopted. Leaving the station out gains as much with no second way of passing messages, so up to eight local nodes now
+dial their one gateway. The gateway, which saturates first, gets 15 to 25% more to do at 400 a second. At 4,000 it used 84% of its core with a station and 86% without, in one run each.
+Runs that `livesteer init` lays out keep their stations, and the simulator runs both shapes.
 
 ## Compressing windows
 

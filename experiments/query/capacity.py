@@ -28,7 +28,7 @@ from livesteer.launch import LocalCluster, Pins
 @click.option("--seconds", default=5.0)
 @click.option("--nodes", default=4)
 @click.option("--patches", default=7800)
-@click.option("--regrid-every", default=1000, help="On one core a regrid takes 150 ms.")
+@click.option("--regrid-every", default=10**6, help="On one core a regrid takes 150 ms.")
 @click.option("--step-ms", default=25)
 @click.option("--budget", default=0.05)
 @click.option("--seed", default=1)

@@ -18,5 +18,5 @@ if __name__ == "__main__":
     cores = {"ranks": [ranks] * 4, "agents": agents * 2, "stations": [ranks], "gateways": [gateway]}
     solver = Setting.solver
     Setting.cores = lambda _: cores | {"load": [one, other]}
-    Setting.solver = lambda setting, seed, **changes: solver(setting, seed, pace_ms=25, regrid_every=1000, **changes)
+    Setting.solver = lambda setting, seed, **changes: solver(setting, seed, pace_ms=25, regrid_every=10**6, **changes)
     roofline(["--ranks-per-node=1", "--work=1", "--commands=0", "--boundary=0", "--upheaval-every=0", *sys.argv[1:]])

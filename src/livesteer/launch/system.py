@@ -44,8 +44,8 @@ def return_free_memory() -> None:
 def use_huge_pages() -> None:
     """Move the heaps into huge pages, if the kernel can (Linux 6.1).
 
-    A role sleeps between messages, and then misses in the TLB for most objects that it touches. This takes a tenth off
-    a query's CPU time, and ends the sharing of those pages with the process that forked this one.
+    A role sleeps between messages, and then misses in the TLB for most objects that it touches. This takes about 7% off
+    a query's CPU time (journal/query-path.md), and ends the sharing of those pages with the process that forked it.
     """
     for line in Path("/proc/self/maps").read_text().splitlines():
         span, access, _, _, _, *name = line.split()
