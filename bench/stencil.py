@@ -32,7 +32,7 @@ from livesteer.launch.simulation import under_mpi
 from saltmarsh.turns import FOR_EVER, Timetable, Turn
 
 EXAMPLE = Path(__file__).parents[1] / "examples" / "stencil.py"
-STEPS_PER_RANK = 4  # between broadcasts, for each rank: a few ms at any count of ranks
+STEPS_PER_RANK = 4  # between broadcasts, for each rank, on the smallest plate: a few ms at any count of ranks
 
 Names = dict[str, Any]  # the example's globals
 
@@ -74,7 +74,7 @@ def _take_turns(told: dict[str, Any]) -> None:
                 timetable = Timetable(*(names["turns"][name] for name in Timetable._fields))
                 steered[0] = timetable.turn_at(now) is Turn.STEERED
             comm.Bcast(steered)
-            return bool(steered[0]), step + STEPS_PER_RANK * comm.size
+            return bool(steered[0]), step + max(round(STEPS_PER_RANK * comm.size / told["size"] ** 2), 2)
 
         _run(told, 10**12, 1, visit)
 
