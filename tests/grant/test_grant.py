@@ -161,3 +161,9 @@ def test_a_pause_that_is_over_brings_no_more_ballots_but_longer_steps_do(grant):
 @pytest.mark.parametrize(("ballot_us", "regular"), [(150, True), (450, False)])
 def test_fresh_frames_give_way_where_short_steps_make_upkeep_dear(grant, ballot_us, regular):
     assert short_steps(grant, ballot_us, frame_us=500, watched=1).regular is regular
+
+
+def test_a_ballot_that_spans_several_calls_is_not_taken_for_dear_upkeep(grant):
+    for _ in range(40):
+        grant.settle(Usage(180_000, upkeep_us=3 * 500, frame_us=500, watched=1), 20, 3, 0)
+    assert grant.skipped_steps and grant.regular

@@ -138,7 +138,7 @@ class Grant:
         mean_us = usage.elapsed_us // (steps or 1) + 1
         step_us = max(min(usage.last_step_us or mean_us, mean_us), self.step_us)
         self._plan_ballots(usage.upkeep_us // (ballots or 1), step_us)
-        self._choose_lane(usage, step_us)
+        self._choose_lane(usage, step_us * max(steps / (ballots or 1), self.skipped_steps + 1))
         self._plan_frames(usage, step_us)
         kept = max(1 - elapsed_us / (constants.RECENT_S * 1e6), 0.5)
         spent_us = (elapsed_us, *usage._replace(frames_us=usage.frames_us + usage.lasting_us)[1 : 1 + len(KINDS)])
@@ -194,12 +194,12 @@ class Grant:
         gap_us = min(self._ballot_us / (self.budget * constants.BALLOTS_SHARE), _BALLOT_GAP_US_MAX)
         self.skipped_steps = min(max(int(gap_us / step_us) - 1, 0), _SKIPPED_MAX) if self.period_s else 0
 
-    def _choose_lane(self, usage: Usage, step_us: int) -> None:
+    def _choose_lane(self, usage: Usage, ballots_apart_us: float) -> None:
         """Where steps are so short that their calls take more than the ballots' share allows, frames get that less."""
         self.frame_us = usage.frame_us
         share = constants.FRAMES_SHARE if usage.watched else constants.SPARE_FRAMES_SHARE
         if self.skipped_steps and usage.watched:
-            upkeep_share = self._ballot_us / ((self.skipped_steps + 1) * step_us * self.budget)
+            upkeep_share = self._ballot_us / (ballots_apart_us * self.budget)
             share = min(max(share + 2 * constants.BALLOTS_SHARE - upkeep_share, constants.SPARE_FRAMES_SHARE), share)
         over_us = max(self.step_us, constants.FRESH_S * 1e6) if usage.watched else self.step_us
         affordable_us = self.budget * share * over_us * (_HYSTERESIS if self.regular else 1)
