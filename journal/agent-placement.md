@@ -6,7 +6,7 @@ With every core in use, the first boundary lane added 5.8 ± 1.3% to a 21 ms ste
 4.2. About half of the charge was the agent's: it wakes two or three times a step for batches, and once to send the
 answers.
 
-## What we tried
+## First round: guessing from totals
 
 Fourteen 8-core machines each ran every variant, in random order: one node of five MPI ranks, 26 ms steps, 250 queries
 a second, 14 s of turns. The intervals are over the machines. "Direct" leaves out the stencil's own variation.
@@ -30,11 +30,57 @@ work, moved by 2.5 ms, costs a point less.
 A second farm of twenty machines agreed. Without the moves, `SCHED_BATCH` read 4.1 ± 0.5 against 3.5 ± 0.4 with them.
 For lent memory it read 4.5 ± 0.5 against 5.0 ± 0.4 without it.
 
-So an agent on shared cores does both (68afc67). The slack variant is a few lines: each rank kept a running mean of its
+So an agent on shared cores did both (68afc67). The slack variant is a few lines: each rank kept a running mean of its
 wait in its outbox, and the agent pinned itself to the greatest. It is kept in `experiments/placement/`.
+
+## Second round: tracing every rank
+
+On the full Desk that design added 5.8 ± 1.1% in the ordinary case, and 8 to 12% with lent memory on shared cores, where
+it charged itself 2.4. So we stopped comparing totals, and recorded for every rank and step when it left the reduction,
+finished its halo exchange and its stencil, and how long it was off its core. We also recorded each call in the agent.
+
+**The 10% was a bug.** MPI leaves an idle thread in each rank that may run on any core. The survey counted its cores as
+the rank's, found one left over, and gave the agent the price and the freedom of a spare core. It now counts only busy threads.
+
+**The slack variant had been right, and incomplete.** The trace showed two separate harms. An agent that runs in the
+first millisecond holds up a rank in the halo exchange, and so its neighbours. One that runs later matters only if it
+is on the slowest rank's core. The first round had mended one at a time, and either harm was enough to hide the gain.
+
+| Change, by itself; 12 or 16 ranks, 22 ms steps | Gain |
+|---|---|
+| Running on a core that has slack left in this step | The slowest rank lost 0.01 ms a step in its stencil, not 0.22 |
+| Waiting 1 ms after the ring | The halo exchange ended 0.42 ms sooner |
+| `SCHED_BATCH`, once both were in | Nothing. Removed |
+| The rank sets a timer, and no longer wakes the agent itself | The exchange ended 0.16 to 0.2 ms sooner still, and the agent's time fell by 8% |
+| A frame at every other step, unless queries wait for one | About 0.7 points. **Dropped:** replies were older, and four tests of freshness and recovery failed. A frame after a regrid costs twice the others and can't be skipped. It is `experiments/placement/every_other_frame.patch` |
+
+The timer is a `timerfd` that each rank passes to its agent. A node's slowest rank had taken 620 µs over its boundary,
+against 370 to 480 for the others. We looked for a way to do without passing descriptors. A process can't set a timer for
+another, and an agent that polls at the expected boundary is late whenever a regrid changes the step's length.
+
+The price follows the placement: 0.15 of the agent's time, and all that the step had to wait once a node's slack was used up.
+
+## Handing queries over
+
+With the slack in use, lent memory on shared cores still added 5.3 to 7.3% at 23 ms steps, and was charged 3.9. The ordinary case
+added 3.7 on the same host. Of 1.13 ms a step, 0.55 was the frame, since the halo exchange waits for whichever
+rank was slowest over it. Another 0.35 to 0.44 was the agent, on a node whose four ranks all had little slack.
+
+| Design | Served | p99, ms | Direct, % |
+|---|---|---|---|
+| Frames charged 1.5 times their CPU time, and the agent's price 0.2 | 89% | 298, of those served | 5.6 ± 1.0 |
+| The agent asks its ranks to answer, when it is busy and steps are under 50 ms | 100% | 40 | 3.7 ± 0.7 |
+| The in-band peer, beside the second | 100% | 59 | 4.9 ± 0.8 |
+
+We had expected honest prices to be enough, since a grant that runs short keeps fewer frames. But that saved little, so
+it refused queries instead. (Turns refill the savings, so the first row's added time is that of a run that is hardly
+refusing.) The second design gives up a median of 4 ms for one of 18, and keeps the 5%. The agent decides, because only it knows
+whether its time is going on gathers or a simulation's own views, which the ranks can't take over.
 
 ## What it shows
 
-With the same native kernels, in-band is the cheaper and the quicker way to answer at a boundary on one machine: it has
-no agent to wake, and polls after the reduction instead of before it. It also stalls the run when a client stalls, and
-logs nothing. The target of waiting no longer than in-band at half of its cost was set when in-band added 8 to 10%.
+With the same native kernels, in-band has no agent to wake, and polls after the reduction instead of before it. It also
+stalls the run when a client stalls, and logs nothing. The target of waiting no longer than in-band at half of its cost
+was set when in-band added 8 to 10%. It now adds about 5, and the ordinary case about 3.
+
+A solver with no reduction of its own gives no reading of slack, so its agent is charged about all of its time.

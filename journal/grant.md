@@ -16,7 +16,7 @@ balances. A gateway has one fair queue, and spends what the ranks report. `grant
 |---|---|---|
 | Own memory, shared cores, about 25 ms steps | 1 to 3% | 100% |
 | 128 machines, lent memory and a spare core | 5 to 16% | 100% |
-| 128 machines, own memory and shared cores | none | 97 to 99.7% |
+| 128 machines, own memory and shared cores | none | 84 to 97% at first; see [scale](scale.md) |
 
 Most of that gain is the cheaper work, and not the accounting. [The Desk's rows](desk-results.md) compare the two
 commits on one machine.
@@ -35,7 +35,7 @@ costly and has never been timed, asked during the first one's loan, can still ma
 
 **Fixed costs can take the whole income.** At 1 ms steps, ballots and frames took all of it, and one lone query was
 refused for 60 s, which saved nothing. Now boundaries are skipped, frames thin out to one in 50 ms before a query is
-refused, and upkeep can take 60% of the income at most. The same fault came back an hour later through the agent's idle
+refused, and upkeep can take only part of the income: 60% then, and 75% now. The same fault came back an hour later through the agent's idle
 time, which was charged to queries. That is upkeep too.
 
 **The greatest of many readings is mostly noise.** Upkeep was voted as each rank's last reading, times the ranks on its
@@ -72,6 +72,15 @@ credit in hand. A gateway now divides what the ranks were charged by what it est
 ratio fed on itself: a gateway that was held back saw others' spending against its own small sum. It is summed over
 several periods.
 
+**Savings that nobody wanted starved the queries.** After a debt, half of the income refilled the commands' balance
+even with few commands coming. Above a quarter full, it now gets what commands use and an eighth of the income.
+
+**One hiccup spoilt an estimate.** A query's time was the longest of any rank's, by the wall clock. With four ranks to a
+core that is often a lost time slice: on 512 ranks a query was put at 13 ms, where it takes 0.15. The ratio above then fell
+to its floor to make up for that, and queries were refused with the savings nine tenths full. Timing kernels by the thread's
+clock was not enough by itself: a virtual machine still gave readings of 10 ms, each of which raised an estimate 25 times. So a leap counts only
+if the next answer repeats it. Before both, 113 queries in 30 s were refused on 16 machines; after, none in 17 runs on 4.
+
 **A higher income for a needy queue** (95% of the budget while the savings are nearly gone) was built and dropped. The
 model showed that any crowd of modest clients could then hold the run at the very limit, with nothing left for the
 costs that no clock shows.
@@ -82,13 +91,12 @@ costs that no clock shows.
 |---|---|---|
 | Spare core | 0.05 | A prototype at 44 to 64% of a core added 0.8 to 6%. At 0.1, a node of 32 ranks was charged 2% for an idle core's work |
 | Spare core, gathers | 0.1 | [One pace](bulk-one-pace.md) |
-| Shared cores, frames | 0.5 | 5.2% of a core and 1.6% of other charges added 4.2 ± 0.8% |
-| Shared cores, boundary lane | 0.35 | 4.2% of a core and 2.3% of other charges added 3.3 ± 0.5%, which gives about 0.25 |
+| Shared cores | 0.15, and whatever passes the ranks' slack | [Traces of every rank](agent-placement.md). Fixed prices of 0.5 and 0.35 came first |
 | One core | 2 | The last row above |
 
 ## What is left
 
-The aim was about 15 constants. There are 27 shares, prices and times in `grant/constants.py`, and about as many times and
+The aim was about 15 constants. There are about 30 shares, prices and times in `grant/constants.py`, and about as many times and
 sizes in the queue, the window and the pacing. The window of bytes in flight came back after the old slow-link tests
 failed without it. What a solver does about a command's effects is still charged to commands. On 4,096 ranks that is
 0.9% for Saltmarsh's new dt, which is the largest part that steering can't make cheaper.
