@@ -22,6 +22,8 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 
 ## Frames and the boundary
 
+- [What a boundary costs](speed-boundary.md)
+- [Very short steps, and compiled solvers](short-steps.md)
 - [What a kept frame costs](frames-cost.md)
 - [Which frames a rank keeps, and where](frames-memory.md)
 - [Solvers that swap their arrays](binding.md)
@@ -108,7 +110,7 @@ These run at commit 61162b4, or at the earlier commit that the entry names.
 
 | Design | Entries | Replaced by |
 |---|---|---|
-| Accounts with learned prices, and their results | [budget](budget.md), [budget-audit](budget-audit.md), [budget-price](budget-price.md), [budget-aim](budget-aim.md), [budget-results](budget-results.md), [budget-results-credit](budget-results-credit.md), [overload](overload.md), [quiet-steps](quiet-steps.md), [speed-boundary](speed-boundary.md) | [grant](grant.md) |
+| Accounts with learned prices, and their results | [budget](budget.md), [budget-audit](budget-audit.md), [budget-price](budget-price.md), [budget-aim](budget-aim.md), [budget-results](budget-results.md), [budget-results-credit](budget-results-credit.md), [overload](overload.md), [quiet-steps](quiet-steps.md) | [grant](grant.md) |
 | Admitting queries by measured capacity | [admission](admission.md), [admission-credit](admission-credit.md), [runaway](runaway.md), [crowds](crowds.md), [slow-links](slow-links.md), [recovery](recovery.md), [rounds](rounds.md) | [grant](grant.md) |
 | Agents as the only ones to answer | [speed-shared-cores](speed-shared-cores.md), [speed-tree](speed-tree.md), [freshness](freshness.md), [agent-upkeep](agent-upkeep.md) | [boundary-lane](boundary-lane.md) |
 | Frames that left fields out | [frames-thrift](frames-thrift.md) | [frames-memory](frames-memory.md) |

@@ -54,4 +54,5 @@ that commit, under heavier load: 1.4% (0.2 to 3.0) with stock commands, and 2.9%
   here. The 5% comes before latency.
 - The window starts short, so the first ballots of a run cost more than the later ones.
 - Ranks that drift further than the cap are held back, and may lose more than 5%.
+- Waits after commands have since stopped lengthening the window: see [short-steps](short-steps.md).
 - Own commands have since become as cheap as stock ones, except under MPI: see `commands-fates.md` and `commands-long-votes.md`.

@@ -41,7 +41,7 @@ ranged from -25 to +30%. `experiments/embedding/overhead.py` now divides each ru
 code in that run. Its rounds agree within two points, but it misses harm to the solver's cache. Its clock reads are counted
 against the library, which matters at the shortest steps. docs/performance.md has the results.
 
-Watched runs come out above 5%. The grant does not see the shim, the reading of parameters, or binding after a regrid.
+Watched runs came out above 5%. The grant did not see the shim, the reading of parameters, or binding after a regrid. It now does: see [short-steps](short-steps.md).
 
 ## What the tests found
 

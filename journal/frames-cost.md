@@ -30,6 +30,19 @@ when the machine was quiet.
 - One word says since when a rank's frames have differed only in their values. Then the agent reads one rank's row, not all of them.
   On a node that nobody queries, that took a new frame of 32 ranks from 209 to 95 µs. On one that is queried, it only moves the cost.
 
+## A second pass (7f59d4e)
+
+This is reconstructed from the commit, and measured again in turns with its parent (`experiments.speed.cold_turns lent`). Frames reuse what they have
+encoded of buffers and parameters, a field that needs no watching is bound with one look-up, and a layout's extent is one native loop.
+
+| A boundary with a lent frame, µs | Before | After |
+|---|---|---|
+| Median; mean | 469; 517 | 433; 457 |
+| Apart from the ballot: a plain step; a regrid | 334; 574 | 302; 425 |
+
+The ballot's own savings, and today's distance from the target, are in [speed-boundary](speed-boundary.md). The profile is still flat: after the solver's
+own bounds, the largest items are the header's buffer, naming the arrays and waking the agent, each about a twentieth.
+
 ## Wrong guesses
 
 **That the work was the cost.** The rewrite took a lent frame from 204 to only 163 µs, though it runs in 25 µs with warm caches.
