@@ -57,3 +57,6 @@ simulator, four clients sent 160 commands a second in fives, which took three qu
 | Now, and also at 180 a second | 0 | 10 | 10 |
 
 At 120 a second neither version refused any. If every node is behind the silent station, nothing applies, and the savings still bound what is acked.
+
+With real processes on three cores, one gateway and 36 commands a second, a station was frozen five times. In one run of each, 16 of 669 commands
+were refused before and 2 after, and the slowest ack took 0.81 and 0.64 s. Half of the writers' deadlines are 0.1 or 0.4 s. The last two were not traced.

@@ -63,6 +63,7 @@ def test_the_asked_fraction_moves_and_the_load_stays_even(placement):
     launch(small(ranks=4, patches=8000, steps=20, placement=placement, upheaval_at=(10,), upheaval_regrids=3), watch)
 
 
+@pytest.mark.thorough
 def test_only_inflows_change_the_volume_of_a_closed_basin():
     start = {}
 

@@ -78,6 +78,7 @@ def test_roles_run_from_copies_of_the_folder_under_supervision_and_tls(tmp_path,
         assert started_at(last) is None
 
 
+@pytest.mark.thorough
 def test_the_slurm_script_runs_and_resumes_a_job_with_a_stand_in_for_srun(tmp_path, hosts):
     port, names = hosts
     srun = tmp_path / "bin" / "srun"
