@@ -9,7 +9,7 @@ A fixed Python loop took 2.7 ms there at best, and 5.0 to 5.7 on average, so **t
 | bdf7d1f, with all but the last of the changes below | 20.4 | 38.2 | Five errors, from a `tarfile` option that Python 3.11.2 lacks |
 | 9f3387c | 16.3 | 30.2 | All 2,563 passed |
 
-The last two differ by little that should matter. Other tests ran on a third core beside the first two only, and the host's speed varies, so one run says little about any change.
+The last two differ by little that should matter. Other tests ran on a third core during the first two runs only, and the host's speed varies, so one run says little about any change.
 
 Installing and the linters take two minutes, and the cores are idle for under 2% of the run. Of the first run's 2,300 CPU seconds, pytest's workers
 took 800, mostly in the simulator. Starting Saltmarsh took 185, its ranks 260, supervisors' imports 155, gateways 100, etcd 90 and Chromium 80. So no one thing holds it.
