@@ -17,7 +17,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | How does an acked command survive? | [log-state-machine](log-state-machine.md), [log-members](log-members.md), [attempts](attempts.md) |
 | Why is there any C? | [views-native](views-native.md), [compiled-solvers](compiled-solvers.md) |
 | How do we know that the promises hold? | [simulator](simulator.md), [faults-check](faults-check.md), [faults-abacus](faults-abacus.md) |
-| What happens at full size? | [scale](scale.md), [full-size](full-size.md) |
+| What happens at full size? | [scale](scale.md), [boundary-burst](boundary-burst.md), [full-size](full-size.md) |
 | What does steering cost on one machine? | [desk-results](desk-results.md) |
 
 ## Frames and the boundary

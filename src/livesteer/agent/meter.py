@@ -64,9 +64,7 @@ class Meter:
         if (shared := self._ranks.board) and (state := self._ranks.state()).shares:
             handed_over = bool(shared.ints[board.HANDED_OVER])
             may = self.shared and (handed_over or monotonic() > self._other_work_at + 2 * constants.RECENT_S)
-            shared.ints[board.HANDED_OVER] = may and hands_over(
-                handed_over, state.shares, state.funds.income, state.step_s
-            )
+            shared.ints[board.HANDED_OVER] = may and hands_over(handed_over, state.shares, state.funds, state.step_s)
 
     def charge_own_view(self) -> None:
         self._other_work_at = monotonic()
