@@ -6,7 +6,7 @@ do that at every step, since the step waits for whichever node was busiest in it
 slowest, so it is charged only what went beyond its slack, but never less than a fixed share.
 
 Upkeep and fresh frames cost all ranks alike, and their greatest reading among thousands would mostly be some hiccup.
-So each rank pays those off over a few seconds, in full.
+So only a sample of the ranks vote on those, and each pays them off over a few seconds, in full.
 """
 
 from __future__ import annotations
@@ -42,6 +42,7 @@ class Costs:
         self._binding_s: float | None = None
         self._called_at, self._called_steps = 0.0, 0
         self._first, self._cast_at = rank == 0, monotonic()
+        self._sampled = rank % max(size // constants.NEIGHBOURS, 1) == 0
         self._least_share = min(max(constants.NEIGHBOURS / size, constants.BUSIEST_SHARE), 1.0)
         self._answers_s = self._step_answers_s = self._step_commands_s = 0.0
         self._seen = [0.0] * board.COSTS  # the group's totals
@@ -123,9 +124,9 @@ class Costs:
             self._aftermath_s + self.collectives * wait_s,
             -staging_s,
             (self._cast_at - now) * self._first,  # one rank's times add up to the clock; the longest would not
-            -upkeep_s * crowding,
+            -upkeep_s * crowding * self._sampled,
             -self.commands_s,
-            -frames_s * crowding,
+            -frames_s * crowding * self._sampled,
             -self._answers_s,
             -self._frame_s * crowding,
             -self._lasting_s * crowding,
