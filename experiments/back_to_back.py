@@ -35,7 +35,7 @@ def main(seed, way="proxied"):
     os.environ.update(ONE_THREAD)
     if way == "direct":
         Network.route = lambda network, source, target, address: address
-    setting = Setting(Crowd(int(seed), 4000.0, 200, processes=6), core=max(os.sched_getaffinity(0)), budget=1.0)
+    setting = Setting(Crowd(int(seed), 4000.0, 200, processes=6), cores=[max(os.sched_getaffinity(0))], budget=1.0)
     with tempfile.TemporaryDirectory() as scratch:
         trial = perform(Path(scratch), setting, scenario)
     reads = [it for it in trial.reads if it.question.kind != "gather" and not (it.watched or it.gathered)]

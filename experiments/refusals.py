@@ -82,7 +82,7 @@ def main(name, seed, budget=Setting.budget):
             sampler.join()
 
     crowd = msgspec.structs.replace(Crowd(int(seed)), **CROWDS.get(name, {}))
-    setting = Setting(crowd, gateways, core=max(os.sched_getaffinity(0)), budget=float(budget))
+    setting = Setting(crowd, gateways, cores=[max(os.sched_getaffinity(0))], budget=float(budget))
     with tempfile.TemporaryDirectory() as scratch:
         report(perform(Path(scratch), setting, sampled), samples)
 

@@ -45,7 +45,7 @@ def main(seed, rate, *faults):
 
     crowd = Crowd(int(seed), float(rate), 200, processes=6)
     with tempfile.TemporaryDirectory() as scratch:
-        trial = perform(Path(scratch), Setting(crowd, core=max(os.sched_getaffinity(0)), budget=1.0), scenario)
+        trial = perform(Path(scratch), Setting(crowd, cores=[max(os.sched_getaffinity(0))], budget=1.0), scenario)
     reads = [it for it in trial.reads if it.question.kind != "gather" and not (it.watched or it.gathered)]
     for fault, (end, counted) in zip(trial.faults, notes, strict=True):
         since = fault.begun if fault.spare else fault.healed

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct
 
@@ -38,6 +39,14 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "rush-lone": (1, partial(scenarios.storm, faults=40), 1),
     "rush-resumes": (3, partial(scenarios.resumes, rounds=2), 1),
     "arrays": (3, partial(scenarios.storm, faults=40), 1),
+    "timers": (1, scenarios.timers, 2),
+    "timers-storm": (3, partial(scenarios.storm, faults=40), 1),
+    "abacus-timers": (1, scenarios.timers, 2),
+    "abacus-timers-storm": (1, partial(scenarios.storm, faults=40), 2),
+    "abacus-long-steps": (3, partial(scenarios.storm, faults=40), 1),
+    "abacus-long-steps-lone": (1, partial(scenarios.storm, faults=40), 2),
+    "portions": (3, partial(scenarios.storm, faults=25), 1),
+    "portions-lone": (1, partial(scenarios.storm, faults=25), 2),
     "repairs": (3, scenarios.interrupted_repairs, 1),
     "singly-lone": (1, partial(scenarios.singly, roles=("gateway",)), 1),
     "resumes": (3, scenarios.resumes, 1),
@@ -64,6 +73,14 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
 
 # How some trials' load differs from the usual.
 CROWDS = {name: {"stormers": 4} for name in TRIALS if name.startswith("rush")} | {"arrays": {"scattered_side": 700}}
+CROWDS |= {name: {"viewers": 8} for name in TRIALS if name.startswith("portions")}
+
+# And their clusters. Ranks on several cores have their agents there too.
+SETTINGS: dict[str, dict[str, Any]] = {
+    **{name: {"nodes": 2, "ranks_per_node": 2, "shared_cores": True} for name in TRIALS if "timers" in name},
+    **{name: {"step_s": 0.12} for name in TRIALS if "long-steps" in name},  # so that a ballot carries the most entries
+    **{name: {"nodes": 2, "step_s": 0.3, "lane": "boundary", "budget": 1.0} for name in TRIALS if "portions" in name},
+}
 
 
 class Result(Struct):

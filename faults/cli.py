@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import multiprocessing
 import os
 import secrets
@@ -16,7 +17,7 @@ from statistics import median
 import click
 import msgspec
 
-from faults.campaign import CROWDS, TRIALS, Result, run_trial
+from faults.campaign import CROWDS, SETTINGS, TRIALS, Result, run_trial
 from faults.clients import Crowd
 from faults.recovery import Cost
 from faults.stage import Setting
@@ -69,6 +70,7 @@ def _report(results: list[Result]) -> None:
 @click.option("--shared-cores", is_flag=True, help="Charge agents' time in full, so that faults meet refusals.")
 @click.option("--lane", type=click.Choice(LANES), help="Where queries are answered. Default: by each trial's seed.")
 @click.option("--memory", type=click.Choice(MEMORIES), help="What the solver computes in. Default: by the seed.")
+@click.option("--stations/--no-stations", default=None, help="Below a lone gateway. Default: by the seed.")
 @click.option("--budget", type=click.FloatRange(0, 1, min_open=True), help="Default: 0.05, or mostly 1 for Abacus.")
 @click.option("--out", type=click.Path(path_type=Path), help="A new folder for records and logs. Default: temporary.")
 def main(
@@ -80,6 +82,7 @@ def main(
     shared_cores: bool,
     lane: str | None,
     memory: str | None,
+    stations: bool | None,
     budget: float | None,
     out: Path | None,
 ) -> None:
@@ -95,27 +98,32 @@ def main(
     plan = names or [name for name, (_, _, count) in TRIALS.items() for _ in range(count)]
     cores, free = sorted(os.sched_getaffinity(0)), SimpleQueue[int]()
     for place in range(clusters):
-        free.put(cores[-1 - place % len(cores)])
+        free.put(place)
 
     def play(name: str, seed: int) -> Result:
         gateways, scenario, _ = TRIALS[name]
         crowd = Crowd(seed, rate or 2000.0, 200, processes=6) if peak else Crowd(seed, rate or 400.0)
         crowd = msgspec.structs.replace(crowd, **CROWDS.get(name, {}))
         ways = {"lane": lane or LANES[seed % 3], "memory": memory or MEMORIES[(seed + seed // 3) % 3]}
-        lifted = name.startswith("abacus") and seed % 5 > 0  # 5% of so small a run pays for few of its commands
+        # 5% of so small a run pays for few of Abacus's commands, and on shared cores for few queries.
+        lifted = seed % 2 if "timers" in name else name.startswith("abacus") and seed % 5 > 0
         options = {
             "shared_cores": shared_cores,
             "budget": budget or (1.0 if lifted else Setting.budget),
             "agree": seed % 4 > 0,
+            "stations": gateways > 1 or (seed // 2 % 2 == 0 if stations is None else stations),
         }
-        setting = Setting(crowd, gateways, core=free.get(), **ways, **options)
+        setting, place = Setting(crowd, gateways, **ways | options | SETTINGS.get(name, {})), free.get()
+        own = [cores[-1 - (place + turn * clusters) % len(cores)] for turn in range(setting.ranks_per_node)]
+        setting = dataclasses.replace(setting, cores=own)
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
             result = process.submit(run_trial, name, scenario, setting, folder / f"{name}-{seed}").result()
-        free.put(setting.core)
+        free.put(place)
         counts = (
             f"{result.counts.get('faults', 0)} faults in {result.seconds:.0f} s, {len(result.violations)} violations"
         )
         words = f"{name} --seed {seed} --lane {setting.lane} --memory {setting.memory}"
+        words += "" if setting.stations else " --no-stations"
         print(f"{words}: {counts}", *result.violations[:VIOLATIONS_SHOWN], sep="\n    ", flush=True)
         return result
 

@@ -3,8 +3,8 @@
 Most clients send the benchmark's standard load, half of them about witness fields. A few more are writers. They
 pipeline commands, some with deadlines so short that any fault leaves them in doubt; they settle or withdraw those,
 and read back what they wrote. So every fault meets commands at each stage of their way. Stormers, if there are any,
-are writers that send more than can apply. The last client gathers fields, reads a stream slowly, scatters arrays that
-are too large for the log, and keeps a subscription.
+are writers that send more than can apply, and viewers ask for large windows. The last client gathers fields, reads a
+stream slowly, scatters arrays that are too large for the log, and keeps a subscription.
 """
 
 from __future__ import annotations
@@ -45,6 +45,7 @@ ALMOST_ALL = (1e-7, 2e-7, 1 - 3e-7, 1 - 5e-7)  # of the domain, so that no sampl
 GATHERED_SAMPLES = (200, 300)
 STREAM_CHUNK_BYTES, STREAM_PAUSE_S = 32 << 10, 0.08
 WATCHED_EVERY = 8
+VIEWER_RATE, VIEWED_SAMPLES = 12.0, (256, 384)
 
 
 class Crowd(Struct, frozen=True):
@@ -58,6 +59,7 @@ class Crowd(Struct, frozen=True):
     stormers: int = 0
     stormer_rate: float = 250.0
     scattered_side: int = 150  # of a square array
+    viewers: int = 0
 
 
 class Tasks:
@@ -182,6 +184,16 @@ class Stormer(Client):
         await super()._order(Order(order.kind, order.box, mark), due)
 
 
+class Viewer(Client):
+    async def keep_sending(self) -> None:
+        """No two windows are equal, or a gateway would ask for them once."""
+        while True:
+            await asyncio.sleep(self._random.expovariate(VIEWER_RATE))
+            x0, y0, x1, y1 = (self._random.uniform(0.001, 0.05) for _ in range(4))
+            box, field = self._grid.box([x0, y0, 1 - x1, 1 - y1]), self._random.choice(GATHERED_FIELDS)
+            self._tasks.spawn(self._ask(Question("window", field, box, VIEWED_SAMPLES), time.time()))
+
+
 class BulkClient(Client):
     async def keep_sending(self) -> None:
         await asyncio.gather(self._keep_moving(), self._keep_watching(), self._keep_streaming())
@@ -295,7 +307,8 @@ def flaw_in_part(question: Question, reply: Any) -> str:
 
 
 async def make(connection: Path, crowd: Crowd, part: int) -> list[Client]:
-    kinds, clients = [Client] * (crowd.clients + crowd.writers) + [Stormer] * crowd.stormers + [BulkClient], []
+    kinds, clients = [Client] * (crowd.clients + crowd.writers), []
+    kinds += [Stormer] * crowd.stormers + [Viewer] * crowd.viewers + [BulkClient]
     for number in range(part, len(kinds), crowd.processes):
         run = await livesteer.aio.connect(connection, timeout=PATIENT_S)
         clients.append(kinds[number](crowd, number, run))

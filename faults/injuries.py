@@ -88,15 +88,20 @@ def reset(stage: Stage, name: str) -> Iterator[None]:
     yield
 
 
+def _role(stage: Stage, role: str) -> str:
+    return stage.setting.below_gateways if role == "tree" else role
+
+
 def isolate(peers: str, stage: Stage, name: str) -> AbstractContextManager[None]:
     """A gateway that its clients still reach loses the tree, or the log."""
+    peers = _role(stage, peers)
     return stage.network.cut((name, peers), (peers, name))
 
 
 @contextmanager
 def kill_at(sender: str | None, receiver: str | None, stage: Stage, name: str) -> Iterator[None]:
     """Hold commands at one stage of their way, then kill the gateway and lose what was held. None is the victim."""
-    with stage.network.cut((sender or name, receiver or name)):
+    with stage.network.cut((_role(stage, sender or name), _role(stage, receiver or name))):
         time.sleep(LOSE_S)
         stage.cluster.hold(name)
         stage.network.reset(name)
@@ -159,13 +164,13 @@ INJURIES: dict[str, Injury] = {
     "mute": mute,
     "deaf": deaf,
     "reset": reset,
-    "cut from tree": partial(isolate, "station"),
+    "cut from tree": partial(isolate, "tree"),
     "cut from log": partial(isolate, "log"),
     "kill after send": partial(kill_at, "client", None),
     "kill after sync": partial(kill_at, "log", None),
     "kill before ack": partial(kill_at, None, "client"),
-    "kill after ack": partial(kill_at, "gateway", "station"),
-    "kill after apply": partial(kill_at, "station", "gateway"),
+    "kill after ack": partial(kill_at, "gateway", "tree"),
+    "kill after apply": partial(kill_at, "tree", "gateway"),
     "full": full,
     "wipe": partial(replace_disk, False),
     "rollback": partial(replace_disk, True),

@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
+import os
 import shutil
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 import numpy as np
@@ -18,7 +20,7 @@ import psutil
 import livesteer
 from bench.waits import Steps
 from bench.workload import Question, sample_points
-from faults.injuries import LOSSES, inflicted, keep_old_disks, kinds
+from faults.injuries import ANY_ROLE, LOSSES, inflicted, keep_old_disks, kinds
 from faults.record import Attempt
 from faults.stage import CHECKPOINT_STEPS, RECOVERY_S, Stage, Stuck
 from livesteer.launch.folder import LaunchError
@@ -26,11 +28,13 @@ from livesteer.launch.placement import ranks_of_node
 
 HOLD_S = {"leader": 2.5, "station": 2.0}  # longer than the target, so that healing can't pass for a failover
 HOLD_S_USUAL, CALM_S = 1.5, 0.6
+HEARD_STEPS = 12
 BRIEF = ("kill", "restart", "reset")
 
 
 def _roles(stage: Stage) -> tuple[str, ...]:
-    return ("gateway", "station", "agent", *(("log", "leader") if stage.setting.gateways > 1 else ()))
+    tree = ("gateway", "station", "agent") if stage.setting.stations else ("gateway", "agent")
+    return (*tree, *(("log", "leader") if stage.setting.gateways > 1 else ()))
 
 
 def _busiest(stage: Stage, role: str) -> str:
@@ -236,6 +240,42 @@ def lost_nodes(stage: Stage, rounds: int = 5) -> None:
         stage.wait(stage.ailment)
 
 
+def timers(stage: Stage, kinds: tuple[str, ...] = ANY_ROLE * 2) -> None:
+    """Agents on their ranks' cores are woken by timers, and must hear those again after each fault.
+
+    One that didn't would still look at its ranks now and then, and no reply would be wrong. So steps are timed.
+    """
+    for kind in (*stage.random.sample(kinds, len(kinds)), ""):
+        stage.wait(lambda: _lacks_timers(stage))
+        stage.note("from one step seen to the next", gap_s := _gap_between_steps_s(stage))
+        stage.expect(gap_s < stage.cluster.cluster.silence_s / 3, f"an agent seems deaf: steps are {gap_s:.2f} s apart")
+        if kind:
+            with inflicted(stage, kind, "agent", stage.random.choice(stage.cluster.names("agent"))):
+                time.sleep(stage.random.choice((0.05, 0.5, HOLD_S_USUAL)))
+            stage.wait(stage.ailment)
+
+
+def _lacks_timers(stage: Stage) -> str | None:
+    for name in stage.cluster.names("agent"):
+        held = [os.path.realpath(it) for it in Path(f"/proc/{stage.cluster.pid(name)}/fd").glob("*")]
+        if not any("timerfd" in it for it in held):
+            return f"{name} has been handed no timer"
+    return None
+
+
+def _gap_between_steps_s(stage: Stage) -> float:
+    """The median time for which a client is shown the same step. Waits for the budget don't count."""
+    with stage.connect(timeout=RECOVERY_S) as run:
+        shown_s: dict[int, float] = defaultdict(float)
+        while len(shown_s) < HEARD_STEPS:
+            began = time.monotonic()
+            with suppress(livesteer.Overloaded):
+                step = run[stage.MESH].max("age").step
+                time.sleep(0.01)
+                shown_s[step] += time.monotonic() - began
+    return median(shown_s.values())
+
+
 def _unnamed(stage: Stage, node: str, gateway: int | None = None) -> str | None:
     with suppress(livesteer.SteeringError):
         if (named := stage.status(gateway).holding_up) != [node]:
@@ -311,7 +351,7 @@ def double_resume(stage: Stage) -> None:
 
     The frozen job then wakes, and shares the nodes with the one that took over.
     """
-    cluster, ranks = stage.cluster, stage.setting.nodes
+    cluster, ranks = stage.cluster, stage.setting.ranks
 
     def start_other_job(name: str) -> None:
         own = stage.folder / name
@@ -374,20 +414,21 @@ def resume_on_old_log(stage: Stage) -> None:
     with inflicted(stage, "rollback", "gateway", "gateway0"):
         with inflicted(stage, "cut from tree", "gateway", "gateway0"):
             stage.cluster.kill("gateway0")
-            stage.launch(stage.setting.nodes, resume=True)
+            stage.launch(stage.setting.ranks, resume=True)
             time.sleep(3.0)
         try:
             stage.cluster.wait_simulation(20.0)
         except LaunchError as error:
             if stage.cluster.simulation_running():
                 raise Stuck("the run resumed on a log that lacks acked commands, which its agents held") from error
-    stage.resume(stage.setting.nodes, [])
+    stage.resume(stage.setting.ranks, [])
 
 
 def ending(stage: Stage, kind: str, role: str, resume: bool = False) -> None:
     """The run ends while every process of one role has a fault."""
     with ExitStack() as stack:
-        stack.enter_context(stage.network.cut(("gateway", "station")))  # so that some commands are acked, and no more
+        # So that some commands are acked, and no more.
+        stack.enter_context(stage.network.cut(("gateway", stage.setting.below_gateways)))
         time.sleep(0.4)
         for name in stage.cluster.names(role):
             stack.enter_context(inflicted(stage, kind, role, name))
@@ -396,7 +437,7 @@ def ending(stage: Stage, kind: str, role: str, resume: bool = False) -> None:
     time.sleep(1.0)
     stage.end_attempt(during_fault=True)
     if resume:
-        stage.resume(stage.setting.nodes + 1, [])
+        stage.resume(stage.setting.ranks + 1, [])
 
 
 def _not_ended(stage: Stage) -> str | None:

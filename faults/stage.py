@@ -46,12 +46,23 @@ class Setting:
     gateways: int = 3
     nodes: int = 4
     work: float = 10.0
-    core: int | None = None  # that all ranks share
+    ranks_per_node: int = 1
+    cores: Sequence[int] = ()  # dealt out to the ranks in turn
+    stations: bool = True  # without any, agents dial the one gateway
+    step_s: float = 0.0  # the least that a step takes
     shared_cores: bool = False  # the budget then turns much of the load away from so small a run
     budget: float = LocalCluster.budget
     lane: str = "chosen"  # by the run itself; or "boundary", or "both" in turn
     memory: str = "lent"  # or "own" or "in-place": what the solver computes in
     agree: bool = True  # whether Abacus has a reduction for the ballot to ride in
+
+    @property
+    def ranks(self) -> int:
+        return self.nodes * self.ranks_per_node
+
+    @property
+    def below_gateways(self) -> str:
+        return "station" if self.stations else "agent"
 
     @property
     def problem(self) -> dict[str, Any]:
@@ -60,7 +71,7 @@ class Setting:
         return mesh | {"seed": self.crowd.seed}
 
     def replay(self, log: str) -> Options:
-        return Options(ranks=self.nodes, witness=True, replay=log, **self.problem)
+        return Options(ranks=self.ranks, witness=True, replay=log, **self.problem)
 
 
 class Stage:
@@ -70,16 +81,17 @@ class Stage:
         self.folder, self.setting, self.network, self.cluster = folder, setting, network, cluster
         self.random = Random(setting.crowd.seed)
         self.urls = [f"http://{place.public}" for place in cluster.cluster.gateways]  # with no proxy
-        self.launch(setting.nodes)
+        self.launch(setting.ranks)
         cluster.wait_ready()
         with self.connect(timeout=RECOVERY_S) as run:
             spec = run[self.MESH].spec
-        self.trial = Trial(Grid(tuple(spec.domain), tuple(spec.cells)), setting.nodes, [Attempt(setting.nodes)])
+        self.trial = Trial(Grid(tuple(spec.domain), tuple(spec.cells)), setting.nodes, [Attempt(setting.ranks)])
 
     def saltmarsh_options(self) -> list[str]:
         setting = self.setting
         options = setting.problem | {"work": setting.work, "step_log": self.folder / "steps"}
         options["checkpoint_every"] = CHECKPOINT_STEPS
+        options |= {"pace_ms": 1e3 * setting.step_s} if setting.step_s else {}
         named = (word for name, value in options.items() for word in (flag(name), str(value)))
         return ["--witness", *_FRAMES[setting.memory], *named]
 
@@ -124,7 +136,8 @@ class Stage:
                 return f"gateway{index} says: {status.problems}"
             if status.attempt != len(self.trial.attempts) or status.state != "running":
                 return f"gateway{index} sees attempt {status.attempt} {status.state}"
-            if status.ranks_reachable < status.ranks or set(status.stations.values()) != {"ok"}:
+            stations = set(status.stations.values()) if self.setting.stations else {"ok"}
+            if status.ranks_reachable < status.ranks or stations != {"ok"}:
                 return f"gateway{index} reaches {status.ranks_reachable} ranks, and stations {status.stations}"
         self.trial.well_at.append(time.time())
         return None
@@ -229,11 +242,11 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None], k
         cluster = LocalCluster(
             folder / "run",
             nodes=setting.nodes,
-            ranks=setting.nodes,
-            cell_size=setting.nodes // 2,
+            ranks=setting.ranks,
+            cell_size=setting.nodes // 2 if setting.stations else None,
             gateways=setting.gateways,
             saltmarsh=None,
-            pins=Pins(ranks=[] if setting.core is None else [setting.core]),
+            pins=Pins(setting.cores, agents="ranks" if len(setting.cores) > 1 else ()),
             budget=setting.budget,
             settings={"shared_cores": setting.shared_cores},
             route=network.route,

@@ -40,7 +40,7 @@ class Abacus:
             if name != "brief" or shapes.incarnation(step) is not None:
                 self._declare(name)
 
-    def advance(self, pause_s: float) -> None:
+    def advance(self, step_s: float, pause_s: float) -> None:
         """Agents may read for the first part of a step."""
         time.sleep(pause_s)
         if self._memory == "in-place":
@@ -48,7 +48,7 @@ class Abacus:
         if self._memory != "lent":
             for array in self._arrays.values():
                 array[...] = np.nan
-        time.sleep(STEP_S - pause_s)
+        time.sleep(step_s - pause_s)
         if (self.step + 1) % shapes.MOVE_STEPS == 0:
             self.share_loads()
         before, self.step = shapes.incarnation(self.step), self.step + 1
@@ -142,8 +142,9 @@ def _save(abacus: Abacus, steering: livesteer.Steering, path: Path) -> None:
 @click.argument("folder", type=click.Path(path_type=Path))
 @click.option("--memory", type=click.Choice(["own", "in-place", "lent"]), default="own")
 @click.option("--agree/--no-agree", default=True, help="Whether the ballot rides in a reduction of the solver's.")
+@click.option("--step-s", default=STEP_S)
 @click.option("--skip", type=int, multiple=True)
-def main(folder: Path, memory: str, agree: bool, skip: tuple[int, ...]) -> None:
+def main(folder: Path, memory: str, agree: bool, step_s: float, skip: tuple[int, ...]) -> None:
     comm, stops, checkpoint = MPI.COMM_WORLD, [], folder / "checkpoint"
     signal.signal(signal.SIGTERM, lambda *_: stops.append(True))
     step, loads, state = 0, {name: np.zeros(len(shapes.cells(name, 0).x)) for name in NAMES}, None
@@ -154,7 +155,7 @@ def main(folder: Path, memory: str, agree: bool, skip: tuple[int, ...]) -> None:
     trace = (folder / f"trace-{steering.attempt}-{comm.rank}").open("w", buffering=1)
     steps = (folder / "steps").open("a", buffering=1)
     while going:
-        abacus.advance(random.uniform(0, STEP_S))
+        abacus.advance(step_s, random.uniform(0, step_s))
         step = abacus.step
         if agree:
             going = bool(steering.agree(not stops))

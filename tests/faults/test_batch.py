@@ -4,12 +4,16 @@
 """
 
 import copy
+import os
 from collections import Counter
+from dataclasses import replace
 from functools import partial
 
 import msgspec
+import pytest
 
 from faults import checks, scenarios
+from faults.campaign import SETTINGS
 from faults.clients import Crowd
 from faults.stage import Setting, perform
 
@@ -26,9 +30,24 @@ def play(folder, setting, scenario):
     return trial
 
 
-def test_overlapping_faults_break_no_promise(tmp_path):
-    """The next test does the same to a lone gateway."""
-    assert len(play(tmp_path, light(1, 3), partial(scenarios.storm, faults=12)).faults) >= 12
+@pytest.mark.parametrize(("seed", "gateways"), [(1, 3), pytest.param(2, 1, marks=pytest.mark.thorough)])
+def test_overlapping_faults_break_no_promise(tmp_path, seed, gateways, brief):
+    faults = 12 if brief else 25
+    assert len(play(tmp_path, light(seed, gateways), partial(scenarios.storm, faults=faults)).faults) >= faults
+
+
+def test_agents_on_their_ranks_cores_and_with_no_station_hear_the_timers_after_each_fault(tmp_path):
+    if len(cores := sorted(os.sched_getaffinity(0))[-2:]) < 2:
+        pytest.skip("on a single core the doorbell is used")
+    ways = {"nodes": 2, "ranks_per_node": 2, "cores": cores, "shared_cores": True, "stations": False}
+    setting = replace(light(11, 1), **ways, budget=1.0, step_s=0.02)
+    assert len(play(tmp_path, setting, partial(scenarios.timers, kinds=("kill", "freeze"))).faults) == 2
+
+
+@pytest.mark.thorough
+def test_answers_that_go_in_portions_are_right_under_faults(tmp_path):
+    crowd = msgspec.structs.replace(light(12, 1).crowd, viewers=4)
+    play(tmp_path, Setting(crowd, 1, work=1.0, **SETTINGS["portions"]), partial(scenarios.storm, faults=8))
 
 
 def test_a_storm_of_writes_under_faults_applies_only_what_was_acked_and_in_order(tmp_path):

@@ -29,7 +29,7 @@ from livesteer.rank.boundary import Boundary
 from tests.simulator.trial import DIRECT_SEEDS, PLAIN_SEEDS, Result, random_shape, run_trial
 
 PLAIN, VARIED = range(PLAIN_SEEDS), range(PLAIN_SEEDS, PLAIN_SEEDS + 60)
-SEEDS_MIN = 25  # of each kind; `python -m tests.simulator` runs any number
+SEEDS_MIN = 25  # of each kind, in a brief run; `python -m tests.simulator` runs any number
 RARE = {"relay", "frame lost", "frame overwritten", "station change", "resend of a logged command", "fork"}
 RARE |= {"doubt settled as logged", "withdrawal", "partial reply", "query retried", "resume", "log distrusted"}
 RARE_IN_LANES = {"answered by ranks", "partial reply by ranks", "batch missed", "change of lane", "query_all"}
@@ -43,10 +43,10 @@ def trial(seed: int, plain: bool = False) -> Result:
 
 
 @pytest.mark.parametrize(("seeds", "rare"), [(PLAIN, RARE), (VARIED, RARE_IN_LANES)], ids=["plain", "varied"])
-def test_a_batch_keeps_every_promise_and_reaches_the_rare_branches(seeds, rare):
+def test_a_batch_keeps_every_promise_and_reaches_the_rare_branches(seeds, rare, brief):
     marks = set()
     for count, seed in enumerate(seeds):
-        if count >= SEEDS_MIN and marks >= rare:
+        if brief and count >= SEEDS_MIN and marks >= rare:
             break
         result = trial(seed)
         assert not result.kind, f"seed {seed}; see `python -m tests.simulator --tell {seed}`\n{result.detail}"
@@ -142,7 +142,7 @@ PLANTED_IN_LANES = {
 LAST_FOUND_BY = {  # tried first, to save the search
     "overwritten frames are not noticed": 8,
     "the ballot has no hash": 6,
-    "a client does not resend": 23,
+    "a client does not resend": 31,
     "a rank claims batches that it lacks": 133,
     "questions don't make the library look": 109,
 }

@@ -103,12 +103,13 @@ def test_a_killed_gateway_loses_no_acked_command(start):
     assert_replay_agrees(cluster)
 
 
-def test_the_result_is_the_same_with_every_steering_process_frozen_or_dead(start, tmp_path):
-    """The run on sockets ends while they are frozen, and the one on MPI while they are dead."""
+@pytest.mark.parametrize("swapped", [False, pytest.param(True, marks=pytest.mark.thorough)])
+def test_the_result_is_the_same_with_every_steering_process_frozen_or_dead(start, swapped, tmp_path):
+    """Unless `swapped`, the run on sockets ends while they are frozen, and the one on MPI while they are dead."""
     step_log = tmp_path / "steps"
     cluster = start(saltmarsh=[*CHURN, "--step-log", str(step_log)])
     faults = [(cluster.hold, cluster.release), (cluster.stop, cluster.cont)]
-    (first, undo), (last, _) = reversed(faults) if cluster.mpi else faults
+    (first, undo), (last, _) = reversed(faults) if bool(cluster.mpi) != swapped else faults
 
     def step_during(fault):
         with cluster.connect(timeout=TIMEOUT_S) as run:

@@ -21,7 +21,8 @@ _DIALS = {
 
 def seen_from(source: str, cluster: Cluster, route: Route) -> Cluster:
     """`route` is asked once for each address that `source` may dial. Its own stay as they are, since it binds them."""
-    dials = _DIALS.get(source.rstrip("0123456789"), set())
+    role = source.rstrip("0123456789")
+    dials = {"tree"} if role == "agent" and not cluster.stations else _DIALS.get(role, set())
 
     def reach(kind: str, target: str, address: str) -> str:
         return route(source, target, address) if kind in dials and target.partition(".")[0] != source else address
