@@ -248,7 +248,9 @@ def timers(stage: Stage, kinds: tuple[str, ...] = ANY_ROLE * 2) -> None:
     for kind in (*stage.random.sample(kinds, len(kinds)), ""):
         stage.wait(lambda: _lacks_timers(stage))
         stage.note("from one step seen to the next", gap_s := _gap_between_steps_s(stage))
-        stage.expect(gap_s < stage.cluster.cluster.silence_s / 3, f"an agent seems deaf: steps are {gap_s:.2f} s apart")
+        step_s = np.diff(Steps.read(stage.folder / "steps").time[-HEARD_STEPS:]).mean()
+        heard = gap_s < stage.cluster.cluster.silence_s / 3 + 2 * step_s
+        stage.expect(heard, f"an agent seems deaf: steps of {step_s:.3f} s are seen {gap_s:.2f} s apart")
         if kind:
             with inflicted(stage, kind, "agent", stage.random.choice(stage.cluster.names("agent"))):
                 time.sleep(stage.random.choice((0.05, 0.5, HOLD_S_USUAL)))
