@@ -13,6 +13,7 @@ import pytest
 import livesteer
 from livesteer.frames.board import Board
 from livesteer.frames.outbox import Outbox
+from livesteer.model import outlines
 from livesteer.views import batch as batches
 from tests.races.support import answered, outcome
 from tests.simulator.seams import watch
@@ -226,6 +227,14 @@ def test_a_second_round_on_a_nested_mesh_is_right_though_the_levels_move_between
     world.until(lambda: len(replies) == 60, "a query has been forgotten", 2)
     assert set(replies) == {(2.0, 17.0)}
     assert bool(counted(world, "batches_for_agents")) == (move_every == 1) or move_every == 3
+
+
+def test_a_stock_view_is_not_blamed_when_nodes_that_come_and_go_use_up_its_rounds(start, monkeypatch):
+    _, user = start("", toy=Nested)
+    revise, spoilt = outlines.revise, iter([None] * 6)  # each change of who is silent spoils a guess
+    monkeypatch.setattr(outlines, "revise", lambda spec, guess, *rest: revise(spec, next(spoilt, guess), *rest))
+    reply = user.call(lambda run: run["nest"].max("heat"))
+    assert reply.value == reply.step + 2
 
 
 def refuse(level):

@@ -307,6 +307,8 @@ class Flights:
 
     def _next_round(self, flight: Flight, tally: Tally, results: list[Any]) -> None:
         if flight.rounds == _ROUNDS_MAX:
+            if flight.stock:  # nodes have come and gone between its rounds
+                return self._start_again(flight)
             raise BadRequest(f"the view asked for more than {_ROUNDS_MAX} further rounds")
         if tally.serial < 0 and flight.rounds == _BOUNDARY_ROUNDS_MAX:  # the mesh keeps changing between rounds
             flight.needs_frame = True
