@@ -163,3 +163,11 @@ def test_one_slow_answer_hardly_moves_an_estimate_and_a_second_does():
     assert spending.estimate("kind", plan)[0] < 2e-4
     spending.learn("kind", plan, 1e-2, 50)
     assert spending.estimate("kind", plan)[0] > 2e-3
+
+
+def test_an_item_that_has_expired_is_shed_from_behind_one_that_may_wait():
+    fair, shared = FairQueue(), Account(None, patient=True)
+    for deadline in (60, 4, 5, 30):
+        fair.put(shared, deadline, 0.0, 0.0)
+    assert fair.shed(6.0, 0.0, 0.0, lambda deadline: deadline < 6) == [4, 5] and fair.size == 2
+    assert fair.shed(61.0, 0.0, 0.0, lambda deadline: True) == [60, 30] and not fair.size and not fair.callers

@@ -52,6 +52,7 @@ class Model:
         self.refusals: dict[Caller, list[float]] = defaultdict(list)  # how long each took
         self.spent_s = self.trip_s = self.free_at = 0.0
         self.charged = 1.0  # what the ranks are charged for each second that queries are seen to take
+        self.unlucky: set[Caller] = set()  # a batch with one of their first tries finds its frame gone
         self.counters: dict[str, int] = defaultdict(int)
         self._scheduler, self._random = Scheduler(), Random(1)
         self._process = Process(self._scheduler, None, "gateway", "gateway")
@@ -118,7 +119,10 @@ class Model:
             self.spent_s + cost_s * self.charged,
             self._unsettled_s + cost_s * self.charged,
         )
-        return cost_s, tree.Answers(0, 1, batch.serial, numbers, numbers, bits.pack(1), records, mark)
+        lost = any(it.caller in self.unlucky and not it.tries for it in tally.flights)
+        return cost_s, tree.Answers(
+            0, 1, batch.serial, numbers, (1, 0) if lost else numbers, bits.pack(1), records, mark
+        )
 
     def _land(self, answers: tree.Answers) -> None:
         self._child.link.heard_at = self.now

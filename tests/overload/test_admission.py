@@ -302,3 +302,13 @@ def test_a_burst_is_not_refused_on_arrival_for_the_overload_of_others_or_for_one
     for _ in range(100):
         model.ask(crowd[0], COST_S)
     assert not model.refusals[crowd[0]]
+
+
+def test_an_old_query_that_starts_again_is_not_put_off_for_as_long_as_an_overload_lasts():
+    model, crowd, (modest,) = Model("shared"), callers(40), callers(1)
+    load = (crowd, 3 * CHEAP_RATE, CHEAP_S)
+    model.trip_s, model.unlucky = 0.3, {modest}
+    model.run(4, load)
+    model.ask(modest, CHEAP_S)
+    model.run(3, load)
+    assert model.counters["queries_retried"] and len(model.waits[modest]) == 1

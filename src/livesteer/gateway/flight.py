@@ -44,6 +44,7 @@ class Flight(Struct, eq=False, gc=False):
     followers: list[Flight] = []  # equal queries that will get the same answer
     tally: Tally | None = None
     tries: int = 0
+    put_off_until: float = 0.0  # once it is an old query that has started again, new ones go first until then
     rounds: int = 0
     losses: int = 0  # of frames
     lost_serial: int = 0  # the newest frame that won't do

@@ -30,7 +30,7 @@ from livesteer.wire import api, tree
 
 PARKED_MAX, FLIGHTS_MAX = 8192, 8192
 SWEEP_S = 0.02
-_LEAST_S, _OLD_S = 1e-6, 0.25
+_LEAST_S, _OLD_S, _PUT_OFF_S = 1e-6, 0.25, 1.0
 _FEW_CALLERS = 16  # with more in the queue, putting them in order is worth doing only once in a pass of the loop
 _TOO_MUCH = "more is being asked than can be served"
 logger = logging.getLogger(__name__)
@@ -51,6 +51,7 @@ class Queries:
         self._untried: dict[object, Flight] = {}  # kinds whose cost isn't known yet go one at a time
         self._window = window.Window()
         # Old queries that start again queue as one heavy caller, so that a node's return holds up no new query.
+        # In a lasting overload such a caller is never served, so after a while they join their own callers' queues.
         self._second_tries: Account[Flight] = Account(None, patient=True)
         self._gathers: Account[Flight] = Account(None, patient=True)  # few, and their transfers are paced
         self._state: tuple[object, ...] = ()
@@ -200,7 +201,7 @@ class Queries:
         except VIEW_ERRORS as error:
             self.fail(flight, error)
             return None
-        account = self._account(flight) if flight.tries or flight.path else flight.caller.account
+        account = self._account(flight, now) if flight.tries or flight.path else flight.caller.account
         if not (mark := lanes.choose(flight, now)) or (again and now > flight.deadline):
             self._park(flight)
         elif not self._queue.size and self._take_room(flight, account, mark, now) is Turn.GO:
@@ -214,11 +215,13 @@ class Queries:
             self._keep_sweeping()
         return None
 
-    def _account(self, flight: Flight) -> Account[Flight]:
+    def _account(self, flight: Flight, now: float) -> Account[Flight]:
         if flight.path:
             return self._gathers
-        old = flight.tries and self._loop.time() > flight.arrived_at + _OLD_S
-        return self._second_tries if old and flight.caller.memory.has_room() else flight.caller.account
+        if not flight.put_off_until and now > flight.arrived_at + _OLD_S:
+            flight.put_off_until = now + _PUT_OFF_S
+        put_off = now < flight.put_off_until and flight.caller.memory.has_room()
+        return self._second_tries if put_off else flight.caller.account
 
     def _take_room(self, flight: Flight, account: Account[Flight], mark: tree.Mark, now: float) -> Turn:
         """Take what it needs of the credit, the window and the memory, or else nothing."""
@@ -356,6 +359,8 @@ class Queries:
             refusal = self._refusal()
             for flight in late:
                 self.fail(flight, refusal)
+        for flight in self._queue.withdraw(self._second_tries, lambda flight: flight.put_off_until <= now):
+            self._admit(flight, now)
         run_state.watch(now)
         self.run_state_changed()
         self._flights.sweep(now)

@@ -157,13 +157,25 @@ class FairQueue(Generic[_Item]):
                 if self._cut(account, before, 0, shed):
                     account.cut_at = now
             losses[of_crowd].extend([account] * (len(shed) - count))
-            if not account.patient and since < long_ago:
+            if account.patient:  # it is shared, so its deadlines are in no order
+                shed += self.withdraw(account, expired)
+            elif since < long_ago:
                 self._cut(account, long_ago, kept, shed)
-            while items and expired(items[0][1]):
+            while account.items and expired(account.items[0][1]):
                 shed.append(self._take(account))
         for account in [it for some in losses if len(some) >= _MANY for it in some]:
             account.lost_at = now
         return shed
+
+    def withdraw(self, account: Account[_Item], chosen: Callable[[_Item], bool]) -> list[_Item]:
+        """Take out some of an account's items, wherever they stand."""
+        taken = [item for _, item, _ in account.items if chosen(item)]
+        if taken:
+            account.items = deque([it for it in account.items if not chosen(it[1])])
+            self.size -= len(taken)
+            if not account.items:
+                del self._waiting[account]
+        return taken
 
     def _cut(self, account: Account[_Item], before: float, kept: int, shed: list[_Item]) -> bool:
         count = len(shed)
