@@ -247,3 +247,19 @@ def test_queries_that_fill_a_connection_crowd_out_neither_its_commands_nor_the_w
     assert "already has" in refusals[0] or "as many requests" in refusals[0]
     assert steer(user, "row", "stir", number=7).status == "applied"
     thaw()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_node_is_still_named_when_its_station_has_no_other(start, restarts):
+    world, user = start(nodes=2, ranks=2)
+    thaws = [world.freeze("rank1"), world.freeze("agent1")]
+    world.run(6)  # by when the station has dropped it
+    if restarts:
+        world.kill("gateway0")
+        world.start("gateway0")
+        world.run(3)
+    reply = user.call(lambda run: run["row"].sum("level", last_kept=True, allow_partial=True))
+    assert [(gap.node, gap.ranks) for gap in reply.missing] == [("node1", [1])]
+    assert status(user).holding_up == ["node1"]
+    for thaw in thaws:
+        thaw()

@@ -199,7 +199,7 @@ class RunState:
 
         A node whose station is out of touch may be perfectly well.
         """
-        listed = [it for child in self._children.current if not child.silent for it in child.roster.members]
+        listed = [it for child in self._children.listing if not child.silent for it in child.roster.members]
         listed = listed if self.has_stations else self.members
         well = {it.node for it in listed if it.state == "ok"}
         suspects = (

@@ -114,10 +114,15 @@ class Children:
         for link in [*self._strangers, *(child.link for child in self.by_name.values())]:
             link.close()
 
+    @property
+    def listing(self) -> list[Child]:
+        """The current children, and stations that have lost all of their nodes, which only they can name."""
+        return [it for it in self.by_name.values() if self._lists_ranks(it)]
+
     def members(self) -> list[tree.Member]:
         """Every node of this attempt that has been heard of. One that has moved is listed as it was last heard."""
         found = dict(self.lost)
-        for child in self.current:
+        for child in self.listing:
             _keep_latest(found, child.members("silent" if child.silent else "ok"))
         return list(found.values())
 
@@ -236,10 +241,13 @@ class Children:
 
     def _lose(self, child: Child) -> None:
         del self.by_name[child.name]
-        if child in self.current:
+        if self._lists_ranks(child):
             logger.info("lost %s", child.name)
             _keep_latest(self.lost, child.members("lost"))
         self._sort(child)
+
+    def _lists_ranks(self, child: Child) -> bool:
+        return child.roster.attempt == self.attempt and any([any(it.ranks) for it in child.roster.members])
 
     def _sort(self, changed: Child) -> None:
         self.current = [it for it in self.by_name.values() if it.ranks and it.roster.attempt == self.attempt]
