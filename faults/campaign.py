@@ -81,6 +81,8 @@ SETTINGS: dict[str, dict[str, Any]] = {
     **{name: {"step_s": 0.12} for name in TRIALS if "long-steps" in name},  # so that a ballot carries the most entries
     **{name: {"nodes": 2, "step_s": 0.3, "lane": "boundary", "budget": 1.0} for name in TRIALS if "portions" in name},
 }
+for _name in ("timers", "abacus-timers"):  # in an overload, replies are far apart however well the agents hear
+    SETTINGS[_name]["budget"] = 1.0
 
 
 class Result(Struct):
