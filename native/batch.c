@@ -53,6 +53,7 @@ typedef struct {
     Object *objects;
     Scratch *scratch;
     Output out;
+    bool in_rank;
 } Batch;
 
 static Mesh *find_object(Batch *batch, const char *key, size_t size) {
@@ -130,10 +131,10 @@ static int record_failure(Batch *batch, RecordHead *record) {
     return take_body(result, record, &batch->out);
 }
 
-/* A kernel never waits, so time without the core is another process's. A view in Python may wait, and holds others up. */
-static double now_s(int view) {
+/* Stock views never wait, so time without the core is another process's. In an agent, a view in Python may wait. */
+static double now_s(const Batch *batch, int view) {
     struct timespec now;
-    clock_gettime(view == IN_PYTHON ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID, &now);
+    clock_gettime(view == IN_PYTHON && !batch->in_rank ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID, &now);
     return now.tv_sec + 1e-9 * now.tv_nsec;
 }
 
@@ -141,7 +142,7 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
     Output *out = &batch->out;
     Mesh *mesh = find_object(batch, key, head->key_size);
     if (mesh && mesh->pieces == Py_None) return 0;
-    double began_s = now_s(head->view);
+    double began_s = now_s(batch, head->view);
     size_t start = out->size;
     RecordHead record = {.number = head->number};
     Span body = {key + head->key_size, head->size - sizeof *head - head->key_size};
@@ -150,7 +151,7 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
         out->size = start + sizeof record;
         if (record_failure(batch, &record)) return -1;
     }
-    record.size = out->size - start, record.cost_s = now_s(head->view) - began_s;
+    record.size = out->size - start, record.cost_s = now_s(batch, head->view) - began_s;
     memcpy(out->data + start, &record, sizeof record);
     return 0;
 }
@@ -174,7 +175,7 @@ PyObject *py_answer(PyObject *module, PyObject *args) {
                           &batch.partial_bytes_max, &into))
         return NULL;
     if (into == Py_None || !PyObject_GetBuffer(into, &room, PyBUF_WRITABLE)) {
-        batch.out = (Output){room.buf, 0, room.len};
+        batch.out = (Output){room.buf, 0, room.len}, batch.in_rank = into != Py_None;
         bool fitted = !answer_all(&batch, questions.buf, questions.len) && room.obj && !batch.out.owner;
         result = fitted ? PyLong_FromSize_t(batch.out.size) : output_finish(&batch.out);
     }

@@ -22,7 +22,8 @@ if TYPE_CHECKING:
     from livesteer.model.region import Point, Region
     from livesteer.model.spec import Field, Param
     from livesteer.model.view import View
-    from livesteer.rank.objects import Mesh, Parameters, Points
+    from livesteer.rank.objects import Mesh, Points
+    from livesteer.rank.parameters import Parameters
     from livesteer.rank.steering import Steering, attach
 
 _HOMES = {
@@ -33,7 +34,7 @@ _HOMES = {
     "Param": "model.spec",
     "View": "model.view",
     "Mesh": "rank.objects",
-    "Parameters": "rank.objects",
+    "Parameters": "rank.parameters",
     "Points": "rank.objects",
     "Steering": "rank.steering",
     "attach": "rank.steering",

@@ -9,7 +9,7 @@ from livesteer import BadRequest, Field, Param
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
 from livesteer.rank.live import LiveMesh
-from livesteer.rank.objects import Parameters
+from livesteer.rank.parameters import Parameters
 from livesteer.views import batch
 from tests.core.scene import KEY, Scene
 

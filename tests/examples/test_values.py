@@ -196,8 +196,10 @@ def test_a_views_odd_ending_is_an_error_that_names_it(steered):
             step_during(lambda run, how=how: run["knobs"].odd(how, timeout=20))
 
 
-def test_a_huge_array_hides_no_other_parameter(steered):
-    steering, step_during = steered
+@pytest.mark.parametrize("lane", ["", "boundary"])
+def test_a_huge_array_hides_no_other_parameter(request, monkeypatch, lane):
+    monkeypatch.setenv("LIVESTEER_LANE", lane)
+    steering, step_during = request.getfixturevalue("steered")
     knobs = steering.parameters("knobs", table=Param(type="array"), weights=Param(np.ones(1)), gain=Param(2.0))
 
     def work(run):

@@ -171,3 +171,10 @@ def test_an_item_that_has_expired_is_shed_from_behind_one_that_may_wait():
         fair.put(shared, deadline, 0.0, 0.0)
     assert fair.shed(6.0, 0.0, 0.0, lambda deadline: deadline < 6) == [4, 5] and fair.size == 2
     assert fair.shed(61.0, 0.0, 0.0, lambda deadline: True) == [60, 30] and not fair.size and not fair.callers
+
+
+def test_a_loan_holds_back_only_the_queries_that_might_need_another():
+    spending = pacing.Spending(1)
+    spending.hear(Funds(1, 0.0425, 0.0425, 0.0425, 0.0425, loan_s=0.1), 0.0)
+    assert spending.affords(0.015, 0.0425, heavy=False)
+    assert not spending.affords(0.03, 0.0425, heavy=False)

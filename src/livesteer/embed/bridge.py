@@ -18,7 +18,8 @@ from livesteer.model.errors import SteeringError, UsageError
 from livesteer.model.params import offer
 from livesteer.model.region import Region, brief
 from livesteer.rank.commands import NOTHING
-from livesteer.rank.objects import Fielded, Mesh, Parameters, Points, Steerable
+from livesteer.rank.objects import Fielded, Mesh, Points, Steerable
+from livesteer.rank.parameters import Parameters
 from livesteer.rank.steering import Steering, attach
 
 FAILED, MISUSE = -1, -2

@@ -172,7 +172,7 @@ class Grant:
         self.loan_us = max(self.loan_us - repaid_us - max(commands_us - full_us, 0), 0)
 
     def _charge(self, commands_us: int, queries_us: int, lasting_us: int) -> None:
-        """Gateways send no costly query during a loan. They can't tell a costly command, so it gets no second one."""
+        """During a loan, gateways send no query that might need another. A costly command gets no second one."""
         self._lent_us = min(self._lent_us, self.loan_us)
         if commands_us > self.full_us and not self.loan_us:
             self.loan_us = commands_us

@@ -77,7 +77,7 @@ class Spending:
         if saved_s == math.inf:
             return True
         funds, costly = self._funds, self.is_costly(cost_s)
-        if costly and funds.loan_s:
+        if funds.loan_s and cost_s > funds.full_s / 2:  # it might need a second loan
             return False
         left_s = (saved_s - (funds.full_s / 2 if heavy or costly else 0.0)) / self._scale - self._landed_s
         return left_s > 0 and (not self.in_flight_s or self.in_flight_s + cost_s <= left_s)

@@ -1,11 +1,10 @@
-"""The objects that a simulation declares: meshes, point sets and parameters."""
+"""The objects that a simulation declares: what they have in common, meshes and point sets."""
 
 from __future__ import annotations
 
 import inspect
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from copy import copy
 from sys import getrefcount
 from typing import Any, ClassVar, NamedTuple, Protocol
 
@@ -16,14 +15,13 @@ from livesteer._native import extent
 from livesteer.commands import stock_commands
 from livesteer.model import params
 from livesteer.model.errors import UsageError
-from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows
-from livesteer.model.region import Region, brief
+from livesteer.model.parts import Layout, MeshPart, Part, PointsPart, Rows
+from livesteer.model.region import brief
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
 from livesteer.rank.declare import check_importable, check_layout, declaring
 from livesteer.rank.swaps import Swaps
 from livesteer.rank.watch import UNHELD_COUNT, Watch, is_held
 from livesteer.views import describe, stock_views
-from livesteer.wire import codec
 
 _DROPPED = (
     "is bound to an array that the solver has let go of, so it would never change. If the solver makes new arrays, "
@@ -32,7 +30,6 @@ _DROPPED = (
 _CURE = ". Bind the current array at every step, or a function that returns it: {} = lambda: u"
 _FLOAT64, _INT64 = np.dtype(np.float64), np.dtype(np.int64)
 Bounds = np.ndarray | Callable[[], np.ndarray] | None
-_SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every frame copies
 
 
 def _copy(given: Any, dtype: np.dtype) -> np.ndarray:
@@ -588,62 +585,3 @@ class Points(Fielded):
     def _check_fit(self, field: str, array: Any) -> None:
         if not isinstance(array, np.ndarray) or array.shape[:1] != self.rows.ids.shape:
             raise self.misfit(field, f"must be an array with a row for each of the {len(self.rows.ids)} points")
-
-
-class Parameters(Steerable):
-    """Values that are the same on all ranks: `parameters[name]`.
-
-    Each is held just as a resumed run would get it from a checkpoint, so that the two compute alike.
-    """
-
-    _PIECES_UNSAID = 1  # each rank's values are one piece
-
-    def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
-        super().__init__(spec, rank, publisher)
-        self.values: dict[str, Any] = dict.fromkeys(spec.params)
-        self.encoded: Any = None  # what frames have made of the values, for as long as they can't have changed
-        self._declared = spec.params  # in which arrays still have their types
-        self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
-        for name, param in spec.params.items():
-            self[name] = copy(param.default)
-
-    def __getitem__(self, name: str) -> Any:
-        return self.values[name]
-
-    def __setitem__(self, name: str, value: Any) -> None:
-        if name not in self.values:
-            raise UsageError(f"{self.spec.name} has no parameter {name!r}; it has {', '.join(self.values)}")
-        if isinstance(value, float) and type(self.values[name]) is float:  # as a code may do at every step
-            value = float(value)
-        else:
-            try:
-                value = None if value is None else self._held(name, value)
-            except codec.ENCODE_ERRORS as error:
-                raise UsageError(f"{self.spec.name}[{name!r}] cannot hold {brief(value)}: {error}") from error
-        self.values[name], self.encoded = value, None
-
-    def shown(self) -> dict[str, Any]:
-        """The values for a frame, with a few words in place of each array that there is no room for."""
-        values, room = self.values, _SHOWN_BYTES_MAX
-        for name in self._array_names:
-            if (array := values[name]) is not None and array.nbytes > room:
-                values = values | {name: f"an array of {array.dtype} of shape {array.shape}, too large to show"}
-            elif array is not None:
-                room -= array.nbytes
-        return values
-
-    def part(self) -> ParametersPart:
-        return ParametersPart(self._rank, self.values)
-
-    def _held(self, name: str, value: Any) -> Any:
-        param = self._declared[name]
-        if param.type == "region":
-            return Region.parse(value)
-        if param.type == "array":
-            dtype, array = codec.dtype_sent(np.asanyarray(value)), np.asarray(value)
-            if param.default is not None and param.default.dtype.kind == "f":
-                dtype = np.result_type(dtype, param.default.dtype)  # in JSON, [1, 2] is how 1.0 and 2.0 are written
-            return array if array.dtype == dtype and array.flags.writeable else array.astype(dtype)
-        if param.type in ("point", "shape"):
-            value = list(value)
-        return params.bind(self.spec, self._declared, {name: codec.decode(codec.encode(value))})[name]

@@ -16,7 +16,8 @@ from livesteer.frames.pool import UNTIL_DROPPED, Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
 from livesteer.rank.editor import Editor
-from livesteer.rank.objects import Fielded, Parameters, Steerable
+from livesteer.rank.objects import Fielded, Steerable
+from livesteer.rank.parameters import Parameters
 from livesteer.rank.showing import NOTHING, Showing
 from livesteer.rank.sweep import Sweep
 from livesteer.wire import codec

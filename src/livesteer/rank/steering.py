@@ -20,8 +20,9 @@ from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator, adapt
 from livesteer.rank.commands import Commands
 from livesteer.rank.declare import declaring, model_time, spatial_spec
-from livesteer.rank.objects import Mesh, Parameters, Points, Steerable
+from livesteer.rank.objects import Mesh, Points, Steerable
 from livesteer.rank.opening import AttemptStart, LogSource, open_run
+from livesteer.rank.parameters import Parameters
 from livesteer.rank.publisher import Publisher
 
 logger = logging.getLogger(__name__)

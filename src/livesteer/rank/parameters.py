@@ -1,0 +1,80 @@
+"""A simulation's parameters."""
+
+from __future__ import annotations
+
+from copy import copy
+from typing import Any
+
+import numpy as np
+
+from livesteer.model import params
+from livesteer.model.errors import UsageError
+from livesteer.model.parts import ParametersPart
+from livesteer.model.region import Region, brief
+from livesteer.model.spec import ObjectSpec
+from livesteer.rank.objects import Frames, Steerable
+from livesteer.wire import codec
+
+_SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every frame copies
+
+
+class Parameters(Steerable):
+    """Values that are the same on all ranks: `parameters[name]`.
+
+    Each is held just as a resumed run would get it from a checkpoint, so that the two compute alike.
+    """
+
+    _PIECES_UNSAID = 1  # each rank's values are one piece
+
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
+        super().__init__(spec, rank, publisher)
+        self.values: dict[str, Any] = dict.fromkeys(spec.params)
+        self.encoded: Any = None  # what frames have made of the values, for as long as they can't have changed
+        self._declared = spec.params  # in which arrays still have their types
+        self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
+        for name, param in spec.params.items():
+            self[name] = copy(param.default)
+
+    def __getitem__(self, name: str) -> Any:
+        return self.values[name]
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        if name not in self.values:
+            raise UsageError(f"{self.spec.name} has no parameter {name!r}; it has {', '.join(self.values)}")
+        if isinstance(value, float) and type(self.values[name]) is float:  # as a code may do at every step
+            value = float(value)
+        else:
+            try:
+                value = None if value is None else self._held(name, value)
+            except codec.ENCODE_ERRORS as error:
+                raise UsageError(f"{self.spec.name}[{name!r}] cannot hold {brief(value)}: {error}") from error
+        self.values[name], self.encoded = value, None
+
+    def shown(self) -> dict[str, Any]:
+        """The values for a query, with a few words in place of each array that there is no room for."""
+        values, room = self.values, _SHOWN_BYTES_MAX
+        for name in self._array_names:
+            if (array := values[name]) is not None and array.nbytes > room:
+                values = values | {name: f"an array of {array.dtype} of shape {array.shape}, too large to show"}
+            elif array is not None:
+                room -= array.nbytes
+        return values
+
+    def part(self) -> ParametersPart:
+        return ParametersPart(self._rank, self.values)
+
+    def live_part(self) -> ParametersPart:
+        return ParametersPart(self._rank, self.shown())
+
+    def _held(self, name: str, value: Any) -> Any:
+        param = self._declared[name]
+        if param.type == "region":
+            return Region.parse(value)
+        if param.type == "array":
+            dtype, array = codec.dtype_sent(np.asanyarray(value)), np.asarray(value)
+            if param.default is not None and param.default.dtype.kind == "f":
+                dtype = np.result_type(dtype, param.default.dtype)  # in JSON, [1, 2] is how 1.0 and 2.0 are written
+            return array if array.dtype == dtype and array.flags.writeable else array.astype(dtype)
+        if param.type in ("point", "shape"):
+            value = list(value)
+        return params.bind(self.spec, self._declared, {name: codec.decode(codec.encode(value))})[name]
