@@ -178,3 +178,12 @@ def test_a_loan_holds_back_only_the_queries_that_might_need_another():
     spending.hear(Funds(1, 0.0425, 0.0425, 0.0425, 0.0425, loan_s=0.1), 0.0)
     assert spending.affords(0.015, 0.0425, heavy=False)
     assert not spending.affords(0.03, 0.0425, heavy=False)
+
+
+def test_a_costly_query_waits_for_others_only_if_they_are_expected_to_cost_something():
+    spending = pacing.Spending(1)
+    spending.hear(Funds(1, 0.0425, 0.0425, 0.0425, 0.0425), 0.0)
+    spending.in_flight_s = 1e-5
+    assert spending.affords(0.03, 0.0425, heavy=False)
+    spending.in_flight_s = 0.01
+    assert not spending.affords(0.03, 0.0425, heavy=False)

@@ -80,7 +80,8 @@ class Spending:
         if funds.loan_s and cost_s > funds.full_s / 2:  # it might need a second loan
             return False
         left_s = (saved_s - (funds.full_s / 2 if heavy or costly else 0.0)) / self._scale - self._landed_s
-        return left_s > 0 and (not self.in_flight_s or self.in_flight_s + cost_s <= left_s)
+        alone = self.in_flight_s <= costly * left_s / 10  # a slow view that was taken for a cheap one may be out
+        return left_s > 0 and (alone or self.in_flight_s + cost_s <= left_s)
 
     def retry_s(self, saved_s: float) -> float:
         funds = self._funds
