@@ -77,10 +77,20 @@ it refused queries instead. (Turns refill the savings, so the first row's added 
 refusing.) The second design gives up a median of 4 ms for one of 18, and keeps the 5%. The agent decides, because only it knows
 whether its time is going on gathers or a simulation's own views, which the ranks can't take over.
 
+On machines of one core, with 700 ms steps, lent frames took 1.7% and only 18% of the load was served. So the agent also hands over when frames are dear and the savings
+are nearly gone. That gave 30%, in one run.
+
 ## What it shows
 
 With the same native kernels, in-band has no agent to wake, and polls after the reduction instead of before it. It also
 stalls the run when a client stalls, and logs nothing. The target of waiting no longer than in-band at half of its cost
 was set when in-band added 8 to 10%. It now adds about 5, and the ordinary case about 3.
 
-A solver with no reduction of its own gives no reading of slack, so its agent is charged about all of its time.
+## Solvers with no reduction are charged far too much
+
+They give no reading of slack, so their agent is charged about all of its time. `examples/stencil.py` on 16 ranks, at 33 ms steps, is served 13% of the standard load.
+With the income lifted it is served all of it, and is charged 13.9%, of which 8.6 is the agent. But its step grew by only 3.0 ± 2.6%. Counting slack over four steps took the
+agent's charge from 6.5 to 6.0. Reading in place served 58% with the income lifted.
+
+We left the price alone. At 0.17 ms steps the same example is charged 4.3% and adds 8.3 ± 2.5, so the error changes sign with the step's length. And one noisy reading of
+a solver that waits on memory says little about one whose ranks keep in lockstep. What is lacking is a reading of how long ranks wait for their neighbours.

@@ -33,6 +33,10 @@ charge just below that size was never lent. On busy cores a stock maximum waited
 charge of over a quarter of the savings that would overdraw them is lent, unless queries already have a loan. A second view that is
 costly and has never been timed, asked during the first one's loan, can still make others wait for one balance's worth.
 
+The lockout had a third form. During a loan, every query over a quarter of the savings waited. A maximum over a million points takes 11 to 14 ms on a busy
+core, and waited 4 s with the savings full. Letting through all that the savings could pay for broke the 5% in the simulator. So the limit is half of the savings. With four runs
+to a core, failures of that test went from 7 in 36 to 4 in 96. One of those four showed such a query waiting for a slow view that was expected to cost nothing, which is mended too.
+
 **Fixed costs can take the whole income.** At 1 ms steps, ballots and frames took all of it, and one lone query was
 refused for 60 s, which saved nothing. Now boundaries are skipped, frames thin out to one in 50 ms before a query is
 refused, and upkeep can take only part of the income: 60% then, and 75% now. The same fault came back an hour later through the agent's idle
