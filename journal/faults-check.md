@@ -466,3 +466,71 @@ accounts that ballots settle, so all ranks choose the same length. No test was w
 
 To see whether the longer periods caused that trial's refusals, `singly-log --seed 702636` was run twice at each commit, side by side on 6 cores each. At ab4f01d it
 refused 9,666 and 3,199 queries, and afterwards none and 646. So they probably did not. None of the four found a violation.
+
+## The fourteenth check
+
+[The check before](faults-abacus.md#the-last-check) was at 0fd87c1. Since then entries had begun to ride in the ballot, small runs had lost their station, agents on shared
+cores were woken by timers and could hand queries to the ranks, and large answers went in portions. A model that had written none of that read the changes and
+extended the harness. It found no wrong value, and no command that was lost, repeated or reordered. Nothing here measures the 5%.
+
+### What the harness didn't reach
+
+Every trial had two stations, one rank a node, steps under 0.1 s and small answers. Now a lone gateway's seed chooses whether it has stations, and there are three new kinds of trial.
+
+| Trials | What they have | Evidence that they reach it |
+|---|---|---|
+| `timers` | Two ranks a node, on two cores that the agent shares | A rank that never hands its timer to a restarted agent was planted, and caught. With the default budget, one Abacus storm had four hand-overs or returns, and one of Saltmarsh had none |
+| `long-steps` | Abacus at 0.12 s, so that a ballot has all its room | Ranks took entries from the ballot 62 times in one storm |
+| `portions` | 96 large windows a second, at 0.3 s steps in the boundary lane | 27 messages were cut in one storm. Cutting them one batch late gave 461 violations |
+
+One `rush` trial had two log members rejoin by a snapshot. An agent that reads its timers and then does nothing was planted too. Only one of the harness's
+settings caught it, since queries and declarations also wake an agent; `tests/core/test_late_bell.py` fails on it at once.
+
+### What it found
+
+The first campaign with those trials, seed 769863 just after 39f62b5, made 1,942 faults in 55 trials, and three trials failed. Each fix has a test that failed before it.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A valid `max` on a nested mesh got `BadRequest`, for asking for over four rounds | Agents failed one after another during the query. Each change of who is silent spoils the guess of the outline, which is the likely way that the rounds were used up | A stock view starts again (84eb330) |
+| In a lasting overload, a query had neither an answer nor a refusal for 60 s, while about 100 others a second were served | Old queries that start again share one account, which must leave half of the savings, and there never were any. Only its head was checked for expiry, so others sat 3 s past their deadlines | They are put off for 1 s at most, and expire wherever they stand (814e320) |
+| A paused node's gap named its rank, but no node or region | It was its station's only node. Gateways ignored the roster of a station with no ranks left | Such a roster is kept for its names (f68f590) |
+
+The second came from code that 0fd87c1 already had. When its seed was run again, the query was answered, but the trial failed for two other reasons, both of which come from asking more than the budget pays for.
+Replies were over 0.3 s apart, which the new check took for a deaf agent. And 4,540 commands of WebSocket clients, which never withdraw one, were still unsettled after 90 s, each refused as overloaded, out of turn or timed out.
+The two trials that time an agent's hearing now lift the budget (103797f). **So a client that keeps pressing can get no command in for as long as others use up the budget.** That is a refusal and breaks no promise, and it is not fixed.
+
+### The runs at 103797f
+
+| Run | Faults | Replies checked | Commands | Violations |
+|---|---|---|---|---|
+| The campaign, seed 219581: 55 trials, four at a time on 10 cores | 1,932 | 628,751 | 46,949 applied, 6,181 with another outcome, and 61,991 refused | 0 |
+| 2,000 simulator seeds from 95139737, in four runs | 11,600 | 91,680 | 154,007 acked | 0 |
+| 800 more from 111946560 | 4,652 | 38,224 | 61,555 acked | 0 |
+| `targets` with the budget lifted, seeds 638677 and 306212, on six cores each | 60 | 85,639 | 6,994 applied | 0 |
+| `targets` with the default budget, seeds 472183 and 627964 | 60 | 85,974 | 6,989 applied | 0 |
+
+Of the campaign's 705,000 queries, 2.5% were refused as overloaded, 5.6% were unavailable, 4.6% were partial and 1.4% were stale. 4,804 whole replies showed commands whose steps no log kept.
+With the default budget, `targets` refused 88 of 3,105 and 23 of 3,149 commands of the clients that pipeline, against 8% before commands were no longer counted twice.
+
+**Repeated in part at 4ea7c26,** after two changes to loans and to large parameters, with no violation. 17 trials from seed 351747 made 706 faults, with 163,187 replies checked and 14,917 commands
+applied. 400 simulator seeds from 198241652 made 2,342 faults.
+
+A gateway logs `ValueError: negative file descriptor` if an HTTP client's connection is reset just before its first request is admitted, since uvloop then refuses the keep-alive option. It is only noise, and is not fixed.
+A first run of the 2,000 seeds, on two cores of a busy machine, had printed nothing when it was stopped after 900 s. The cause was not traced, and the same seeds then passed in 148 s on six.
+
+### Tests that had been changed
+
+| Change | As strict? |
+|---|---|
+| Storms cut from 25 faults to 12, and the lone gateway's dropped | No. Restored |
+| Fault tests paced at 25 to 200 ms, so that a fault meets fewer steps and regrids | No. Unpaced again |
+| 25 simulator seeds of each kind in place of 100 and 60, and 8 for schedules in place of 20 | No. Restored |
+| A run that ends with steering frozen, or dead: two of the four cases | No. Restored |
+| `test_carry.py` leaves out random bytes that seem to name an array | Yes. No log holds such bytes, and real commands with that name have gained a case |
+| `test_costly.py` requires that the slow view runs once, and no longer that nothing is retried | Slightly narrower, and rightly: a stock query may start again. It still fails if frames aren't pinned, and its limit on freshness is unchanged |
+| SQLite's thresholds for folding are a quarter | Yes. So are its pages |
+| A pause is tested after three charges, not two | Yes. One charge is now a loan, and the assertion is the same |
+| Gathers that hurt only a client share a run; planted bugs try a known seed first; agents' turns on cores are tested in `test_slack.py` | Yes |
+
+The first four are restored in `make test`, where all passed. CI, which leaves out the tests marked `thorough`, keeps the short forms. None of those marked is the only test of a fault in steering.
