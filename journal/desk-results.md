@@ -17,8 +17,8 @@ in MB (both by gateway, station and agent), and wrong answers. [bench/README.md]
 - Capacity is bounded by the 5%: tuned serves 4,000 a second but adds 7.3%, and ordinary begins to refuse under 800. In-band adds 5% at 400.
 - The roofline had 30 s a side, where a steady p99 needs three minutes, and the host was busy during it.
 - Three runs gave nothing. The five overloads on Desk were stopped by their time limits, after 160 s (tuned) and 54 s (ordinary), and a case prints no row until all its loads end.
-  Whether the tuned one was slow or stuck is not known. `bench boundary` with 61162b4's sources printed nothing in 35 s. So the only overload rows are the
-  old ones on six ranks, below. Overloads at 100 ms, steps of 5 ms and an ordinary gather were not run.
+  Whether the tuned one was slow or stuck is not known. `bench boundary` with 61162b4's sources printed nothing in 35 s. Some overloads were then
+  run singly, below. Overloads at 100 ms, steps of 5 ms and an ordinary gather were not run.
 - The product changed a little after these commits, in how costly and modest queries are ordered.
 
 ## 25 and 800 ms, at 39f62b5
@@ -118,6 +118,20 @@ own-shared commands 83 100 58/117 - - 2.3/13.3 68/146 484/-/231 47/-/32 0    0.2
 | Gateway CPU, µs | 107 | 132 | 232 | 1.76 (1.65-1.88) | 1.06 |
 | Agent CPU | 102 | 136 | 306 | 2.25 (2.09-2.45) | 1.01 |
 | Tree CPU | 337 | 430 | 538 | 1.25 (1.18-1.31) | 0.99 |
+
+## Overloads, at 4ea7c26
+
+`table --step-ms 25 --work 1.95 --steady 3 --turns 16 --case CASE --load LOAD`, one run each. The turns are too short to prove or disprove the 5%: three estimates are far over it, with
+intervals of 14 to 22 points, while their direct figures are 3.7 to 5.5. The tuned runaway row is void, since the host kept back 0.18 cores. The runaways got 17 and 140 a second.
+The last three rows served 122, 43 and 2,861 a second. Ordinary with `storm` printed nothing in 55 s, for a reason that is not known. The rest were not run.
+
+```
+own-shared runaway 31 100 63/1124 -2.8±4.3 +2.3±2.2 3.2/5.3 27/92 1237/-/638 70/-/36 0    0.3 0.3 0.6 1.5 2.1
+lent-spare runaway 29 100 6.2/42 +4.0±9.2 +3.0±3.7 4.8/9.9 35/54 1148/-/7680 55/-/33 0    0.3 0.5 0.8 0.2 2.1
+lent-spare costly 25 8.44 inf/inf +15.6±14.4 +5.2±5.1 5.3/12.3 46/99 287/-/1197 68/-/48 0    0.3 0.4 0.6 0.5 2.4
+own-shared costly 25 2.77 inf/inf +8.2±15.8 +3.7±1.9 2.6/4.7 20/48 152/-/71 84/-/44 0    0.3 0.2 0.2 2.9 1.0
+lent-spare tenfold 23 36.05 inf/inf +17.3±22.1 +5.5±3.3 24/46 139/185 124/-/106 69/-/43 0    0.3 0.3 0.7 0.3 1.0
+```
 
 ## Commits in turn
 
