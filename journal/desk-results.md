@@ -195,3 +195,13 @@ own-shared gathers 23 9.3 inf/inf -2.9±3.8 -3.2±4.2 992/1431 2117/3010 125/3/4
 own-shared runaway 23 100 24/45 +5.7±2.8 +7.2±1.4 4.5/12.0 34/52 1214/270/451 97/59/56 0
 own-shared storm 23 100 26/120 +6.0±3.3 +7.8±1.5 14881/23910 14909/23947 3071/309/562 97/59/56 0
 ```
+
+## Two overloads with more time, at 4ea7c26
+
+These ran on 18 cores of a shared machine, with `table --step-ms 25 --work 2.3 --case ordinary --no-replay --steady 0`. The first took 89 s for 30 s of
+turns, so the run that was stopped after 55 s was probably slow and not stuck. The second had 45 s of turns.
+
+```
+own-shared storm 28 - -/- +1.8±13.2 +2.6±2.9; 53.87% served in turns
+own-shared costly 22 - -/- +2.7±3.3 +2.4±1.0; 2.8% served in turns
+```
