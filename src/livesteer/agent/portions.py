@@ -38,8 +38,10 @@ def _cut(message: tree.Answers, board: Board) -> list[tree.Answers]:
     portions, start = [], 0
     for number, end in enumerate(batches.offsets(records, [batch[0] for batch in asked[1:]]), first):
         if min(end - start, len(records) - end) >= _PORTION_BYTES:
-            portions.append(
-                replace(message, asked=(first, number), answered=(first, number), records=[records[start:end]])
-            )
+            portions.append(_portion(message, (first, number), records[start:end]))
             first, start = number + 1, end
-    return [*portions, replace(message, asked=(first, last), answered=(first, last), records=[records[start:]])]
+    return [*portions, _portion(message, (first, last), records[start:])]
+
+
+def _portion(message: tree.Answers, span: tuple[int, int], records: memoryview) -> tree.Answers:
+    return replace(message, asked=span, answered=span, records=[records])

@@ -24,6 +24,7 @@ from weakref import WeakKeyDictionary
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.run_state import RunState
 from livesteer.grant import constants
+from livesteer.grant.fading import Fading
 from livesteer.grant.grant import overdraft_s
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded, SteeringError
@@ -52,24 +53,11 @@ class Request(NamedTuple):
     size: int
 
 
-class _Recent:
-    """A count that fades."""
-
-    def __init__(self) -> None:
-        self._count, self._at = 0.0, -math.inf
-
-    def read(self, now: float) -> float:
-        return self._count * math.exp((self._at - now) / _RECENT_S)
-
-    def add(self, count: float, now: float) -> None:
-        self._count, self._at = self.read(now) + count, now
-
-
 class _Share:
     def __init__(self) -> None:
         self.waiting: deque[tuple[float, Request]] = deque()  # with when each is refused
         self.open = 0
-        self.recent = _Recent()  # its commands, which count for more if its user presses with more callers than others
+        self.recent = Fading(_RECENT_S)  # its commands, weighted by how many callers its user presses with
         self.pressing_until = self.refused_until = -math.inf
 
 
@@ -82,7 +70,7 @@ class CommandQueue:
         self._user_turns: dict[str, int] = {}  # the last of each, since the queue was empty
         self._open: deque[tuple[int, _Share]] = deque()  # by index
         self._applied = self._committing = self._turns = self._waiting = self._waiting_bytes = 0
-        self._recent, self._head = _Recent(), log.head  # the commands of all gateways, counted up to this index
+        self._recent, self._head = Fading(_RECENT_S), log.head  # all gateways' commands, counted up to this index
         self._burst_at = self._said_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 

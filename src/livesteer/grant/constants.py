@@ -36,7 +36,7 @@ BULK_SHARE, BULK_AHEAD_S = 0.75, 0.5  # of the income, and how many seconds of t
 
 # How a gateway spends.
 HEAVY_SHARE = 0.25  # a caller with more of the recent work must leave half of the savings to the others
-COSTLY_SHARE = 0.25  # of what the savings can hold: a query that costs more waits until there is no loan
+COSTLY_SHARE = 0.25  # of what the savings can hold: a query that costs more must leave half of them too
 RECENT_S = 5.0
 BACKLOG, BACKLOG_S = 16, 0.3  # a caller with more queries queued than the first loses those that have waited this long
 QUEUED_S = 2.0  # and one with fewer loses all but its last after this long

@@ -47,7 +47,7 @@ class Spending:
                 self._scale = min(max(self._charged_s / self._estimated_s, _SCALE_MIN), self._gateways)
             self._funds, self._heard_at, self._landed_s = funds, now, 0.0
             spare_s = (min(funds.queries_s, funds.full_s) - funds.full_s / 2) / self._scale
-            self._ample_s = min(spare_s, funds.full_s / 4) if funds.ballot else math.inf
+            self._ample_s = min(spare_s, COSTLY_SHARE * funds.full_s) if funds.ballot else math.inf
 
     def saved_s(self, now: float, step_s: float) -> float:
         funds = self._funds

@@ -18,6 +18,7 @@ from enum import Enum, auto
 from typing import Generic, TypeVar
 
 from livesteer.grant import constants
+from livesteer.grant.fading import Fading
 
 QUEUED_MAX, CALLER_QUEUED_MAX = 8192, 1024
 _CROWD = 64  # callers; fewer, with one query each, wait for as long as they have said that they would
@@ -38,17 +39,14 @@ class Turn(Enum):
 class Account(Generic[_Item]):
     """One connection's place in the queue. `used` is in the queue's own units, which shrink as time passes."""
 
-    __slots__ = ("cut_at", "epoch", "items", "lost_at", "patient", "served", "served_at", "turned_at", "used", "user")
+    __slots__ = ("cut_at", "epoch", "items", "lost_at", "patient", "served", "turned_at", "used", "user")
 
     def __init__(self, user: Hashable, patient: bool = False) -> None:
         self.user, self.patient = user, patient
         self.items: deque[tuple[float, _Item, float]] = deque()  # with when each was queued, and its likely cost
-        self.used, self.epoch, self.served = 0.0, 0, 0.0
-        self.turned_at = self.served_at = self.cut_at = self.lost_at = -math.inf
-
-    def served_lately(self, now: float) -> float:
-        """From the queue, in about the last _RATE_S."""
-        return self.served * math.exp((self.served_at - now) / _RATE_S)
+        self.used, self.epoch = 0.0, 0
+        self.served = Fading(_RATE_S)  # from the queue
+        self.turned_at = self.cut_at = self.lost_at = -math.inf
 
     def is_of_crowd(self, now: float) -> bool:
         """Whether it has no backlog of its own."""
@@ -86,7 +84,7 @@ class FairQueue(Generic[_Item]):
             return True
         if now > account.lost_at + _LIMITED_S:
             return False
-        if count <= account.served_lately(now) / _RATE_S * (_TREND_S + self._slack_s):
+        if count <= account.served.read(now) / _RATE_S * (_TREND_S + self._slack_s):
             return False
         account.turned_at = now
         if account.is_of_crowd(now):
@@ -128,7 +126,7 @@ class FairQueue(Generic[_Item]):
                 return False
             if turn is Turn.GO:
                 self._served_at, self._excess = now, self._excess - account.is_of_crowd(now)
-                account.served, account.served_at = account.served_lately(now) + 1, now
+                account.served.add(1, now)
                 self._take(account)
                 if account.items:
                     heapq.heappush(heap, (self._turn(account), place, account))

@@ -61,9 +61,6 @@ class Parameters(Steerable):
         return values
 
     def part(self) -> ParametersPart:
-        return ParametersPart(self._rank, self.values)
-
-    def live_part(self) -> ParametersPart:
         return ParametersPart(self._rank, self.shown())
 
     def _held(self, name: str, value: Any) -> Any:
