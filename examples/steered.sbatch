@@ -15,7 +15,8 @@
 # Ask for one task fewer than a node has cores, and the agent has a core to itself. Add --mpi=pmi2, or whatever
 # your MPI needs, through SLURM_MPI_TYPE.
 #
-# The run's folder, and so its command log, may be on NFS or Lustre. A second job for a live run is refused.
+# The run's folder, and so its command log, may be on NFS or Lustre. A second job is refused while the first is
+# running, and takes over from one that is stopped or unreachable.
 set -euo pipefail
 
 export LIVESTEER_DIR
