@@ -12,7 +12,6 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 - Acks can wait over 30 s at long steps. A large scatter holds up everybody's commands. A great overload delays acks. Full shared memory stops all commands.
 - Saltmarsh's own links between machines aren't encrypted.
 - Solvers with no reduction are overcharged.
-- The manual's pages were said to disagree in 15 places. Nobody has gone through that list since the fixes.
 
 ## The log, closing and resumes
 
