@@ -13,7 +13,7 @@ import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import IntEnum
-from time import monotonic, thread_time
+from time import monotonic, perf_counter, thread_time
 from typing import Any
 
 import numpy as np
@@ -58,7 +58,7 @@ class Boundary:
         *("_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_words"),
         *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
         *("_skips", "_unframed_steps", "_voter", "_writer", "costs", "looking"),
-        *("_framed", "_met", "_returned_at", "_readable", "excused", "lazy"),
+        *("_framed", "_met", "_returned_at", "_readable", "_trails_s", "excused", "lazy"),
     )
 
     def __init__(
@@ -95,6 +95,7 @@ class Boundary:
         self._idle = 0  # how many were left when it was found that nothing is due at them, or 0
         self._passed: tuple[int, float | None] | None = None  # the last of those, until the rest of the rank is told
         self._passed_before: tuple[int, float | None] | None = None
+        self._trails_s: float | None = None  # what the objects' trails took at the first of those
         self._words: Any = writer.ints if writer else [0] * (ANSWERING + 1)  # for the agent to see
         self._join_node()
 
@@ -152,14 +153,16 @@ class Boundary:
 
     def publish(self, step: int, time: float) -> None:
         self._voter.note_publish(step)
-        if self._passed:
-            self._passed = step, time
-            return self._pass_trails(step)
-        self._publish(step, time)
-        started = thread_time()
-        self._pass_trails(step)
-        if self._grant.ballots > 1:  # it stands for the boundaries that pass untimed
-            self.costs.calls_s += (thread_time() - started) * (1 + self._idle)
+        if not self._passed:
+            self._publish(step, time)
+            trails_s = self._time_trails(step)
+            self.costs.calls_s += trails_s * (self._grant.ballots > 1)
+            return
+        self._passed = step, time
+        if self._trails_s is None:  # a boundary with work is no guide to these, at which a solver may bind nothing
+            self._trails_s = self._time_trails(step)
+        else:
+            self._objects.trails.pass_boundary(step, self._readable, self._attempt > 0)
 
     @contextmanager
     def upkeep(self) -> Iterator[None]:
@@ -177,8 +180,9 @@ class Boundary:
             steps = self._idle - self._skips
             self.costs.steps += steps
             self.costs.upkeep_s += steps * min(_SKIPPED_S + _COOLING * self._grant.step_us / 1e6, _CALLS_S)
+            self.costs.calls_s += steps * (self._trails_s or 0.0)
             self._unframed_steps += steps
-        self._idle, self._passed, self._passed_before = 0, None, None
+        self._idle, self._passed, self._passed_before, self._trails_s = 0, None, None, None
 
     def close(self, step: int, time: float, begun: bool) -> None:
         voter, writer = self._voter, self._writer
@@ -203,8 +207,11 @@ class Boundary:
         if self._node:
             self._node.close()
 
-    def _pass_trails(self, step: int) -> None:
+    def _time_trails(self, step: int) -> float:
+        """One clock is too slow to read for so short a time, and the other runs on while the rank is paused."""
+        started, began = thread_time(), perf_counter()
         self._objects.trails.pass_boundary(step, self._readable, self._attempt > 0)
+        return min(perf_counter() - began, thread_time() - started)
 
     def _take_binding_s(self) -> float:
         """Returns what was for the sake of the work that is due. Anything else is upkeep."""
@@ -220,7 +227,8 @@ class Boundary:
         if self._applied_at:
             (began_s, began_cpu_s, _), self._applied_at = self._applied_at, None
             spent_s = max(held_s() - began_s - own_s, 0.0)
-            aftermath_s = self.costs.note_aftermath(spent_s, thread_time() - began_cpu_s, commanded, self._met)
+            cpu_s = max(thread_time() - began_cpu_s, 0.0)  # another thread may have called `apply`
+            aftermath_s = self.costs.note_aftermath(spent_s, cpu_s, commanded, self._met)
         if news := self._commands.publish(time, aftermath_s):
             self._commanding = self._has_commands()
         if self._publisher.redeclared:
