@@ -39,8 +39,9 @@ was waiting for the solver. And telling *every* handler reached forked workers, 
 the signal on. So now only the outermost handlers are told. A script that traps the signal is one, and so is its foreground command's handler; if that command has
 none, it gets SIGTERM as it is. A background command is known by its input and the signals that it ignores (bugs 269 and 270).
 
-What is still wrong: a solver with no handler, beside a helper that handles SIGTERM and stays, is never told. A second Ctrl-C kills both. And bash with a trap on
-EXIT looks the same with or without one on TERM, so while its foreground solver saves it isn't told, and its TERM trap runs only if the script lasts a second more.
+What is still wrong: a solver with no handler, beside a helper that handles SIGTERM and stays, is never told. A second Ctrl-C kills both.
+
+Scripts that are passed over are now paused, and told last: see [bug 271](bug-271-exit-trap-confuses-signals.md).
 
 ## The exit status
 

@@ -14,7 +14,7 @@ from contextlib import suppress
 
 import pytest
 
-from tests.found.deployment_support import Deployment, deployment, until, with_and_without
+from tests.found.deployment_support import Deployment, deployment, until
 
 pytestmark = pytest.mark.skipif(not shutil.which("bash"), reason="it needs bash")
 
@@ -66,9 +66,7 @@ def happens(condition: Callable[[], bool]) -> bool:
     return False
 
 
-@pytest.mark.parametrize(
-    "cleanup", with_and_without("trap 'rm -r scratch' EXIT", "", "bug 271: the trap is passed over")
-)
+@pytest.mark.parametrize("cleanup", ["trap 'rm -r scratch' EXIT", ""])
 def test_a_trap_on_term_runs_beside_one_on_exit(site, cleanup):
     script = f"""
         {cleanup}
@@ -82,16 +80,14 @@ def test_a_trap_on_term_runs_beside_one_on_exit(site, cleanup):
     assert [(site.home / name).exists() for name in ("copied", "finished")] == [True, False]
 
 
-@pytest.mark.parametrize("cleanup", with_and_without("trap 'touch cleaned' EXIT", "", "bug 271: it ends the script"))
+@pytest.mark.parametrize("cleanup", ["trap 'touch cleaned' EXIT", ""])
 def test_a_warning_passes_a_script_whose_only_trap_is_on_exit(site, cleanup):
     job = start(site, f"{cleanup}\n$PYTHON solver.py TERM USR1 &\nwait\n")
     job.send_signal(signal.SIGUSR1)
     assert (happens((site.home / "warned").exists), job.poll()) == (True, None)
 
 
-@pytest.mark.parametrize(
-    "ampersand", with_and_without("& wait", "", "bug 271: the script ends before the solver saves")
-)
+@pytest.mark.parametrize("ampersand", ["& wait", ""])
 def test_a_solver_saves_before_a_trap_on_exit_copies_its_results(site, ampersand):
     job = start(site, f"trap 'cp scratch/saved copied; rm -r scratch' EXIT\n$PYTHON solver.py TERM {ampersand}\n")
     job.send_signal(signal.SIGINT)
@@ -127,3 +123,53 @@ def test_ctrl_c_reaches_a_timed_solver_behind_a_trap(site, timer):
     job = start(site, f"trap 'touch cleaned' EXIT INT TERM\n{timer} $PYTHON solver.py TERM\n")
     job.send_signal(signal.SIGINT)
     assert happens((site.home / "scratch/saved").exists)
+
+
+@pytest.mark.parametrize("first", ["", "trap 'echo done; touch cleaned' EXIT; exec > >(tee log)"])
+@pytest.mark.parametrize("solver", ["$PYTHON solver.py TERM", "sh -c '$PYTHON solver.py TERM; touch next'"])
+def test_ctrl_c_starts_no_next_stage(site, first, solver):
+    job = start(site, f"{first}\n{solver}\ntouch next\n")
+    job.send_signal(signal.SIGINT)
+    assert job.wait(90) == 0
+    assert [(site.home / name).exists() for name in ("scratch/saved", "next", "cleaned")] == [True, False, bool(first)]
+
+
+@pytest.mark.parametrize("solver", ["$PYTHON solver.py TERM", "$PYTHON solver.py TERM & wait $!"])
+def test_a_solver_that_fails_to_save_behind_a_script_is_no_success(site, solver):
+    job = start(site, f"trap 'touch cleaned' EXIT\nrmdir scratch\n{solver}\nexit $?\n")
+    job.send_signal(signal.SIGINT)
+    assert job.wait(90) == 1
+
+
+def test_a_script_that_reads_its_solvers_output_goes_on_reading(site):
+    (site.home / "solver.py").write_text(SOLVER + "print('.' * 1_000_000)")
+    job = start(site, "result=$($PYTHON solver.py TERM)\nexit $?\n")
+    job.send_signal(signal.SIGINT)
+    assert job.wait(90) == 0
+
+
+def test_a_script_may_sleep_while_it_watches_its_solver(site):
+    script = """
+        set -e; trap 'touch STOP' TERM
+        $PYTHON solver.py &
+        while kill -0 $!; do sleep 1; done
+        cp scratch/saved copied
+    """
+    job = start(site, script)
+    job.send_signal(signal.SIGINT)
+    assert (job.wait(90), (site.home / "copied").exists()) == (0, True)
+
+
+@pytest.mark.parametrize(
+    ("trap", "told"),
+    [
+        ("trap 'touch trapped' SIGUSR1", "trapped"),
+        ("trap -- '\n  touch trapped # it is late\n' hup usr1", "trapped"),
+        (f'save() {{ touch trapped; }}; trap "save $$" 1 {signal.SIGUSR1:d}', "trapped"),
+        ("#SBATCH --signal=B:USR1@60\n# trap 'touch trapped' USR1\ntrap - USR1; trap 'kill -USR1 $!' HUP", "warned"),
+    ],
+)
+def test_a_warning_goes_to_a_trap_of_its_own_beside_one_on_exit(site, trap, told):
+    job = start(site, f"trap 'touch cleaned' EXIT\n{trap}\n$PYTHON solver.py TERM USR1 &\nwait; wait\n")
+    job.send_signal(signal.SIGUSR1)
+    assert (happens((site.home / told).exists), job.poll()) == (True, None)

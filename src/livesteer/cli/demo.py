@@ -24,11 +24,11 @@ from livesteer.launch.local import load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
+from livesteer.launch.simulation import ENDED_AS_ASKED
 from livesteer.launch.system import WARNING_SIGNALS
 from livesteer.model.errors import SteeringError, UsageError
 
 END_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
-ENDED_AS_ASKED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # as we and a shell report it
 SLOW_END_S = 5.0  # after which the user is told what the wait is for
 EXPORT_S = 10.0
 POLL_S = 0.1

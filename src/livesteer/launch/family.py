@@ -6,10 +6,13 @@ They are known by a mark in their environment, which also finds those that have 
 from __future__ import annotations
 
 import os
+import re
 import signal
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 
 import psutil
@@ -30,6 +33,10 @@ _MPI_LAUNCHERS = {
     "prted",
     "srun",
 }
+_TRAP = re.compile(  # the signals that follow a trap's action, outside comments
+    r"""(?<!\S)#.*|\btrap[ \t]+(?:--[ \t]+)?(?!-\s)(?:'[^']*'|"(?:\\[\s\S]|[^"\\])*"|\\.|[^\s'"\\])+"""
+    r"""((?:(?:[ \t]|\\\n)+["']?\w+["']?)+)"""
+)
 
 
 def members(mark: str, session: int | None = None) -> list[psutil.Process]:
@@ -83,37 +90,101 @@ def kind_of(process: psutil.Process) -> str:
     return "program"
 
 
-def recipients(processes: list[psutil.Process], number: int) -> tuple[list[psutil.Process], list[psutil.Process]]:
-    """The outermost processes that handle a signal, and those that must die of SIGTERM before a script's trap can run.
+@dataclass
+class Recipients:
+    handlers: list[psutil.Process] = field(default_factory=list)  # the outermost
+    in_the_way: list[psutil.Process] = field(default_factory=list)  # must die before a script's trap can run
+    # Scripts that must not have SIGTERM yet, each with those of its commands that handle it.
+    scripts: dict[psutil.Process, list[psutil.Process]] = field(default_factory=dict)
 
-    A handler looks after its own children. A second signal could cut their saving short, or end workers that it needs.
-    """
+
+def recipients(processes: list[psutil.Process], number: int) -> Recipients:
+    """A handler looks after its own children: a second signal could cut their saving short, or end needed workers."""
     children: dict[int, list[psutil.Process]] = {}
     for process in processes:
         with suppress(psutil.Error):
             children.setdefault(process.ppid(), []).append(process)
-    in_the_way: list[psutil.Process] = []
+    found = Recipients()
 
-    def handlers_among(siblings: list[psutil.Process]) -> list[psutil.Process]:
-        return [handler for process in siblings for handler in handlers_from(process)]
-
-    def handlers_from(process: psutil.Process) -> list[psutil.Process]:
+    def handlers_from(process: psutil.Process, may_die: bool) -> list[psutil.Process]:
+        """MPI kills all ranks if a signal ends one, unless our own shell stands between."""
         kind, below = kind_of(process), children.get(process.pid, [])
-        if kind not in ("program", "shell") or not _has(process, "SigCgt", number):
-            return handlers_among(below)
-        if kind == "program":
+        catches = _has(process, "SigCgt", number)
+        if kind == "program" and catches:
             return [process]
-        foreground = [child for child in below if _is_foreground(child, process)]  # a trap waits for these
-        if handlers := handlers_among(foreground):
-            # A trap on EXIT makes bash catch every fatal signal, only to run that trap and die.
-            return handlers if _has(process, "SigCgt", signal.SIGVTALRM) else [process, *handlers]
-        for child in foreground:  # which grows
-            foreground += children.get(child.pid, [])
-        in_the_way.extend(foreground)
-        return [process]
+        may_die = kind == RANK_SHELL or (may_die and kind != "launcher")
 
-    pids = {process.pid for process in processes}
-    return handlers_among([it for parent in children.keys() - pids for it in children[parent]]), in_the_way
+        def within(commands: list[psutil.Process]) -> dict[psutil.Process, list[psutil.Process]]:
+            return {it: handlers for it in commands if (handlers := handlers_from(it, may_die))}
+
+        if kind != "shell":
+            return [*chain(*within(below).values())]
+        foreground = [child for child in below if _is_foreground(child, process)]  # a trap waits for these
+        first = within(foreground)
+        can_wait = number == signal.SIGTERM and may_die and not _reads_output(process, below)
+        # A trap on EXIT makes bash catch every fatal signal, if only to run that trap and die.
+        in_doubt = catches and _has(process, "SigCgt", signal.SIGVTALRM)
+        traps = _names_trap(process, number) and not (first and can_wait) if in_doubt else catches
+        later = {} if traps else within([child for child in below if child not in foreground])
+        handlers = [*chain(*first.values(), *later.values())]
+        if not catches or (handlers and not traps):
+            if handlers and can_wait:
+                found.scripts[process] = list(first or later)
+            return handlers
+        if not handlers and not (foreground != below and all(map(_is_sleep, foreground))):
+            for child in foreground:  # which grows
+                foreground += children.get(child.pid, [])
+            found.in_the_way += foreground
+        return [process, *handlers]
+
+    for parent in children.keys() - {process.pid for process in processes}:
+        for process in children[parent]:
+            found.handlers += handlers_from(process, True)
+    return found
+
+
+def _names_trap(shell: psutil.Process, number: int) -> bool:
+    """Whether the script's text sets one. bash keeps its script open as descriptor 255."""
+    with suppress(OSError, psutil.Error):
+        script = Path(f"/proc/{shell.pid}/fd/255")
+        text = script.read_text("latin-1") if script.is_file() else "\n".join(shell.cmdline())
+        name = signal.Signals(number).name
+        named = {word.upper() for words in _TRAP.findall(text) for word in re.findall(r"\w+", words)}
+        return bool(named & {name, name.removeprefix("SIG"), str(int(number))})
+    return False
+
+
+def _reads_output(shell: psutil.Process, commands: list[psutil.Process]) -> bool:
+    """As in `result=$(solver)`. If it were stopped, its command would soon be too."""
+    with suppress(OSError):
+        held = {_file(shell, int(it)) for it in os.listdir(f"/proc/{shell.pid}/fd")}
+        pipes = {it for it in held - {_file(shell, 1), _file(shell, 2)} if it.startswith("pipe:")}
+        return any(_file(command, 1) in pipes for command in commands)
+    return False
+
+
+def _is_sleep(process: psutil.Process) -> bool:
+    """With which a script watches a command in the background. `set -e` would take its death for a failure."""
+    with suppress(psutil.Error):
+        return process.name() == "sleep"
+    return False
+
+
+def pause(processes: Iterable[psutil.Process]) -> None:
+    deadline = time.monotonic() + 1.0
+    for process in processes:
+        with suppress(psutil.Error):
+            process.suspend()
+            while process.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE) and time.monotonic() < deadline:
+                time.sleep(0.001)
+
+
+def exit_code(process: psutil.Process) -> int:
+    """Of one whose parent has not yet asked for it, or else 0."""
+    with suppress(OSError, psutil.Error):
+        if process.is_running() and process.status() == psutil.STATUS_ZOMBIE:
+            return os.waitstatus_to_exitcode(int(Path(f"/proc/{process.pid}/stat").read_bytes().split()[-1]))
+    return 0
 
 
 def _has(process: psutil.Process, mask: str, number: int) -> bool:
@@ -158,8 +229,8 @@ def send(processes: Iterable[psutil.Process], *numbers: int) -> None:
 def end(mark: str, grace_s: float) -> None:
     """SIGTERM, and SIGKILL for all that are left after `grace_s`."""
     found, deadline = members(mark), time.monotonic() + grace_s
-    handlers, in_the_way = recipients(found, signal.SIGTERM)
-    send(handlers + in_the_way or found, signal.SIGTERM)
+    first = recipients(found, signal.SIGTERM)
+    send(first.handlers + first.in_the_way or found, signal.SIGTERM)
     send(found, signal.SIGCONT)
     while any(map(is_alive, found)) and time.monotonic() < deadline:
         time.sleep(0.01)

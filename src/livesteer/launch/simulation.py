@@ -1,7 +1,8 @@
 """A simulation that a local cluster has started. It is a child of the cluster's owner, and of no steering process.
 
 A signal goes to the outermost processes that handle it. The rest, such as a script, a `tee` or the solver's workers,
-would die of it while the solver still needs them. They get SIGTERM only if they outlast the handlers.
+would die of it while the solver still needs them. They get SIGTERM only if they outlast the handlers. Meanwhile
+a script is kept stopped, so that it starts no next stage.
 """
 
 from __future__ import annotations
@@ -24,6 +25,7 @@ from livesteer.launch.folder import LaunchError
 from livesteer.launch.output import Outlet
 
 SALTMARSH = (sys.executable, "-P", "-m", "saltmarsh")
+ENDED_AS_ASKED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # as we and a shell report it
 STRAGGLE_S = 1.0  # how long a process may outlast the handlers before it is told too
 FLUSH_S = 5.0  # the longest wait for a disk to take the last output
 _POLL_S = 0.05
@@ -53,6 +55,8 @@ class Simulation:
         self._present: set[psutil.Process] | None = None  # when it was asked to end
         self._told: set[psutil.Process] = set()
         self._awaited: set[psutil.Process] = set()  # those of the told that handle SIGTERM
+        self._paused: dict[psutil.Process, list[psutil.Process]] = {}  # scripts, and their commands that were told
+        self._failure = 0  # of such a command, which its script had no chance to pass on
         self._aborted = False  # ranks under mpiexec were asked to end, and none handled that
         self._killed = False
         self._log = Outlet(os.open(output, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600))
@@ -98,7 +102,7 @@ class Simulation:
                 self._ask_to_end(found)
             else:
                 programs = [process for process in found if family.kind_of(process) == "program"]
-                family.send(family.recipients(found, number)[0] or programs, number)
+                family.send(family.recipients(found, number).handlers or programs, number)
 
     def close(self, grace_s: float) -> None:
         self.signal(signal.SIGTERM)
@@ -110,14 +114,31 @@ class Simulation:
         return family.members(self._mark, self._process.pid) if self.exit_code is None else []
 
     def _ask_to_end(self, found: list[psutil.Process]) -> None:
-        handlers, in_the_way = family.recipients(found, signal.SIGTERM)
+        first = family.recipients(found, signal.SIGTERM)
+        handlers, in_the_way = first.handlers, first.in_the_way
+        self._paused |= {script: commands for script, commands in first.scripts.items() if script not in self._told}
+        family.pause(self._paused)
         kinds = {it: family.kind_of(it) for it in found}
         if self._present is None:
             self._present = set(found)
             self._aborted = not handlers and any(it.pid == self.pid and kinds[it] == "launcher" for it in found)
         family.send([it for it in found if kinds[it] == family.RANK_SHELL], signal.SIGTERM)
         self._tell(handlers + in_the_way or [it for it in found if kinds[it] != "launcher"] or found, handlers)
-        family.send(found, signal.SIGCONT)
+        family.send([it for it in found if it not in self._paused], signal.SIGCONT)
+
+    def _tell_scripts(self, overdue: bool) -> bool:
+        """The innermost ones, once all that they started has ended, such as the rest of a pipe."""
+        due = [
+            script
+            for script in self._paused
+            if not any(it in self._paused or (family.is_alive(it) and not overdue) for it in family.descendants(script))
+        ]
+        for script in due:
+            for code in map(family.exit_code, self._paused.pop(script)):
+                self._failure = self._failure if code in ENDED_AS_ASKED else code
+        self._tell(due, due)
+        family.send(due, signal.SIGCONT)
+        return bool(due)
 
     def _tell(self, processes: list[psutil.Process], handlers: list[psutil.Process]) -> None:
         family.send(processes, signal.SIGTERM)
@@ -130,27 +151,31 @@ class Simulation:
             with suppress(subprocess.TimeoutExpired):
                 self._process.wait(_POLL_S)
             with self._turn:
-                code = self._process.poll()
+                code, overdue = self._process.poll(), time.monotonic() > needed_at + STRAGGLE_S
                 if self._killed or code == -signal.SIGKILL:
                     family.kill(self._mark, self._process.pid)
-                if (code is None and self._present is None) or any(map(family.is_alive, self._awaited)):
+                needed = (code is None and self._present is None) or any(map(family.is_alive, self._awaited))
+                if needed or self._tell_scripts(overdue):
                     needed_at = time.monotonic()
                 elif code is not None and not self._members():
                     break
-                elif time.monotonic() > needed_at + STRAGGLE_S:
+                elif overdue:
                     self._end_stragglers(self._members(), orphans=code is not None)
                     needed_at = time.monotonic()
             if code is not None:
                 time.sleep(_POLL_S)
         self._carrier.join(STRAGGLE_S)
         self._log.flush(FLUSH_S)
+        if self._failure and code in ENDED_AS_ASKED:
+            code = self._failure
         self.exit_code = -signal.SIGKILL if self._killed else -signal.SIGTERM if self._aborted else code
 
     def _end_stragglers(self, found: list[psutil.Process], orphans: bool) -> None:
-        """A program that a script has started since it was asked, such as a copy of the results, is left to finish."""
+        """A program that has been started since it was asked, such as a copy of the results, is left to finish."""
         if self._present is None:
             return self._ask_to_end(found)
-        handlers, in_the_way = family.recipients(found, signal.SIGTERM)
+        first = family.recipients(found, signal.SIGTERM)
+        handlers, in_the_way = first.handlers, first.in_the_way
         spared = {it for handler in handlers for it in family.descendants(handler)}
         own = [it for it in self._present.intersection(found) - spared if family.kind_of(it) in ("program", "shell")]
         own += self._present.intersection(in_the_way)
