@@ -125,6 +125,13 @@ class Pool:
             buffer.last = newest
         buffer.free.append(buffer)
 
+    def reuse(self, buffer: Buffer) -> bool:
+        """Let its owner write to it again for the frame that has begun, unless a frame or a reader still needs it."""
+        if _is_named(buffer, self.kept.unproved) or self._pins[buffer.slot] > monotonic():
+            return False
+        self._renew(buffer)
+        return True
+
     def store(self, data: bytes) -> Buffer:
         buffer = self.take(len(data) or 1)
         buffer.memory[: len(data)] = data

@@ -22,11 +22,13 @@ class Editor:
         self._pool, self._owners, self._showings = pool, owners, showings
         self.spent_s = 0.0  # on copies
 
-    def withdraw(self, storage: Any) -> None:
-        """For an array, or a list of patches. Other fields in the same memory change too."""
-        pool, arrays = self._pool, _arrays(storage)
+    def withdraw(self, edited: Fielded, field: str, rows: Any) -> None:
+        """Other fields in the same memory change too."""
+        pool, arrays = self._pool, _arrays(edited.arrays[field])
         buffers = [it for it in dict.fromkeys(map(pool.find, arrays)) if it]
         reach = [*arrays, *[it.lent for it in buffers]]
+        for key, showing in self._showings.items() if buffers else ():
+            showing.note_edit(buffers, field if key == edited.key else None, rows)
         if named := [it for it in buffers if it.first]:
             self._free(named)
         for owner in self._owners.values():

@@ -206,7 +206,7 @@ class Fielded(Steerable):
         self._trust(field)
 
     def edit(self, field: str, rows: Any = None) -> Any:
-        """The field's array, made safe to write to. `rows`, those that will be written, is passed on to `on_edit`."""
+        """The field's array, made safe to write to. `rows` promises that no others will change."""
         if self.handling:
             self.check_writable(field)
         else:
@@ -215,7 +215,7 @@ class Fielded(Steerable):
             self.on_edit(field, rows)
             if field in self.functions and not self.old_rules:  # the solver may have moved to a copy
                 self._call(field)
-        self._publisher.withdraw(self.arrays[field])
+        self._publisher.withdraw(self, field, rows)
         self._expect_write(field)
         self.unchanged.discard(field)
         self.commanded()

@@ -104,10 +104,10 @@ class Publisher:
         if self._pool:
             self._showings[owner.key] = Showing(owner, self._pool, self.report)
 
-    def withdraw(self, storage: Any) -> None:
+    def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
         if self._editor and self._pool and not self._pool.forked:
             with self._lock:
-                self._editor.withdraw(storage)
+                self._editor.withdraw(owner, field, rows)
 
     def take_editing_s(self) -> float:
         """The CPU time that copy on write and the checks in `writing` have taken since this was last called."""

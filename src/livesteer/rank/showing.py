@@ -1,7 +1,7 @@
 """How one mesh or point set appears in frames.
 
 A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
-Static fields and tables are left as they are until they change.
+Static fields and tables are left as they are until they change. A lent one that keeps being edited gets a `Mirror`.
 
 Naming an array, or not copying it again, trusts the solver to say when it writes. A sample of cells finds a large
 write at once. For a small one, two sweeps go through every cell: one compares static fields with their copies, and the
@@ -26,6 +26,7 @@ from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
 from livesteer.model.errors import UsageError
+from livesteer.rank.mirror import MIRRORED_BYTES_MIN, Mirror
 from livesteer.rank.objects import Fielded, Mesh
 from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
 
@@ -34,6 +35,7 @@ _SAMPLED_PATCHES = 16
 _PATCH_BYTES = 256  # the least that a patch of a list counts for in a sweep
 NOTHING = Raw(msgpack.encode(None))
 _THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
+_EDITING_FRAMES = 32  # a field is mirrored while its rows are edited again within so many
 _to_bytes = np.ndarray.tobytes  # some subclasses refuse their own
 
 
@@ -76,6 +78,8 @@ class Showing:
         self._copies: dict[str, tuple[np.ndarray, bytes | None]] = {}  # of static fields, with where patches start
         self._digests: dict[str, dict[int, int]] = {}  # of the stretches of static fields that are lent
         self._owned: bytes | None = None  # a flag for each row, once it is needed
+        self._mirrors: dict[str, Mirror] = {}
+        self._edited_at: dict[str, int] = {}  # the count of frames when some rows of a field were last edited
 
     def update(self, serial: int, lasting: bool) -> None:
         """Bring it up to date for a frame. Raises OSError if there is no room.
@@ -93,6 +97,9 @@ class Showing:
             self._store_table(serial)
         if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
             owner.unchanged -= self._copies.keys()
+        for field, mirror in list(self._mirrors.items()):
+            if self._frames > self._edited_at[field] + _EDITING_FRAMES or not mirror.is_current():
+                self._end_mirror(field)
         self.fleeting = False
         arrays, fitting, unchanged = owner.arrays, owner.fitting, owner.unchanged
         for field in self._fields:
@@ -102,7 +109,9 @@ class Showing:
             if (type(array) is not np.ndarray or array.shape != fitting.get(field)) and not self._check(field):
                 continue
             buffer = lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
-            if buffer and field not in self.distrusted and not (lasting and buffer.in_place):
+            if field in self._mirrors and (mirrored := self._mirror(field, array, serial)):
+                fields[field] = mirrored
+            elif buffer and field not in self.distrusted and not (lasting and buffer.in_place):
                 fields[field] = self._name(field, array, buffer, serial)
             else:
                 fields[field] = self._copy(field, array, serial)
@@ -155,6 +164,20 @@ class Showing:
         self.verify_stretches(buffers)
         self._samples = {field: it for field, it in self._samples.items() if it.buffer not in buffers}
 
+    def note_edit(self, buffers: list[Buffer], field: str | None, rows: Any) -> None:
+        """The solver is about to write to what is lent from these. If that is a field of this object, to these rows."""
+        for name, mirror in self._mirrors.items():
+            if any([it.lent is mirror.lent for it in buffers]):
+                mirror.note_edit(rows if name == field else None)
+        owner, buffer = self._owner, buffers[0]
+        if rows is None or field is None or field not in owner.static or field in self.distrusted or buffer.in_place:
+            return
+        gap = self._frames - self._edited_at.get(field, -math.inf)
+        array, self._edited_at[field] = owner.arrays[field], self._frames
+        suits = isinstance(array, np.ndarray) and array.nbytes >= MIRRORED_BYTES_MIN
+        if suits and 0 < gap <= _EDITING_FRAMES and field not in self._mirrors and buffer.lent is not None:
+            self._mirrors[field] = Mirror(owner, field, buffer.lent, self._pool)
+
     def sweep_copies(self) -> Iterator[int]:
         """A lap for a `Sweep`, to be advanced before `update`. Anything may change while it is suspended."""
         for field, (copy, starts) in list(self._copies.items()):
@@ -168,6 +191,8 @@ class Showing:
 
     def close(self) -> None:
         self._fields, self._copies, self.stretches = (), {}, []
+        for field in list(self._mirrors):
+            self._end_mirror(field)
         while self._held:
             self._pool.drop(self._held.popitem()[1])
         for field in self._owner.stored:
@@ -235,6 +260,24 @@ class Showing:
             self._pool.drop(buffer)
         return ref
 
+    def _mirror(self, field: str, array: np.ndarray, serial: int) -> Ref | None:
+        """None if there is no room, or if the solver has also written to rows that it did not name."""
+        with suppress(OSError):
+            buffer, copy = self._mirrors[field].update(serial)
+            if self._checksum([array], self._rows, serial) == self._checksum([copy], self._rows, serial):
+                self._settle(field, array, None, None)
+                self._copies[field] = copy, None
+                form = encode_form(buffer.slot, buffer.committed, 0, copy.dtype, copy.shape, copy.strides)
+                return Ref(buffer.slot, buffer.generation, form, b"", None)
+        self._end_mirror(field)
+        return None
+
+    def _end_mirror(self, field: str) -> None:
+        if mirror := self._mirrors.pop(field, None):
+            mirror.close()
+            self._copies.pop(field, None)
+            self._owner.unchanged.discard(field)
+
     def _take(
         self, shape: tuple[int, ...], dtype: np.dtype, strides: tuple[int, ...] | None, serial: int
     ) -> tuple[Buffer, np.ndarray]:
@@ -289,7 +332,8 @@ class Showing:
         owner = self._owner
         if field in owner.functions:
             owner.follow()
-        if field not in owner.unchanged or field not in self._copies:
+        mirror = self._mirrors.get(field)  # edits don't renew its other rows, so they must not cut its laps short
+        if field not in self._copies or not (mirror.is_shown() if mirror else field in owner.unchanged):
             return 0
         array, (copy, starts) = owner.arrays[field], self._copies[field]
         if starts is not None and (8 * end > len(starts) or (number and end > first + 1)):
@@ -303,7 +347,9 @@ class Showing:
                 copy = copy[memoryview(starts).cast("q")[first] :][: array.size].reshape(array.shape)
             if not (index := stretch(array, number) if end == first + 1 else (slice(None),)):
                 return 0
-            cells, owned = array[index], self._owned_among(len(array), index[0]) if starts is None else b""
+            cells, owned = array[index], b""
+            if starts is None:
+                owned = mirror.vouched_for(index[0]) if mirror else self._owned_among(len(array), index[0])
             if digest(cells, owned) == digest(copy[index], owned):
                 return max(cells.nbytes, CALL_BYTES, _PATCH_BYTES * (end - first))
         self._distrust(field, None)
@@ -343,6 +389,7 @@ class Showing:
         else:
             cause = f"is static, and was written to with no call of {edit} before"
         self.distrusted.add(field)
+        self._end_mirror(field)
         owner.unchanged.discard(field)
         self._samples.pop(field, None)
         self._hold(field, None)

@@ -1,0 +1,105 @@
+"""The frames' own copies of a large, lent, static field in which the solver keeps editing a few rows.
+
+While frames name a lent array, each edit has to copy all of it, since the solver must keep every byte that it has
+written. Frames that name a mirror leave the array free, so an edit copies nothing and the next frame only its rows.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Set
+from typing import Any
+
+import numpy as np
+
+from livesteer.frames import copying
+from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
+from livesteer.rank.objects import Fielded
+
+MIRRORED_BYTES_MIN = 1 << 21  # a smaller array is soon copied, and that takes one buffer fewer
+_COPIES = 2
+_LONG_ROW_BYTES = 1 << 11
+
+
+class _Copy:
+    def __init__(self, buffer: Buffer, like: np.ndarray) -> None:
+        self.buffer, self.behind = buffer, np.ones(len(like), bool)  # by row
+        self.array = np.ndarray(like.shape, like.dtype, buffer.memory, 0, like.strides if like.flags.fnc else None)
+
+    def catch_up(self, source: np.ndarray) -> None:
+        rows = np.flatnonzero(self.behind)
+        if 2 * len(rows) > len(source):
+            copying.copy(self.array, source)
+        elif source.nbytes < _LONG_ROW_BYTES * len(source) or source.flags.fnc:
+            self.array[rows] = source[rows]
+        else:
+            for first, end in np.flatnonzero(np.diff(self.behind, prepend=False, append=False)).reshape(-1, 2).tolist():
+                self.array[first:end] = source[first:end]
+        self.behind[rows] = False
+
+
+class Mirror:
+    """Of the array that a field is bound to, which lies in the one that was `lent`."""
+
+    def __init__(self, owner: Fielded, field: str, lent: np.ndarray, pool: Pool) -> None:
+        self.lent, self._owner, self._field, self._pool = lent, owner, field, pool
+        self._source: np.ndarray = owner.arrays[field]
+        self._copies: list[_Copy] = []  # the last is the one that frames name
+        self._table: Any = None
+        self._owned = np.zeros(len(self._source), bool)  # in that table
+
+    def is_current(self) -> bool:
+        """Whether the field is still those cells, and the solver has not released them."""
+        array, source = self._owner.arrays.get(self._field), self._source
+        if not isinstance(array, np.ndarray) or not (buffer := self._pool.find(array)) or buffer.lent is not self.lent:
+            return False
+        return array is source or array.__array_interface__ == source.__array_interface__
+
+    def is_shown(self) -> bool:
+        return bool(self._copies) and self.is_current()
+
+    def note_edit(self, rows: Any) -> None:
+        """None stands for all rows, and so does anything that is no index."""
+        for copy in self._copies:
+            try:
+                copy.behind[rows if isinstance(rows, slice) else _as_index(rows)] = True
+            except (IndexError, TypeError, ValueError):
+                copy.behind[:] = True
+
+    def update(self, serial: int) -> tuple[Buffer, np.ndarray]:
+        """A copy for this frame and later ones to name. Raises OSError if there is no room."""
+        pool, copies = self._pool, self._copies
+        self._follow_table()
+        if not copies or copies[-1].behind.any():
+            copy = next((it for it in copies[:-1] if pool.reuse(it.buffer)), None)
+            copy = copy or _Copy(pool.take(self._source.nbytes), self._source)
+            copy.catch_up(self._source)
+            copy.buffer.first, copy.buffer.last = serial, UNTIL_DROPPED
+            if copies:
+                copies[-1].buffer.last = pool.kept.newest
+            copies[:] = [*[it for it in copies if it is not copy], copy]
+            if len(copies) > _COPIES:
+                pool.drop(copies.pop(0).buffer)
+        return copies[-1].buffer, copies[-1].array
+
+    def vouched_for(self, rows: slice) -> bytes:
+        """A flag for each of these rows: whether the solver owns it, and has given no notice of a change."""
+        self._follow_table()
+        return (self._owned[rows] & ~self._copies[-1].behind[rows]).tobytes()
+
+    def close(self) -> None:
+        while self._copies:
+            self._pool.drop(self._copies.pop().buffer)
+
+    def _follow_table(self) -> None:
+        """A row that the rank did not own may have been filled with no edit."""
+        if self._owner.table is not self._table:
+            owned, rows = np.zeros_like(self._owned), self._owner.owned_rows()
+            owned[rows[rows < len(owned)]] = True
+            for copy in self._copies:
+                copy.behind |= owned & ~self._owned
+            self._table, self._owned = self._owner.table, owned
+
+
+def _as_index(rows: Any) -> np.ndarray:
+    index = np.asarray(list(rows) if isinstance(rows, Set) else rows)
+    return index if index.size else np.empty(0, np.intp)
