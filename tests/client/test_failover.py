@@ -271,6 +271,18 @@ async def test_withdrawing_works_only_on_a_command_that_is_not_logged(one, lost)
     assert await logged(one) == ([2.0] if lost == "up" else [1.0, 2.0])
 
 
+async def test_a_withdrawal_that_times_out_promises_nothing(one):
+    async with connect(one) as run:
+        one.cables[0].down.clear()
+        with pytest.raises(Unavailable) as doubt:
+            await run["water"].add("level", 1.0, timeout=0.2)
+        await until(lambda: one.gateway.log.head == 1)
+        with pytest.raises(Unavailable, match="not known") as still:
+            await doubt.value.ticket.withdraw(0.1)
+        assert "never" not in str(still.value)
+        one.cables[0].thaw()
+
+
 async def test_overload_delays_commands_and_keeps_their_order(one):
     refusals = iter([True, False, True, True])
     refuse_submits(one.gateway, Overloaded("busy", 0.01), lambda request: next(refusals, False))

@@ -8,6 +8,7 @@ import ssl
 import stat
 import weakref
 from contextlib import suppress
+from socket import gethostname
 
 import aiohttp
 import pytest
@@ -147,6 +148,16 @@ async def test_tls_covers_every_protocol_and_is_verified(tmp_path):
             await livesteer.aio.connect(served.url, served.token)
         await dropped(*await raw(served, greeting(served, api.Inspect(1))))
         assert not served.gateway.counters["Inspect"]
+
+
+async def test_the_runs_certificate_covers_the_full_name_of_its_host_and_no_other(served, tmp_path):
+    trust, address = ssl.create_default_context(cafile=tmp_path / "tokens" / "ca.pem"), served.front.address.split(":")
+    short = gethostname().partition(".")[0]
+    for name in (f"{short}.cluster.example.org", short):
+        _, writer = await asyncio.open_connection(*address, ssl=trust, server_hostname=name)
+        writer.transport.abort()
+    with pytest.raises(ssl.SSLCertVerificationError):
+        await asyncio.open_connection(*address, ssl=trust, server_hostname="another.cluster.example.org")
 
 
 async def test_a_closed_connection_is_freed_without_the_collector(served):

@@ -52,7 +52,8 @@ class Ticket(TicketBase):
             async with asyncio.timeout(min(self._seconds(timeout), 1e9)):
                 await order.settled.wait()
         except TimeoutError:
-            raise self._unknown(f"it is still not known whether it was logged ({order.setback})") from None
+            cause = "its withdrawal is unconfirmed" if order.submit.void else order.setback or "no gateway has answered"
+            raise self._unknown(f"it is still not known whether it was logged ({cause})") from None
         if order.index is None:
             raise order.refusal or AssertionError
         return order.index

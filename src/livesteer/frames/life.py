@@ -8,7 +8,10 @@ closing any descriptor of the file, so a rank must never have a second.
 from __future__ import annotations
 
 import fcntl
+import os
 import struct
+from contextlib import suppress
+from pathlib import Path
 
 _LOCK = struct.Struct("hhqqi4x")  # its type, whence, start, length and holder
 _WHOLE_FILE = _LOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0)
@@ -16,6 +19,17 @@ _WHOLE_FILE = _LOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0)
 
 def show_life(fd: int) -> None:
     fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def holder_of(path: Path) -> int | None:
+    """As `holder`, for a process that may be the rank itself. Only a rank keeps its file open there."""
+    for descriptor in Path("/proc/self/fd").iterdir():
+        with suppress(OSError):
+            if os.readlink(descriptor).endswith(path.name) and descriptor.samefile(path):
+                return holder(int(descriptor.name)) or os.getpid()
+    with suppress(OSError), path.open("rb", buffering=0) as file:
+        return holder(file.fileno())
+    return None
 
 
 def holder(fd: int) -> int | None:

@@ -6,6 +6,7 @@ import socket
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 from livesteer.front import tokens
@@ -46,13 +47,18 @@ class GatewayKeys(secure.Keys):
         from livesteer.wire.certificates import public_certificate, showing  # 30 ms, which most restarts can save
 
         pinned = showing(authority, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+        first_labels = {host.partition(".")[0].lower() for host in self._hosts}
+
+        @lru_cache(maxsize=16)
+        def serving(*hosts: str) -> ssl.SSLContext:
+            return showing(public_certificate(authority, hosts), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
 
         def choose(tls: ssl.SSLSocket | ssl.SSLObject, name: str | None, _: object) -> None:
             if name == public.PINNED_NAME:
                 tls.context = pinned
+            elif name and not self._given and name not in self._hosts and name.split(".")[0].lower() in first_labels:
+                tls.context = serving(name)  # this host, as it is known in the client's domain
 
-        context = self._given or showing(
-            public_certificate(authority, self._hosts), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        )
+        context = self._given or serving(*self._hosts)
         context.sni_callback = choose
         return context

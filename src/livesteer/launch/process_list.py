@@ -114,8 +114,7 @@ def _attached_ranks(cluster: Cluster) -> list[Process]:
     found = {}
     for node in cluster.nodes:
         for path in sorted(cluster.node_dir(node).glob("rank-*-*"), key=lambda path: int(path.name.split("-")[1])):
-            with suppress(OSError), path.open("rb", buffering=0) as file:
-                if pid := life.holder(file.fileno()):
-                    name = f"rank{path.name.split('-')[2]}"
-                    found[name] = Process("rank", name, node, pid)
+            if pid := life.holder_of(path):
+                name = f"rank{path.name.split('-')[2]}"
+                found[name] = Process("rank", name, node, pid)
     return list(found.values())

@@ -109,11 +109,12 @@ class Uplink:
         if self.link and self._orphaned and at == self._at:
             return False
         self.dials += 1
-        link = None
+        link, allowed_s = None, self._cluster.silence_s * max(self._patience, 2)
         try:
-            async with asyncio.timeout(self._cluster.silence_s * max(self._patience, 2)):
+            async with asyncio.timeout(allowed_s):
                 link = await dial(self._addresses[at], _downward, first, closed, secure.run_keys(self._cluster))
-                link.send(tree.Hello(self._name))
+            link.send(tree.Hello(self._name))
+            async with asyncio.timeout(allowed_s):
                 await answered
         except OSError:
             pass

@@ -1,0 +1,47 @@
+"""A program is started by the `mpiexec` of the MPI that it was built with. Any other starts separate copies of it."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from livesteer.launch import LaunchError
+from livesteer.launch.mpi import under_mpi
+
+pytestmark = pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
+
+
+def build(home, library):
+    (home / "lib").mkdir()
+    (home / "mpi.c").write_text("int MPI_Init(void) { return 0; }")
+    (home / "model.c").write_text("int MPI_Init(void); int main(void) { return MPI_Init(); }")
+    shared = home / "lib" / library
+    subprocess.run(["cc", "-shared", "-fPIC", f"-Wl,-soname,{library}", "-o", shared, home / "mpi.c"], check=True)
+    subprocess.run(["cc", "-o", home / "model", home / "model.c", shared, f"-Wl,-rpath,{shared.parent}"], check=True)
+    return str(home / "model")
+
+
+def launcher(path, version):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(f"#!/bin/sh\necho '{version}'\n")
+    path.chmod(0o700)
+    return str(path)
+
+
+@pytest.mark.parametrize("before", [[], ["env", "A=1"]])
+@pytest.mark.parametrize("place", ["bin/mpiexec", "path/mpiexec", "path/mpiexec.openmpi"])
+def test_a_program_built_with_open_mpi_gets_its_launcher(tmp_path, monkeypatch, place, before):
+    program, wanted = build(tmp_path, "libmpi.so.40"), launcher(tmp_path / place, "mpiexec (OpenRTE) 4.1.4")
+    launcher(tmp_path / "first/mpiexec", "HYDRA build details:")
+    monkeypatch.setenv("PATH", os.pathsep.join([str(tmp_path / "first"), str(tmp_path / "path"), os.environ["PATH"]]))
+    assert under_mpi([*before, program], 2, ["node0"])[0] == wanted
+
+
+def test_with_no_such_launcher_it_is_refused(tmp_path, monkeypatch):
+    program = build(tmp_path, "libmpi.so.40")
+    launcher(tmp_path / "path/mpiexec", "HYDRA build details:")
+    (tmp_path / "path/ldd").symlink_to(shutil.which("ldd"))
+    monkeypatch.setenv("PATH", str(tmp_path / "path"))
+    with pytest.raises(LaunchError, match="built with Open MPI"):
+        under_mpi([program], 2, ["node0"])
