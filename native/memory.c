@@ -138,19 +138,21 @@ PyObject *py_arrive(PyObject *module, PyObject *const *args, Py_ssize_t given) {
 }
 
 PyObject *py_stream(PyObject *module, PyObject *args) {
-    PyObject *target, *source;
-    Py_buffer to = {0}, from = {0};
-    if (!PyArg_ParseTuple(args, "OO", &target, &source)) return NULL;
+    PyObject *target, *source, *rows = NULL;
+    Py_buffer to = {0}, from = {0}, chosen = {.buf = "\1", .len = 1};
+    if (!PyArg_ParseTuple(args, "OO|O", &target, &source, &rows)) return NULL;
     if (PyObject_GetBuffer(target, &to, PyBUF_ANY_CONTIGUOUS | PyBUF_WRITABLE) ||
-        PyObject_GetBuffer(source, &from, PyBUF_ANY_CONTIGUOUS)) {
-    } else if (to.len != from.len) {
-        PyErr_SetString(PyExc_ValueError, "the arrays must be of one size");
+        PyObject_GetBuffer(source, &from, PyBUF_ANY_CONTIGUOUS) ||
+        (rows && PyObject_GetBuffer(rows, &chosen, PyBUF_SIMPLE))) {
+    } else if (to.len != from.len || (chosen.len ? to.len % chosen.len : to.len)) {
+        PyErr_SetString(PyExc_ValueError, "the arrays must be of one size, with a flag for each row");
     } else {
         order_stores();
-        stream(to.buf, from.buf, to.len);
+        for (Py_ssize_t row = 0, size = to.len / most(chosen.len, 1); row < chosen.len; row++)
+            if (((char *)chosen.buf)[row]) stream((char *)to.buf + row * size, (char *)from.buf + row * size, size);
         order_stores();
     }
-    PyBuffer_Release(&to), PyBuffer_Release(&from);
+    PyBuffer_Release(&to), PyBuffer_Release(&from), PyBuffer_Release(&chosen);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 

@@ -31,3 +31,13 @@ def test_a_whole_array_is_copied_whatever_its_strides(order, view):
     to = block[1:-1].reshape(source.shape, order=order)
     copying.copy(to, source)
     assert np.array_equal(to, source) and block[0] == block[-1] == 0
+
+
+@pytest.mark.parametrize("order", "CF")
+@pytest.mark.parametrize("width", [3, 803])
+@pytest.mark.parametrize("view", [np.asarray, np.asfortranarray, np.flipud, lambda it: it[:, ::2]])
+def test_only_the_chosen_rows_are_copied(order, width, view):
+    source, chosen = view(noise(40 * width, 1).reshape(40, width)), noise(40, 2) < 100
+    to = np.zeros(source.shape, source.dtype, order)
+    copying.copy_rows(to, source, chosen)
+    assert np.array_equal(to, source * chosen[:, None])

@@ -17,7 +17,6 @@ from livesteer.rank.objects import Fielded
 
 MIRRORED_BYTES_MIN = 1 << 21  # a smaller array is soon copied, and that takes one buffer fewer
 _COPIES = 2
-_LONG_ROW_BYTES = 1 << 11
 
 
 class _Copy:
@@ -26,15 +25,8 @@ class _Copy:
         self.array = np.ndarray(like.shape, like.dtype, buffer.memory, 0, like.strides if like.flags.fnc else None)
 
     def catch_up(self, source: np.ndarray) -> None:
-        rows = np.flatnonzero(self.behind)
-        if 2 * len(rows) > len(source):
-            copying.copy(self.array, source)
-        elif source.nbytes < _LONG_ROW_BYTES * len(source) or source.flags.fnc:
-            self.array[rows] = source[rows]
-        else:
-            for first, end in np.flatnonzero(np.diff(self.behind, prepend=False, append=False)).reshape(-1, 2).tolist():
-                self.array[first:end] = source[first:end]
-        self.behind[rows] = False
+        copying.copy_rows(self.array, source, self.behind)
+        self.behind.fill(False)
 
 
 class Mirror:
@@ -59,11 +51,12 @@ class Mirror:
 
     def note_edit(self, rows: Any) -> None:
         """None stands for all rows, and so does anything that is no index."""
-        for copy in self._copies:
-            try:
-                copy.behind[rows if isinstance(rows, slice) else _as_index(rows)] = True
-            except (IndexError, TypeError, ValueError):
-                copy.behind[:] = True
+        try:
+            index = rows if isinstance(rows, slice | np.ndarray) else _as_index(rows)
+            for copy in self._copies:
+                copy.behind[index] = True
+        except (IndexError, TypeError, ValueError):
+            self.note_edit(slice(None))
 
     def update(self, serial: int) -> tuple[Buffer, np.ndarray]:
         """A copy for this frame and later ones to name. Raises OSError if there is no room."""
@@ -95,8 +88,9 @@ class Mirror:
         if self._owner.table is not self._table:
             owned, rows = np.zeros_like(self._owned), self._owner.owned_rows()
             owned[rows[rows < len(owned)]] = True
+            gained = owned > self._owned
             for copy in self._copies:
-                copy.behind |= owned & ~self._owned
+                copy.behind |= gained
             self._table, self._owned = self._owner.table, owned
 
 
