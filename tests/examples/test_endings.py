@@ -95,10 +95,11 @@ def test_a_resume_that_lacks_the_object_of_an_applied_command_is_told_so(cluster
         steering.parameters("knobs", gain=Param(1.0))
         with connect(cluster, steering) as run:
             run["knobs"].set(gain=2)
-    replayed = livesteer.attach(replay=cluster.export_log())
-    with pytest.raises(UsageError, match=r"command 1 was applied at step \d+, and now no rank has its object"):
-        for number in range(steering.step + 1):
-            replayed.apply(number)
+    for again, last in ((livesteer.attach(replay=cluster.export_log()), 1), (attach(cluster), 2)):
+        with pytest.raises(UsageError, match=r"command 1 was applied at step \d+, and now no rank has its object"):
+            for number in range(steering.step + last):
+                again.apply(number)
+            again.close()
 
 
 def test_a_logged_scatter_is_written_as_it_was_whatever_the_fields_range_is_now(cluster):

@@ -114,15 +114,25 @@ def test_a_resume_from_an_earlier_checkpoint_has_what_closing_wrote(site, checkp
     assert longer["level"] == state["level"] + 10
 
 
-@pytest.mark.parametrize("peak", with_and_without(True, False, "bug 268: the replay applies it before the last output"))
+@pytest.mark.parametrize("peak", [True, False])
 def test_a_replay_gives_the_peak_level_that_the_run_gave(site, peak):
     """The solver only reads its field after `publish`, for a map of the highest water."""
     state = first_attempt(site, "add", 50, peak=peak)
     assert replayed(site, last=80, peak=peak) == state
 
 
-@pytest.mark.parametrize("checkpoint_step", with_and_without(80, 79, "bug 223: the replay applies it a step late"))
-def test_a_replay_past_the_end_of_its_log_gives_what_a_resume_then_does(site, checkpoint_step):
-    first_attempt(site, "set", checkpoint_step)
+@pytest.mark.parametrize("checkpoint", with_and_without("first", "step80", "bug 223: it can't both close and go on"))
+def test_a_replay_past_the_end_of_its_log_gives_what_a_resume_then_does(site, checkpoint):
+    """The first checkpoint is from after `close()`, and the other from before it."""
+    first_attempt(site, "set", 80)
     state = replayed(site, last=90)
+    if "command 2, which close() applied at step 80, is moved to step 81" not in site.output("replay"):
+        raise RuntimeError(site.output("replay"))
+    assert result(site, "second", start(site, "second", last=90, resume=checkpoint)) == state
+
+
+def test_a_replay_that_closes_and_goes_on_as_the_run_does_gives_its_result(site):
+    first_attempt(site, "set", 80)
+    replayed(site, last=80)
+    state = result(site, "more", start(site, "more", last=90, resume="replay", replay="export.sqlite"))
     assert result(site, "second", start(site, "second", last=90, resume="first")) == state

@@ -203,7 +203,7 @@ def test_closing_returns_its_effects_once_and_a_replay_gives_them_before_the_nex
     user, first = world.user("ann").ready(), world.job
     _, _, closed = close_with(world, lambda: user.call(lambda run: run["pump"].set(rate=1)))
     assert {rank.closing_effects for rank in first.ranks} == {frozenset({"applied", "dt"})}
-    assert world.replay(closed.step + 3).ranks[0].effects[closed.step] == {"applied", "dt"}
+    assert world.replay(closed.step).ranks[0].closing_effects == {"applied", "dt"}
     assert not any(resume_to(world, closed, closed.step + 3).ranks[0].effects.values())
     assert world.replay(closed.step + 3).ranks[0].effects[closed.step] == {"applied", "dt"}
 
@@ -339,6 +339,45 @@ def test_the_history_of_a_resume_that_ends_before_it_has_caught_up_says_what_it_
     assert (saved(user)[0].status, saved(user)[0].step) == ("applied", step)
 
 
+def test_the_history_says_which_closings_a_resume_has_passed(boot):
+    world = boot(toy=Lingering)
+    user = world.user("ann").ready()
+    _, _, first_end = close_with(world, lambda: acked(world, user.send()))
+    world.launch(first_end)
+    run_to(world, first_end.step + 5)
+    outcome(world, user.send())
+    _, _, second_end = close_with(world, lambda: acked(world, user.send()))
+    resume_to(world, second_end, second_end.step)
+    assert [(it.closing, it.early) for it in saved(user)] == [(True, False), (False, False), (True, False)]
+    assert world.replay(second_end.step).ranks[0].closing_effects == {"applied"}
+    assert [any(f"command {it}, which close() applied" in line for line in world.story) for it in (1, 3)] == [
+        True,
+        False,
+    ]
+    assert not resume_to(world, first_end, second_end.step).ranks[0].closing_effects
+    assert [it.early for it in saved(user)] == [False, False, True]
+    assert not world.replay(second_end.step).ranks[0].closing_effects
+
+
+def test_a_resume_begins_only_once_the_steps_that_the_gateway_has_heard_of_are_saved(boot):
+    world = boot(toy=Timed)
+    user = world.user("ann").ready()
+    save = CommandLog.save_outcomes
+
+    async def saving(log, *args):  # the disk has room again just as the next attempt asks
+        if len(world.jobs) == 1:
+            raise Unavailable("the disk is full")
+        return await save(log, *args)
+
+    with patch.object(CommandLog, "save_outcomes", saving), patch("livesteer.gateway.recorder._RETRY_S", 5.0):
+        sent = acked(world, user.send())
+        while not answered(world, user.ask()).reply.index:
+            pass
+        shown = history(world.job)[0].step
+        restart_ranks(world)
+        assert outcome(world, sent).step == shown
+
+
 @pytest.mark.xfail(strict=True, reason="bug 31: closing's commands move if the run resumes from before close()")
 def test_the_step_that_closing_gave_a_command_never_changes(boot):
     world = boot(toy=Lingering)
@@ -363,7 +402,10 @@ def test_a_command_keeps_the_step_at_which_a_dead_attempts_reply_showed_it(boot)
         shown = history(world.job)[0].step
         while not answered(world, user.ask()).reply.index:
             pass
-        restart_ranks(world)
+        world.job.kill()
+        world.kill("gateway0")
+    world.start("gateway0")
+    restart_ranks(world)
     assert outcome(world, sent).step == shown
 
 

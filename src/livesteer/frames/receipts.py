@@ -16,7 +16,7 @@ KEPT = (BACKLOG_MAX, 2048)  # by series
 # Number, index, hash, step, time, pieces, a rank that raised or -1, flags, its text's length and place, and cost.
 _ROW = struct.Struct("<qqqqdiiBxHId")
 _NUMBER_BYTES, _RAISED_AT, _FLAGS_AT = 8, 44, 48
-_DECIDED, _CLOSING, _LATE, _REVISES, _FATE = 0x80, 0x40, 0x20, 0x10, 0x0F
+_DECIDED, _CLOSING, _REVISES, _FATE = 0x80, 0x40, 0x10, 0x0F
 _TEXTS_BYTES, _TEXT_BYTES_MAX, _COUNTS_BYTES = 256 << 10, 256, 16
 _STARTS = (_COUNTS_BYTES, _COUNTS_BYTES + KEPT[0] * _ROW.size)
 _TEXTS_AT = _STARTS[1] + KEPT[1] * _ROW.size
@@ -74,7 +74,7 @@ class ReceiptRings:
         receipt.cost_s = cost_s
         if raised >= 0:
             receipt.raised = (raised,)
-        receipt.closing, receipt.late, receipt.revises = (bool(flags & it) for it in (_CLOSING, _LATE, _REVISES))
+        receipt.closing, receipt.revises = bool(flags & _CLOSING), bool(flags & _REVISES)
         if length and (text := self._steady(text_at, length)).startswith(label := f"{series}.{number} ".encode()):
             receipt.error = text[len(label) :].decode(errors="ignore")
         return receipt
@@ -93,4 +93,4 @@ def _place(series: int, number: int) -> int:
 
 
 def _flags(it: Receipt) -> int:
-    return _NUMBERS[it.fate] | _DECIDED * it.decided | _CLOSING * it.closing | _LATE * it.late | _REVISES * it.revises
+    return _NUMBERS[it.fate] | _DECIDED * it.decided | _CLOSING * it.closing | _REVISES * it.revises

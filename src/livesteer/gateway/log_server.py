@@ -48,6 +48,7 @@ class LogServer:
                 await self._recorder.vouch_for_log()
                 if request.abandons != request.after == log.attempt:
                     await self._refuse_while_running(request.after)
+                await self._recorder.save_last_steps()
                 await self._recorder.weigh_checkpoint(request.progress)
                 return tree.Granted(
                     await log.begin_attempt(request.nonce, request.progress, request.skip, request.after)

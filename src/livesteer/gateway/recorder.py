@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
 from livesteer.gateway.receipts import ReceiptCollector
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
 
 AWAITING_MAX = 65536
 _DEFER_S_MIN, _DEFER_S_MAX, _RETRY_S = 0.1, 0.25, 0.02
+_LAST_STEPS_S = 1.0
 logger = logging.getLogger(__name__)
 
 
@@ -113,6 +115,18 @@ class Recorder:
         await self._check_against_tree()
         if self.broken:
             raise BadRequest(self.broken)
+
+    async def save_last_steps(self) -> None:
+        """Before a new attempt fences them off: replies may have shown commands whose steps only receipts have."""
+        log, run_state = self._log, self.run_state
+        if (attempt := run_state.attempt) != log.attempt:
+            return
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self.until(lambda: log.saved >= run_state.vitals.applied), _LAST_STEPS_S)
+        receipts, outcomes = self.receipts.ready()
+        if receipts and attempt == run_state.attempt:
+            with suppress(BadRequest):  # another gateway has begun the attempt
+                await self._save(attempt, receipts, outcomes)
 
     async def weigh_checkpoint(self, progress: Progress | None) -> None:
         """One that holds more of this run's commands than the log does is not at fault: the log is."""

@@ -55,6 +55,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     last_step: int | None = None  # at which the attempt closed
     budget_changes: int = 0
     budget_over: str = ""  # the `Cluster.budget_id` of the start in which `budget` was set
+    passed: tuple[tuple[int, int], ...] = ()  # (first index, last index) that a resume had to repeat, up to a closing's
 
     def amend(self, outcome: Outcome) -> Outcome:
         """A saved outcome, as it stands after the moves and skips."""
@@ -66,6 +67,8 @@ class Control(Struct, frozen=True, omit_defaults=True):
                         outcome = replace(outcome, step=step, time=None, revised=False)
         if outcome.index in self.skipped:
             return replace(outcome, status="skipped", pieces=0, ranks=(), error="", revised=False)
+        if outcome.closing and not outcome.moved and any(first <= outcome.index <= last for first, last in self.passed):
+            return replace(outcome, early=True)
         return outcome
 
     def at_end(self, outcome: Outcome) -> Outcome:

@@ -51,7 +51,8 @@ async def _read_past(history: History, progress: Progress | None, skip: list[int
         digest, after = await history.hash_at(progress.index), progress.first_listed() - 1
         while page := await history.outcomes(after + len(outcomes), BACKLOG_MAX):
             outcomes += page
-            if page[-1].index > progress.index and not _is_by(page[-1], progress.step):
+            last = page[-1]  # the step of one that is skipped says nothing about the next one's
+            if last.index > progress.index and last.status != "skipped" and not _is_by(last, progress.step):
                 break
     skipping = [
         (entry, next(iter(await history.outcomes(index - 1, 1)), None))
@@ -76,11 +77,19 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int]) -
         if last := _last_to_move(draft, past, progress, skipped):
             deferred = (*control.deferred, (progress.index + 1, last, progress.step + 1))
             control = replace(control, deferred=deferred, rewrites=control.rewrites | {attempt: progress.index + 1})
+    if (first := progress.index + 1 if progress else 1) <= draft.state.last_closing:
+        control = replace(control, passed=_joined(control.passed, first, draft.state.last_closing))
     if len(skipped) > SKIPPED_MAX or len(control.rewrites) > MOVES_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipped=skipped)
     draft.save(attempt, _fitted(news))
     _undo_skipped(draft, past)
+
+
+def _joined(spans: tuple[tuple[int, int], ...], first: int, last: int) -> tuple[tuple[int, int], ...]:
+    """None of `spans` ends after `last`."""
+    first = min([first, *(it[0] for it in spans if it[1] >= first - 1)])
+    return *(it for it in spans if it[1] < first), (first, last)
 
 
 def _undo_skipped(draft: Draft, past: Past) -> None:

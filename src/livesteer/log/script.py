@@ -6,6 +6,8 @@ import sqlite3
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from livesteer.log import resume
 from livesteer.log.records import Damaged
 from livesteer.log.rules import Draft
@@ -38,7 +40,7 @@ class WholeLog:
             if self._state.control.attempt != attempt:
                 self._earlier = len(self._outcomes)
                 self._earlier_actions = {index for index, it in self._actions.items() if it.step is not None}
-        self._attempt = self._state.control.attempt
+        self._control = self._state.control
 
     @classmethod
     def read(cls, path: str | Path) -> WholeLog:
@@ -63,6 +65,7 @@ class WholeLog:
             resume.fork(draft, resume.Past(self.run_id, digest, outcomes, skipping), progress, list(skip))
         except BadRequest as error:
             raise UsageError(str(error)) from None
+        draft.control = replace(draft.control, passed=self._control.passed)  # a replay is not the run's last attempt
         self._take(draft.record(0) or b"")
         return self.script(index)
 
@@ -75,7 +78,7 @@ class WholeLog:
         outcomes = [state.amend(it) for it in self._outcomes[after:]]
         script = Script.of(self.run_id, self._entries[after : len(self._outcomes)], outcomes, state.control.skipped)
         script.actions = {index: it for index, it in self._actions.items() if it.step is not None}
-        script.attempt, script.earlier = self._attempt, self._earlier
+        script.attempt, script.earlier, script.last_step = self._control.attempt, self._earlier, self._control.last_step
         script.of_format_1, script.unsure = self._of_format_1, state.unsure
         script.last_actions = sorted(script.actions.keys() - self._earlier_actions)
         return script

@@ -91,7 +91,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     time: float | None = None  # the model time of `step`
     action: bool = False
     closing: bool = False  # `close()` applied it
-    late: bool = False  # and the solver had worked since `apply`, so another attempt lets it do that first
+    early: bool = False  # and a run that resumed from an earlier step repeats it before the solver's last work there
     moved: bool = False  # a resume lacked it at that step, so it applies at the first boundary from `step` on
     revised: bool = False  # a later attempt decided otherwise than the first, and this is its version
 
@@ -146,6 +146,7 @@ class Script(Struct):
     attempt: int = 0  # the log's newest
     earlier: int = 0  # the last entry whose step was saved before that attempt
     last_actions: list[int] = []  # the actions that only that attempt has run
+    last_step: int | None = None  # at which that attempt closed; only a replay is told
     of_format_1: int = 0  # the last entry whose step was saved in that format
     times: list[float | None] = []  # with each of `steps`, if there are skips, which may have changed them
     unsure: tuple[int, int] = (0, -1)  # the entries that an earlier release may have decided again, after a skip

@@ -190,7 +190,7 @@ class Boundary:
         voter.finish()
         lost = self.costs.cramped or self._publisher.fleeting or self._objects.changed
         findings = self._objects.trails.examine(self._comm, step, not lost)
-        self._commands.close(late=findings.new_cells)
+        self._commands.close()
         self._objects.check()
         if begun and self._attempt:
             if not voter.align():

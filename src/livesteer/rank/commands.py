@@ -78,7 +78,6 @@ class Commands:
         self.resumed = resumed = opening.progress or Progress(script.run_id, -1, 0, genesis(script.run_id))
         self.incarnations = dict(resumed.incarnations)  # by name: how often an object has been deleted
         self.untimed_call: tuple[CodeType, int] | None = None  # where the last `apply` was, if it was given no time
-        self.disturbed_at: int | None = None  # the last step after whose `apply` the solver had work of its own
         self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
         self.changes = 0  # grows whenever a command has run, so that a frame is no longer up to date
         self._comm, self._source, self._attempt = Counting(comm), source, opening.attempt
@@ -103,11 +102,12 @@ class Commands:
         self._held_until = -math.inf  # the next entry was logged after this step
         self._skipped = {*resumed.skipped, *dropped}
         self._new_skips = [it for it in opening.skip if it > resumed.index or it in dropped]
+        self._warned_of: int | None = None  # the step of a closing
         self._astray = ""  # why this attempt is not the run's, so that nothing of it may be saved
         self._reactions: dict[str, tuple[Callable[[], UsageError | None], int]] = {}
         self._reacted: dict[str, int] = {}  # in this batch
         self._effects = set(resumed.effects) - {STOP}  # that the solver has yet to be given
-        self.applying = self._batch_full = self._sealed = self._closing = self._late = self._outlived = False
+        self.applying = self._batch_full = self._sealed = self._closing = self._outlived = False
         self._published = False  # at this boundary
         self._actions = self._count = 0
         self._cpu_s = self._held_s = self._lapped_at = 0.0
@@ -181,8 +181,6 @@ class Commands:
             self._raise_held()
         if self._schedules.waiting:
             self._revise_actions(self._step)
-        if self._effects and self._effects - self._reactions.keys() - {"applied", STOP}:
-            self.disturbed_at = self._step
         return self.take_effects()
 
     def may_wait(self, frontier: int) -> bool:
@@ -260,16 +258,12 @@ class Commands:
             )
         )
 
-    def close(self, late: bool = False) -> None:
-        """Seal the log, and apply at the last boundary what has been acked. Collective.
-
-        `late` says that the solver is known to have changed its objects since that boundary.
-        """
+    def close(self) -> None:
+        """Seal the log, and apply at the last boundary what has been acked. Collective."""
         if self._astray:
             return
         self._closing, ledger, steps = True, self.ledger, self._repeats.steps
         if self._attempt and self._step > self.resumed.step:
-            self._late = self._is_so_anywhere(late or self.disturbed_at == self._step)
             self._seal()
         elif self._attempt > 1 and self._comm.rank == 0:  # with no boundary, it can only say where it has ended
             self._source.seal(self._attempt, int(self._step), None)
@@ -389,10 +383,12 @@ class Commands:
     def _apply_entry(self, overdue: bool = False) -> int:
         """Returns its price."""
         saved = self._repeats.take()
-        if saved and saved.closing and saved.status != "skipped" and not overdue and self._time is None:
-            self._time = saved.time  # closing came after `publish`
-            self._compare_times()
-            self._run_actions()
+        if saved and saved.closing and saved.status != "skipped":
+            self._warn_of_closing(saved, overdue)
+            if not overdue and self._time is None:
+                self._time = saved.time  # closing came after `publish`
+                self._compare_times()
+                self._run_actions()
         entry = self.ledger.advance()
         index, command = entry.index, decode_command(entry.body)
         step = saved.step if saved and index in self._payloads.skipped else self._step
@@ -410,11 +406,21 @@ class Commands:
             result = self._run(command, arrays, saved, self._rules_of(index, command))
         self._count += 1
         receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *result)
-        receipt.closing, receipt.late = (saved.closing, saved.late) if saved else (self._closing, self._late)
+        receipt.closing = saved.closing if saved else self._closing
         self._note(receipt, saved)
         if not command.key:
             self._run_actions(self._before if overdue else None)
         return 0 if saved else command.cost_us
+
+    def _warn_of_closing(self, saved: Outcome, overdue: bool) -> None:
+        """Once for each closing that is repeated elsewhere. A replay has no history in which to say so."""
+        if saved.moved or saved.status not in RAN or self._comm.rank or self._warned_of == saved.step:
+            return
+        self._warned_of, which = saved.step, f"command {saved.index}, which close() applied at step {saved.step},"
+        if overdue:
+            logger.warning("%s is moved to step %d, as on a resume from before that close()", which, self._step)
+        elif not self._closing:
+            logger.warning("%s comes before the solver's work after that step's apply, so results may differ", which)
 
     def _rules_of(self, index: int, entry: Command) -> int:
         return PRESENT_RULES if entry.after_step is not None else 1 if index <= self._of_format_1 else 2
@@ -460,7 +466,8 @@ class Commands:
                 continue
             what = f"the action of command {saved.index}" if saved.action else f"command {saved.index}"
             after_skip = any(index in self._skipped for index in self._new_skips)
-            as_before = receipt.step == saved.step and not (after_skip or saved.moved) and self._repeats.binds(saved)
+            on_time = receipt.step == saved.step or saved.closing  # or it has waited for its object
+            as_before = on_time and not (after_skip or saved.moved) and self._repeats.binds(saved)
             if receipt.fate == "deleted" and saved.status in RAN and as_before:
                 self._fates.unwritten.clear()
                 self._astray = (

@@ -1,4 +1,9 @@
-"""What earlier attempts made of the commands that this one has yet to apply. It is the same on all ranks."""
+"""What earlier attempts made of the commands that this one has yet to apply. It is the same on all ranks.
+
+What `close()` applied came after all the solver's work at that step, and before the next step's. Only another `close()`
+falls between those, and `apply` can't know whether one will follow. So an attempt goes by what the run did there: if
+the run ended, the commands wait for `close()`, and if it went on, they are the last that `apply` runs.
+"""
 
 from __future__ import annotations
 
@@ -21,6 +26,8 @@ class Repeats:
         self._times, self._unsure = deque(script.times), range(script.unsure[0], script.unsure[1] + 1)
         self._ran = deque(sorted((it.step or 0, it.index) for it in self.actions.values() if it.status in RAN))
         self._earlier, self._last_actions = script.earlier, frozenset(script.last_actions)
+        self._last_step = script.last_step
+        self._reached: int | None = None  # the last boundary that was some entry's saved step
 
     def peek(self) -> Outcome | None:
         """The saved outcome of the next entry, if it has one."""
@@ -59,6 +66,8 @@ class Repeats:
                 f"command {saved.index} was applied at step {saved_step}, which this attempt has passed; "
                 "call apply at the same steps in every attempt"
             )
+        if saved_step == step:
+            self._reached = step
         return saved_step <= step and (closing or not self._ended_the_run(saved))
 
     def is_overdue(self, step: int) -> bool:
@@ -66,17 +75,18 @@ class Repeats:
         saved = self.peek()
         if saved is None or not saved.closing:
             return False
-        return self.steps[0] <= step if saved.moved else saved.late and self.steps[0] < step
+        return self.steps[0] <= step if saved.moved else self._reached == self.steps[0] < step
 
     def follows_solver(self, step: int) -> bool:
-        """Whether closing applied the next entry at this step, after work of the solver's own."""
+        """Whether closing applied the next entry at this step, and so after the solver's own work there."""
         saved = self.peek()
-        return saved is not None and saved.late and not saved.moved and saved.step == step
+        return saved is not None and saved.closing and not saved.moved and saved.step == step
 
     def was_outlived(self, saved: Outcome) -> bool:
         """Whether the run went on, in a later attempt, after the one that gave this outcome."""
         return saved.index not in self._last_actions if saved.action else saved.index <= self._earlier
 
     def _ended_the_run(self, saved: Outcome) -> bool:
-        """Only `close()` can give these the state that they had. The others apply as the last of their boundary."""
-        return saved.late and not saved.moved and not self.was_outlived(saved)
+        if not saved.closing or saved.moved or saved.early:
+            return False
+        return saved.step == self._last_step or not self.was_outlived(saved)

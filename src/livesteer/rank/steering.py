@@ -163,7 +163,6 @@ class Steering:
             raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
         if not self._begun and name in self._commands.resumed.incarnations and not self._has_anywhere(name):
             return  # a resumed solver is starting up as it first did, and the checkpoint has counted that
-        self._note_declaring()
         self._saved_values = {key: it for key, it in self._saved_values.items() if name_in(key) != name}
         self._commands.values_elsewhere.pop(f"{name}#{self._incarnations.get(name, 0)}", None)
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
@@ -284,10 +283,6 @@ class Steering:
         """For a binding to another language: `clock` gives the seconds it has used, which count as upkeep."""
         self._boundary.costs.follow_binding(clock)
 
-    def _note_declaring(self) -> None:
-        if not self._commands.applying:
-            self._commands.disturbed_at = self.step
-
     def _has_anywhere(self, name: str) -> bool:
         votes = np.array([-float(name in self._objects.own)])
         self._comm.minimum(votes)
@@ -299,7 +294,6 @@ class Steering:
         spec = replace(spec, incarnation=self._incarnations.get(spec.name, 0))
         made = self._commands.targets[spec.key] = kind(spec, self._comm.rank, self._publisher)
         self._objects.add(made)
-        self._note_declaring()
         self._publisher.redeclare()
         return made
 

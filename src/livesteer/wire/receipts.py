@@ -35,7 +35,6 @@ class Receipt(Struct, array_like=True, gc=False):
     raised: tuple[int, ...] = ()  # ranks on which the check or the handler did
     error: str = ""
     closing: bool = False
-    late: bool = False
     revises: bool = False
     cost_s: float = 0.0  # to the rank that it held longest
 
@@ -62,7 +61,7 @@ class Receipt(Struct, array_like=True, gc=False):
         step, time = (None, None) if waiting and not self.revises else (self.step, self.time)
         pieces, action = self.pieces if whole else None, self.series == ACTIONS and (waiting or not self.revises)
         outcome = (self.index, step, self.fate, pieces, self.raised, error, time, action)
-        return Outcome(*outcome, closing=self.closing, late=self.late, revised=self.revises)
+        return Outcome(*outcome, closing=self.closing, revised=self.revises)
 
 
 class Receipts(Struct, tag=True, array_like=True):
