@@ -1,0 +1,95 @@
+"""What a client gives a command is written exactly and where it says, or the command is refused."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import urllib.error
+import urllib.request
+
+import numpy as np
+import pytest
+
+from livesteer import BadRequest
+from tests.found.deployment_support import with_and_without
+from tests.found.still_solver_support import shell, start_solver
+
+JOB = """
+job = steering.parameters(
+    "job", label=Param("base"), dt=Param(1.0, "s"), drag=Param(1.0), seeds=Param(np.zeros(2, "u8"), type="array")
+)
+"""
+SEEDS = [2**63 + 1, 2**62 + 1]
+
+
+@pytest.mark.parametrize("form", with_and_without(list, lambda it: np.array(it, "u8"), "bug 298: rounded to float64"))
+def test_a_list_of_64_bit_numbers_is_not_rounded(start_cluster, tmp_path, form):
+    declarations = JOB + 'mesh("land", (0, 0, 2, 1), (2, 1), {"key": Field(dtype="uint64")})'
+    with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
+        with contextlib.suppress(BadRequest):
+            run["land"].scatter("key", form([SEEDS])).wait()
+        assert run["land"].probe("key", (1.5, 0.5)).value in (0, SEEDS[1])
+
+
+@pytest.mark.parametrize("seeds", with_and_without(SEEDS, [2**62 + 3, 2**62 + 1], "bug 298: rounded to float64"))
+def test_the_gateway_does_not_round_a_list_of_64_bit_numbers(start_cluster, tmp_path, seeds):
+    cluster = start_solver(start_cluster, tmp_path, JOB)
+    url, headers = f"{cluster.urls[0]}/api/objects/job/commands/set", {"Authorization": f"Bearer {cluster.token}"}
+    request = urllib.request.Request(url, json.dumps({"seeds": seeds}).encode(), headers)
+    with cluster.connect(timeout=60) as run, contextlib.suppress(urllib.error.HTTPError):
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60).close()
+        run.outcome(1)
+        assert run["job"].values().value["seeds"].tolist() == seeds
+
+
+@pytest.mark.parametrize("name", with_and_without("darg", "drag", "bug 299: a misspelt name becomes a value"))
+def test_the_shell_refuses_a_misspelt_parameter(start_cluster, tmp_path, name):
+    """`set NAME VALUE` is how parameters are set. With a wrong NAME, both words go to the first two parameters."""
+    cluster = start_solver(start_cluster, tmp_path, JOB)
+    shell(cluster, "command", "job", "set", name, 300)
+    with cluster.connect(timeout=60) as run:
+        values = run["job"].values().value
+    assert (values["label"], values["dt"]) == ("base", 1.0)
+
+
+@pytest.mark.parametrize("unit", with_and_without("km", "m", "bug 300: the unit of a box is dropped"))
+def test_a_box_in_another_unit_is_not_taken_for_metres(start_cluster, tmp_path, unit):
+    unyt = pytest.importorskip("unyt")
+    declarations = 'mesh("water", (0, 0, 8000, 8000), (8, 8), {"h": "m"}, unit="m")["h"][...] = 1'
+    half = unyt.unyt_array([0.0, 0.0, 4000.0, 8000.0], "m").to(unit)
+    cluster = start_solver(start_cluster, tmp_path, declarations)
+    with cluster.connect(timeout=60) as run, contextlib.suppress(BadRequest):
+        assert run["water"].sum("h", region=half).value == 4000 * 8000
+
+
+@pytest.mark.parametrize("unit", with_and_without("km", "m", "bug 300: the unit of a point is dropped"))
+def test_a_point_in_another_unit_is_not_taken_for_metres(start_cluster, tmp_path, unit):
+    unyt = pytest.importorskip("unyt")
+    declarations = 'mesh("water", (0, 0, 8000, 8000), (8, 8), {"h": "m"}, unit="m")["h"][0, 4, 4] = 7'
+    cluster = start_solver(start_cluster, tmp_path, declarations)
+    with cluster.connect(timeout=60) as run, contextlib.suppress(BadRequest):
+        assert run["water"].probe("h", unyt.unyt_array([4500.0, 4500.0], "m").to(unit)).value == 7
+
+
+@pytest.mark.parametrize("names", with_and_without((None, None), ("y", "x"), "bug 301: its labels are ignored"))
+def test_a_table_labelled_with_positions_is_written_there_or_refused(start_cluster, tmp_path, names):
+    """A north-up survey of one corner, as `read_csv(index_col=0)` or the constructor leaves it."""
+    pandas = pytest.importorskip("pandas")
+    survey = pandas.DataFrame([[1.0, 2.0], [3.0, 4.0]], index=[1.5, 0.5], columns=[0.5, 1.5])
+    survey = survey.rename_axis(index=names[0], columns=names[1])
+    cluster = start_solver(start_cluster, tmp_path, 'mesh("water", (0, 0, 8, 8), (8, 8), {"bed": "m"})')
+    with cluster.connect(timeout=60) as run, contextlib.suppress(BadRequest):
+        run["water"].scatter("bed", survey).wait()
+        assert [run["water"].probe("bed", at).value for at in ((0.5, 0.5), (7.5, 7.5))] == [3, 0]
+
+
+@pytest.mark.parametrize("cells", with_and_without(100, 127, "bug 302: rounding chooses the column"))
+def test_a_scatter_from_the_cells_corners_takes_each_column_once(start_cluster, tmp_path, cells):
+    """Each centre is on the edge between two of the array's columns. With 128 columns, nothing is rounded."""
+    xarray = pytest.importorskip("xarray")
+    x = np.arange(cells + 1.0)
+    corners = xarray.DataArray([x, x], {"y": [0, 1], "x": x}, ("y", "x"))
+    declarations = f'mesh("water", (0, 0, {cells}, 1), ({cells}, 1), {{"bed": "m"}})'
+    with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
+        run["water"].scatter("bed", corners).wait()
+        assert set(np.diff(run["water"].gather("bed").value.ravel())) == {1}

@@ -1,0 +1,88 @@
+"""Runs of release 8e7a9b2, which is taken from the repository and compiled."""
+
+from __future__ import annotations
+
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.found.deployment_support import ROOT, SOLVER, Deployment, deployment, until, with_and_without
+
+MODEL = """
+import json, pathlib, sys, time
+import numpy as np
+import livesteer
+
+replay = sys.argv[1:]
+steering = livesteer.attach(replay=replay[0] if replay else None)
+total = np.zeros(1)
+
+@steering.parameters("rain").command
+def fall(target, millimetres: np.ndarray):
+    millimetres /= 1000
+    total[0] += millimetres.sum()
+
+step = 0
+while step < int(replay[1]) if replay else not pathlib.Path("stop").exists():
+    time.sleep(0 if replay else 0.01)
+    step += 1
+    steering.apply(step)
+    steering.publish(step, step)
+steering.close()
+print(json.dumps({"step": step, "total": total[0]}))
+"""
+
+
+@pytest.fixture(scope="module")
+def release(tmp_path_factory) -> dict[str, str]:
+    """The environment in which Python imports it."""
+    source = tmp_path_factory.mktemp("release")
+    archive = subprocess.run(["git", "archive", "8e7a9b2", "src", "native"], cwd=ROOT, capture_output=True, check=False)
+    if archive.returncode:
+        pytest.skip("the repository lacks release 8e7a9b2")
+    subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
+    subprocess.run([sys.executable, source / "native" / "build.py"], check=True)
+    return {"PYTHONPATH": str(source / "src")}
+
+
+def running(site: Deployment, *words: object) -> tuple[object, ...]:
+    return ("livesteer", "run", "--dir", site.folder, "--shm-dir", site.shm, *words)
+
+
+@pytest.mark.parametrize("size", with_and_without(100_000, 100, "bug 307: a failed command applies in the replay"))
+def test_a_command_with_an_array_replays_as_it_ran(tmp_path: Path, release, size):
+    """That release gave a handler a large array read-only, so the command failed and the run went on without it."""
+    with deployment(tmp_path) as site:
+        (site.home / "model.py").write_text(MODEL)
+        np.save(site.home / "rain.npy", np.ones(size))
+        job = site.start("solver", *running(site, "--", sys.executable, "model.py"), env=release)
+        where = ("--dir", site.folder, "--timeout", 60)
+        until(lambda: "running" in site.call("livesteer", "status", *where, env=release)[1], "the run to start")
+        _, said = site.call("livesteer", "command", *where, "rain", "fall", "@rain.npy", env=release)
+        if "Command 1: " not in said:
+            raise RuntimeError(said)
+        (site.home / "stop").touch()
+        job.wait(90)
+
+        ran = site.summary()
+        site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
+        replay = site.start("replay", sys.executable, "model.py", "commands.sqlite", ran["step"])
+        assert replay.wait(120) or site.summary("replay") == ran
+
+
+@pytest.mark.parametrize("tried", with_and_without("this", "that", "bug 308: it can't read the folder any more"))
+def test_an_export_is_enough_to_go_back(tmp_path: Path, release, tried):
+    """The changelog says: "export the log first if you may go back"."""
+    with deployment(tmp_path) as site:
+        site.must(*running(site, "--", *SOLVER, "--last", 50, "--save", "checkpoint"), env=release)
+        site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite", env=release)
+        resume = running(site, "--resume", "--", *SOLVER, "--last", 300, "--resume", "checkpoint")
+        site.must(*resume, env=release if tried == "that" else None)
+
+        (log,) = site.folder.glob("runs/*/gateway0/log-*.sqlite")
+        site.must("cp", "commands.sqlite", log)
+        code, said = site.call(*resume, env=release)
+        assert code == 0, said
