@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from livesteer import Overloaded
 from livesteer.launch import LocalCluster
 
 _PROGRAM = """
@@ -33,10 +35,9 @@ for step in itertools.count(1):
     steering.apply(step, float(step))
     steering.publish(step, float(step))
 """
-_LARGE = pytest.mark.xfail(reason="bug 280: arrays over 128 KiB apply one to a step, yet are acked without limit")
 
 
-@pytest.mark.parametrize("side", [pytest.param(120, id="113KiB"), pytest.param(136, id="145KiB", marks=_LARGE)])
+@pytest.mark.parametrize("side", [pytest.param(120, id="113KiB"), pytest.param(136, id="145KiB")])
 def test_an_acked_cancel_is_not_held_up_by_uploads(
     start_cluster: Callable[..., LocalCluster], tmp_path: Path, side: int
 ) -> None:
@@ -60,3 +61,30 @@ def test_an_acked_cancel_is_not_held_up_by_uploads(
         assert outcome.step - status.step <= 25
         if status.step < due - 25:  # unless the machine was too busy to upload them in time
             assert (outcome.status, run["breach"].values().value) == ("applied", {"inflow": 1.0})
+
+
+def test_only_a_few_very_large_arrays_are_acked_ahead_and_closing_applies_them(
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path
+) -> None:
+    """The solver waits for a file, so that nothing applies, and then closes."""
+    ending = f"""
+    while step == 8 and not os.path.exists({str(go := tmp_path / "go")!r}):
+        time.sleep(0.02)
+    if step == 8:
+        break
+steering.close()
+"""
+    (program := tmp_path / "tiled_solver.py").write_text("import os" + _PROGRAM + ending)
+    cluster = start_cluster(nodes=2, ranks=2, mpi=True, budget=1.0, command=[sys.executable, program])
+    with cluster.connect() as uploader, cluster.connect() as run:
+        while run.status().step < 8:
+            time.sleep(0.05)
+        tickets = []
+        with pytest.raises(Overloaded):
+            for tile in range(12):
+                values = np.full((1024, 1024), tile + 1.0)
+                tickets.append(uploader["water"].scatter("bed", values, region=(0, 0, 4, 8), timeout=5))
+        assert len(tickets) == 2
+        tickets.append(run["breach"].set(inflow=2))
+        go.touch()
+        assert [it.wait(timeout=60).status for it in tickets] == ["applied"] * 3

@@ -262,12 +262,7 @@ def test_a_cancellation_gets_through_a_debt_even_after_a_command_that_timed_out(
     assert "commands" in user.call(lambda run: run.status()).advice
 
 
-_DISORDERLY = pytest.mark.xfail(
-    strict=True, reason="bug 161: commands that the log turns back use up their caller's turns"
-)
-
-
-@pytest.mark.parametrize("in_order", [True, pytest.param(False, marks=_DISORDERLY)])
+@pytest.mark.parametrize("in_order", [True, False])
 def test_a_client_that_pipelines_gets_its_turn_while_others_spend_all_the_credit(boot, in_order):
     world = boot(toy=type("Cheap", (Toiling,), {"cost_s": 0.005}), **SMALL)
     others = [keep_sending(other_user(world, f"user{number}"), "compute") for number in range(8)]

@@ -10,7 +10,10 @@ the more it leaves. So credit is kept for one that missed a burst, at this gatew
 A cancellation needs no credit, since it may be what ends a debt.
 
 Other commands wait here for a moment, and users take turns, as do each user's callers. One that has waited too long is
-refused, with those behind it, and nothing is logged: the client may send them again.
+refused, with those behind it, and nothing is logged: the client may send them again. They may then come in any order,
+so they wait in the order of their numbers, and one that adds nothing to the log uses up no turn.
+
+Large arrays must reach every node before any later command can apply. So only as many are open as agents fetch ahead.
 """
 
 from __future__ import annotations
@@ -18,6 +21,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import math
+from bisect import bisect
 from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
@@ -32,6 +36,7 @@ from livesteer.grant.fading import Fading
 from livesteer.grant.grant import overdraft_s
 from livesteer.model.entries import BACKLOG_MAX, CANCEL, SCHEDULES_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded, SteeringError
+from livesteer.wire import blobs
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -44,6 +49,7 @@ _CANCELS_S = 100.0  # all schedules may be cancelled in about this long with no 
 _AMPLE = 7 / 8  # of the savings
 _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
 _OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
+_UPLOADS_ANY_SIZE = 2  # commands with large arrays that may be open, however large those are
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
 _TICK_S, _RETRY_AFTER_S, _PRESSING_S, _BURST_GAP_S = 0.01, 0.05, 1.0, 0.1
 _TOO_FAST = "commands are coming faster than the budget lets them apply, and many are waiting"
@@ -57,9 +63,19 @@ class Request(NamedTuple):
 
     enter: Callable[[], asyncio.Future[int] | None]
     refuse: Callable[[SteeringError], None]
+    client: str
+    seq: int
     size: int
+    upload_load: int  # see `blobs.load_of`
     quote: Quote
     action: Quote | None  # of a schedule
+
+
+class _Turn(NamedTuple):
+    user: str
+    before: int  # the user's last
+    number: int
+    weight: float
 
 
 class _Share:
@@ -69,6 +85,11 @@ class _Share:
         self.recent = Fading(_RECENT_S)  # its commands, weighted by how many callers its user presses with
         self.pressing_until = self.refused_until = -math.inf
 
+    def add(self, request: Request, refused_at: float) -> None:
+        waiting = self.waiting
+        place = bisect(waiting, False, key=lambda it: it[1].client == request.client and it[1].seq > request.seq)
+        waiting.insert(place, (waiting[place][0] if place < len(waiting) else refused_at, request))
+
 
 class CommandQueue:
     def __init__(self, log: CommandLog, run_state: RunState, prices: CommandPrices) -> None:
@@ -77,10 +98,11 @@ class CommandQueue:
         self._shares: WeakKeyDictionary[Caller, _Share] = WeakKeyDictionary()
         self._queued: dict[Caller, _Share] = {}
         self._user_turns: dict[str, int] = {}  # the last of each, since the queue was empty
-        self._open: deque[tuple[int, _Share, Quote]] = deque()  # by index
+        self._open: deque[tuple[int, _Share, Request]] = deque()  # by index
         self._kinds: dict[object, tuple[int, Quote]] = {}  # their counts and sums, with those that are being logged
         self._moved_at = -math.inf  # when one was last applied, or none was open
         self._unbilled_s, self._ballot = 0.0, 0  # of those that have been applied since that report of the funds
+        self._uploads = self._upload_load = 0  # of the open commands
         self._cancels = Fading(_CANCELS_S)
         self._applied = self._committing = self._turns = self._waiting = self._waiting_bytes = 0
         self._recent, self._head = Fading(_RECENT_S), log.head  # all gateways' commands, counted up to this index
@@ -91,13 +113,13 @@ class CommandQueue:
         share, now = self._shares.get(caller) or self._shares.setdefault(caller, _Share()), self._loop.time()
         if now < share.refused_until:  # it was on its way, and the log would find that its predecessor is missing
             return request.refuse(Overloaded(_TOO_FAST, _RETRY_AFTER_S))
-        share.waiting.append((now + WAIT_FOR_TURN_S, request))
+        share.add(request, now + WAIT_FOR_TURN_S)
         self._queued[caller] = share
         self._waiting += 1
         self._waiting_bytes += request.size
         if self._waiting > _WAITING_MAX or self._waiting_bytes > _WAITING_BYTES_MAX:
             self._turn_away(caller)
-        elif len(share.waiting) == 1:
+        elif share.waiting[0][1] is request:
             self._serve()
         if share.waiting and share.open + len(share.waiting) > 1:
             share.pressing_until = now + _PRESSING_S
@@ -116,11 +138,14 @@ class CommandQueue:
         if self._ballot != self._run_state.funds.ballot:
             self._unbilled_s, self._ballot = 0.0, self._run_state.funds.ballot
         while self._open and self._open[0][0] <= self._applied:
-            _, share, quote = self._open.popleft()
-            self._count(share, quote, -1)
-            self._unbilled_s += self._prices.price_s(quote, most_s=0.0)
+            _, share, request = self._open.popleft()
+            self._count(share, request, -1)
+            self._unbilled_s += self._prices.price_s(request.quote, most_s=0.0)
 
-    def _count(self, share: _Share, quote: Quote, change: int) -> None:
+    def _count(self, share: _Share, request: Request, change: int) -> None:
+        quote = request.quote
+        self._uploads += change * (request.upload_load > 0)
+        self._upload_load += change * request.upload_load
         if change < 0 or not self._kinds:
             self._moved_at = self._loop.time()
         count, total = self._kinds.pop(quote.kind, (0, quote._replace(guess_s=0.0)))
@@ -144,13 +169,17 @@ class CommandQueue:
 
     def _has_room(self, share: _Share) -> bool:
         log, run_state, funds = self._log, self._run_state, self._run_state.funds
-        head, quote = log.head + self._committing, share.waiting[0][1].quote
-        unsaved = head - log.saved
+        request = share.waiting[0][1]
+        quote, unsaved = request.quote, log.head + self._committing - log.saved
+        if log.has_answered(request.client, request.seq):
+            return True
         if log.sealed or not funds.ballot:
             return log.sealed or unsaved < _OPEN_UNPRICED_MAX
         now = self._loop.time()
         if quote is FREE or run_state.dead or (quote.kind == CANCEL and self._cancels.read(now) < SCHEDULES_MAX):
             return unsaved < _UNSAVED_MAX
+        if request.upload_load and self._uploads >= _UPLOADS_ANY_SIZE and self._upload_load >= blobs.AHEAD_LOAD:
+            return False
         owed_s = self._owed_s()
         balance_s = funds.commands_s + (now - run_state.funds_at) * funds.income * constants.COMMANDS_SHARE
         pressing = now < share.pressing_until and not self._is_behind(share, now)
@@ -189,31 +218,42 @@ class CommandQueue:
 
     def _let_in(self, caller: Caller, share: _Share) -> None:
         request = self._next_of(caller)
-        if (logged := request.enter()) is None:
+        repeated = self._log.has_answered(request.client, request.seq)
+        if (logged := request.enter()) is None or repeated:
             return
         if (now := self._loop.time()) < share.pressing_until and now - self._burst_at >= _BURST_GAP_S:
             self._burst_at = now
-        self._count(share, request.quote, 1)
-        share.recent.add(self._weight(caller.user, now) if now < share.pressing_until else 1.0, now)
-        self._user_turns[caller.user] = self._turns = self._turns + 1
+        self._count(share, request, 1)
+        share.recent.add(weight := self._weight(caller.user, now) if now < share.pressing_until else 1.0, now)
+        turn = _Turn(caller.user, self._user_turns.get(caller.user, 0), self._turns + 1, weight)
+        self._user_turns[caller.user] = self._turns = turn.number
         self._committing += 1
         if request.quote.kind == CANCEL:
             self._cancels.add(1, now)
-        logged.add_done_callback(partial(self._answered, share, request))
+        logged.add_done_callback(partial(self._answered, share, request, turn))
 
     def _weight(self, user: str, now: float) -> float:
         """How many callers the user presses with, over the mean of the users who press."""
         callers = Counter(caller.user for caller, share in self._shares.items() if now < share.pressing_until)
         return callers[user] * len(callers) / callers.total()
 
-    def _answered(self, share: _Share, request: Request, logged: asyncio.Future[int]) -> None:
+    def _answered(self, share: _Share, request: Request, turn: _Turn, logged: asyncio.Future[int]) -> None:
         self._committing -= 1
-        if logged.cancelled() or logged.exception() or (index := logged.result()) <= self._applied:
-            return self._count(share, request.quote, -1)
-        self._open.append((index, share, request.quote))
+        if logged.cancelled() or logged.exception():
+            self._give_back(share, turn)
+            return self._count(share, request, -1)
+        if (index := logged.result()) <= self._applied:
+            return self._count(share, request, -1)
+        self._open.append((index, share, request))
         self._prices.expect(index, request.quote)
         if request.action:
             self._prices.expect(index, request.action, action=True)
+
+    def _give_back(self, share: _Share, turn: _Turn) -> None:
+        now = self._loop.time()
+        share.recent.add(-min(turn.weight, share.recent.read(now)), now)
+        if self._user_turns.get(turn.user) == turn.number:
+            self._user_turns[turn.user] = turn.before
 
     def _next_of(self, caller: Caller) -> Request:
         waiting = self._queued[caller].waiting

@@ -19,7 +19,7 @@ from livesteer.gateway.tickets import Tickets
 from livesteer.log import Refusal, Refused, Submission
 from livesteer.model.entries import SCHEDULE
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
-from livesteer.wire import api, codec
+from livesteer.wire import api, blobs, codec
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -64,12 +64,12 @@ class Commands:
         if not 0 < len(request.client) <= CLIENT_ID_MAX or not 0 < request.seq < 2**53 or request.born < 0:
             raise BadRequest(f"a command needs a client id of up to {CLIENT_ID_MAX} characters, and a number from 1")
         self._check_log(request)
-        body, refusal, quote, action = None, None, FREE, None
+        body, refusal, load, quote, action = None, None, 0, FREE, None
         try:
             if request.void:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
             command, body = self._bodies.make(caller.user, request)
-            quote = self._prices.quote(command)
+            quote, load = self._prices.quote(command), blobs.load_of(command.uploads)
             action = self._prices.quote(command.parts[0]) if quote.kind == SCHEDULE else None
         except (BadRequest, Overloaded) as error:
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
@@ -94,7 +94,7 @@ class Commands:
         if self._log.has_answered(client, request.seq) or (request.void and not self._queue.holds_any_of(caller)):
             enter()  # which gives the ranks nothing to pay for
         else:
-            self._queue.offer(caller, Request(enter, refuse, size, quote, action))
+            self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, quote, action))
 
     def _check_log(self, request: api.Submit) -> None:
         """A log that is behind the tree or a client would give an index out twice."""

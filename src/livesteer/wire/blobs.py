@@ -20,6 +20,7 @@ from livesteer.wire import bulk, codec, packed, secure
 
 BLOB_BYTES_MAX = 512 << 20
 UPLOADS_MAX, UPLOADS_BYTES_MAX = 32, 1 << 30  # of one entry, which every node holds at once
+AHEAD_LOAD, _CONNECTION_LOAD = 16 << 20, 256 << 10  # a node fetches so much before it is needed; see `load_of`
 FOLDER = "blobs"
 BLOCK_BYTES = 1 << 20
 PATIENCE_S = 10.0  # for a gateway or agent that has gone silent
@@ -27,6 +28,11 @@ _DOWNLOAD_S = 30.0
 _RETRY_S_MIN, _RETRY_S_MAX = 0.1, 2.0
 _DTYPE = re.compile(r"[<|](b1|[iu][1248]|f[248])")
 _decode_command = codec.decoder(Command).decode
+
+
+def load_of(uploads: list[Blob]) -> int:
+    """The work of fetching them, as bytes. Each has a connection of its own."""
+    return sum([size_of(blob) + _CONNECTION_LOAD for blob in uploads])
 
 
 def size_of(blob: Blob) -> int:

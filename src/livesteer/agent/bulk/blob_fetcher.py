@@ -31,7 +31,7 @@ logger = logging.getLogger(__name__)
 
 
 class BlobFetcher:
-    """Fetches one blob at a time, in log order, and an entry's only once the ranks have applied those before.
+    """Fetches one blob at a time, in log order, and only a little ahead of what the ranks have applied.
 
     What is wanted is worked out afresh at each tick, since a new attempt may need what the last one was done with.
     """
@@ -75,14 +75,24 @@ class BlobFetcher:
         applied = frames.least(control.APPLIED)
         return min([index for index in self._stager.uploads if index > applied], default=0)
 
+    def _lacking(self) -> list[Blob]:
+        """Those that some rank has yet to map, of the first entry and of as many more as may be fetched ahead."""
+        have, load, lacking = self._frames.least(control.HAVE), 0, list[Blob]()
+        for index, uploads in sorted(self._stager.uploads.items()):
+            if index >= self._first:
+                if (load := load + blobs.load_of(uploads)) > blobs.AHEAD_LOAD and index > self._first:
+                    break
+                lacking += uploads * (index > have)
+        return lacking
+
     def _tick(self) -> None:
         if self._timer:
             self._timer.cancel()
         self._first, now = self._first_upload(), time.monotonic()
         busy = self._first or self._files
         self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick) if busy else None
-        if self._first > self._frames.least(control.HAVE):
-            self._want(self._stager.uploads[self._first], now)
+        if self._first:
+            self._want(self._lacking(), now)
         linger_s = _LINGER_S if len(self._cluster.nodes) > 2 else 0.0
         for blob_file in list(self._files.values()):
             if now - blob_file.wanted_at > (linger_s if blob_file.whole else 0.0):
@@ -97,7 +107,8 @@ class BlobFetcher:
                 for earlier in [it for digest, it in self._files.items() if digest not in digests][:-1]:
                     self._drop(earlier)
                 blob_file = BlobFile(blob, self._folder, self._pacer)
-                threading.Thread(target=self._fetch, args=(blob_file,), name="bulk", daemon=True).start()
+                args = blob_file, asyncio.get_running_loop()
+                threading.Thread(target=self._fetch, args=args, name="bulk", daemon=True).start()
                 self._files[blob.digest] = blob_file
             if not self._files[blob.digest].whole:
                 break
@@ -108,7 +119,11 @@ class BlobFetcher:
         del self._files[blob_file.blob.digest]
         blob_file.drop()
 
-    def _fetch(self, blob_file: BlobFile) -> None:
+    def _go_on(self) -> None:
+        if self._files:
+            self._tick()
+
+    def _fetch(self, blob_file: BlobFile, loop: asyncio.AbstractEventLoop) -> None:
         cluster, referred = self._cluster, False
         dial = partial(secure.connect_blocking, secure.run_keys(cluster))
         for tries, (gateway, patience_s) in enumerate(blobs.turns(cluster)):
@@ -125,7 +140,10 @@ class BlobFetcher:
                         stream = stack.enter_context(dial(answer.address, blobs.PATIENCE_S))
                         bulk.greet(stream, "", bulk.Fetch(blob_file.blob, offset=blob_file.have))
                         bulk.expect(stream, bulk.Begin)
-                    return blob_file.receive(stream)
+                    blob_file.receive(stream)
+                with contextlib.suppress(RuntimeError):  # the loop has closed
+                    loop.call_soon_threadsafe(self._go_on)
+                return
             except Exception as error:  # nobody else will fetch it, and all later commands wait
                 if not isinstance(error, OSError | SteeringError):
                     logger.exception("fetching a large array failed")
