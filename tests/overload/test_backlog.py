@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import pytest
 
+from livesteer.gateway.queries import SWEEP_S
 from tests.overload.load import Load
 from tests.races.conftest import boot  # noqa: F401
 
@@ -17,8 +18,14 @@ def test_an_overload_does_not_keep_them_waiting_until_they_time_out(boot, rate, 
     hasty.run(1.0)
     patient.run(0.1)
     world.scheduler.later(0.2, thaw)
-    excess.run(1.9)
-    assert len(hasty.waits) > 2000  # some 400 time out before the node is back
+    excess.run(0.2)
+    thawed_at, answered = world.now, len(hasty.waits)
+    while len(hasty.waits) == answered and world.now < thawed_at + 1:
+        excess.run(0.002)
+    away_s = world.now - thawed_at
+    excess.run(1.7 - away_s)
+    # The first is due 0.04 s before the thaw. Only those that fall due before the node's first answer may be lost.
+    assert away_s < 0.25 and len(hasty.waits) > 2500 * (1 - 0.04 - away_s - SWEEP_S)
     assert not patient.errors and len(patient.waits) == 350
     excess.run(0.6)  # the gateway sheds nothing until the second tries are done
     assert any(refusal in str(error) for error in excess.errors)

@@ -93,7 +93,6 @@ def test_writers_keep_their_rate_within_the_budget_while_the_gateway_is_killed_a
     assert sum(map(len, writers)) > 0.95 * 24 * (world.now - began) and most < 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="bug 167: commands that pile up in a fault are let in only as credit is earned")
 def test_commands_that_have_piled_up_are_acked_within_a_second_of_the_healing(boot):
     world = boot(toy=Heavy, step_s=0.01, **ALONE)
     steer(world.user("ann"), "row", "toil", cpu_s=1e-3)

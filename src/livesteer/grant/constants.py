@@ -9,6 +9,7 @@ LEAST_FRAMES_SHARE = 0.1  # of the income is for fresh frames, whatever upkeep t
 # Of what is left after upkeep, for the loans of queries, commands and frames. They also get what no balance can hold.
 LOAN_SHARES = (0.25, 0.1, 0.1)
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of a second, or of four steps or periods
+ARREARS_S = 2.0  # commands may save this much more, if they have lately spent as much
 # Four long steps hold few commands, whose costs vary widely. So commands may overdraw their balance.
 OVERDRAFT_FROM_S, OVERDRAFT_STEPS, OVERDRAFT_S_MAX = 0.1, 60, 15.0  # see `overdraft_s`
 PLANNED_S = 5.0  # scheduled actions that come close together may cost this many seconds' income more than they earn

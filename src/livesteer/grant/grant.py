@@ -206,13 +206,17 @@ class Grant:
         for_commands_us = int(income_us * constants.COMMANDS_SHARE)
         if 4 * self._commands_us > full_us:  # savings that nobody is asking for must not starve the queries
             for_commands_us = min(usage.commands_us + for_commands_us // 4, for_commands_us)
-        commands_us = self._commands_us + for_commands_us
+        arrears_us = max(self._commands_us - full_us, 0)
+        commands_us = self._commands_us - arrears_us + for_commands_us
         queries_us = self.queries_us + income_us - for_commands_us + max(commands_us - full_us, 0)
         commands_us = min(commands_us, full_us) + max(queries_us - full_us, 0)
         self.queries_us, self._commands_us = min(queries_us, full_us), min(commands_us, full_us)
         surplus_us = max(commands_us - full_us, 0)
         for loan in (_QUERIES, _COMMANDS, _FRAMES):
             surplus_us -= self._repay(loan, surplus_us)
+        # A stream of commands that a fault holds up goes on earning, so that its backlog can be paid for.
+        stream_us = min(self._recent_us[1 + KINDS.index("commands")], int(constants.ARREARS_S * share * 1e6))
+        self._commands_us += min(arrears_us + surplus_us, stream_us)
 
     def _pay_upkeep(self, earned_us: int, usage: Usage) -> int:
         """Returns what is left. Refusing every request would save no upkeep, but fresh frames can be done without."""
