@@ -222,6 +222,25 @@ def test_a_handler_that_always_waits_long_is_not_taken_for_pauses(boot):
     assert world.job.ranks[0].spent.total() < 0.05 * 100 + 4 * 0.5
 
 
+def test_an_effect_that_always_waits_long_gets_only_its_first_few_for_nothing(boot):
+    world = boot(toy=Toiling, **SMALL)
+    for rank in world.job.ranks:
+        rank.pauses += [1.0] * 100
+    keep_sending(world.user("ann"), "redo")
+    world.run(200)
+    assert 5 < 100 - len(world.job.ranks[0].pauses) <= 0.05 * 200 + 3
+
+
+def test_a_flood_of_an_untimed_command_is_only_delayed_by_a_stuck_step(boot):
+    world = boot(**SMALL)
+    user, thaw = world.user("ann").ready(), world.freeze("rank0")
+    flood = [user.send() for _ in range(107)]
+    world.run(2)
+    thaw()
+    world.run(1.5)
+    assert all(it.index for it in flood)
+
+
 @pytest.mark.parametrize("timed", [False, True])
 def test_schedules_that_the_budget_cannot_pay_for_are_rejected_and_the_rest_run(boot, timed):
     world = boot(toy=Toiling, **SMALL)

@@ -111,6 +111,7 @@ def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot, 
     funds, count = world.roles["gateway0"].run_state.funds, sum(bool(it.index) for it in flood)
     price_s = funds.command_s if timed else command_queue._UNTIMED_S
     assert count == math.ceil(funds.full_s / 2 / price_s) < 180 and all(it.index for it in flood[:count])
+    assert count >= (107 if timed else 6)
     assert all(isinstance(it.error, Overloaded) for it in flood[count:])
     sent = acked(world, modest.send())
     assert sent.acked_at - sent.began < WAIT_FOR_TURN_S / 10
