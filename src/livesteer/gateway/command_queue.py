@@ -192,7 +192,8 @@ class CommandQueue:
             own = share.recent.read(now)
             others = max(self._recent.read(now) - own, 0.0)  # a caller that is alone leaves no more
             reserve_s += min(min(own, others) * funds.command_s, (funds.full_s + below_s) * _LEFT_MAX)
-        return unsaved < _UNSAVED_MAX and owed_s + reserve_s < min(balance_s, max(funds.commands_s, funds.full_s)) + below_s
+        saved_s = min(balance_s, max(funds.commands_s, funds.full_s))
+        return unsaved < _UNSAVED_MAX and owed_s + reserve_s < saved_s + below_s
 
     def _is_behind(self, share: _Share, now: float) -> bool:
         """Whether it has none open, and has had fewer than one of the callers for whom it leaves the savings."""
