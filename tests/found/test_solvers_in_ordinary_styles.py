@@ -206,3 +206,55 @@ def test_an_array_that_is_updated_in_place_is_never_refused(start_solver, body):
         outcome = run["water"].add("u", 1.0).wait()
         assert outcome.status == "applied", outcome.error
         assert run["water"].max("u").value > 0
+
+
+CYCLES = """
+    if not saved.exists():
+        steering.delete("cycle")  # as at the start of every cycle
+        cycle = steering.parameters("cycle", gain=Param(1.0))
+        while cycle["gain"] == 1:
+            boundary(next(steps))
+        saved.write_bytes(steering.checkpoint())
+    elif {declared}:
+        steering.parameters("cycle", gain=Param(1.0))
+
+    steering.delete("cycle")  # the next cycle starts from the defaults
+    cycle = steering.parameters("cycle", gain=Param(1.0))
+    for step in itertools.islice(steps, 10):
+        boundary(step)
+    steering.close()
+    print(json.dumps({{"gain": cycle["gain"]}}))
+"""
+
+
+@pytest.mark.parametrize("declared", [True, bug("bug 310: a resumed solver's first delete is ignored", False)])
+def test_a_resume_at_the_start_of_a_cycle_has_that_cycles_parameters(start_solver, tmp_path, declared):
+    cluster = start_solver(CYCLES.format(declared=declared))
+    with cluster.connect(timeout=60) as run:
+        assert run["cycle"].set(gain=5).wait().status == "applied"
+    assert cluster.wait_simulation() == {"gain": 1}
+    cluster.start_command(cluster.command, ranks=1)
+    assert cluster.wait_simulation() == {"gain": 1}
+
+
+CLOCK = """
+    steering.parameters("breach", inflow=Param(0.0))
+    ticks = 0
+    for step in steps:
+        time.sleep(0.01)
+        ticks += (here / "go").exists()
+        now = np.{kind}(ticks / 10)
+        steering.agree(1.0)
+        steering.apply(step, now)
+        steering.publish(step, now)
+"""
+
+
+@pytest.mark.parametrize("kind", ["float64", bug("bug 313: only a float64 clock's rounding is allowed for", "float32")])
+def test_an_action_runs_at_the_step_that_reaches_its_time_but_for_rounding(start_solver, tmp_path, kind):
+    with start_solver(CLOCK.format(kind=kind)).connect(timeout=60) as run:
+        run.schedule("breach", "set", {"inflow": 1}, at_time=0.7).wait()
+        (tmp_path / "go").touch()
+        while (outcome := run.history()[-1].outcome).status == "scheduled" or not outcome.action:
+            time.sleep(0.05)
+        assert outcome.time == pytest.approx(0.7)
