@@ -157,9 +157,16 @@ PyObject *py_select(PyObject *module, PyObject *args) {
     Selection selection;
     Output out = {0};
     selection_start(&selection, table, &question);
-    FOR_PATCHES(patch, table, &question.body.reach) {
-        int64_t found[2] = {patch->part, patch - table->patches - table->owners[patch->part].first};
-        if (selection_has(&selection, patch) && output_add(&out, found, sizeof found)) break;
+    int64_t(*found)[2] = scratch_take(&question.scratch, table->count, sizeof *found);
+    if (found) {
+        size_t count = 0;
+        PyThreadState *thread = PyEval_SaveThread(); /* a polygon takes long, and an agent's loop must go on */
+        FOR_PATCHES(patch, table, &question.body.reach) {
+            found[count][0] = patch->part, found[count][1] = patch - table->patches - table->owners[patch->part].first;
+            count += selection_has(&selection, patch);
+        }
+        PyEval_RestoreThread(thread);
+        if (count) output_add(&out, found, count * sizeof *found);
     }
     scratch_free(&question.scratch);
     return output_finish(&out);

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import livesteer
-from livesteer.agent.bulk.chunks import MeshChunks
+from livesteer.agent.bulk.chunks import MeshChunks, items_in
 from livesteer.launch import LocalCluster
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout, MeshPart
@@ -70,7 +70,7 @@ def test_a_field_that_fails_within_a_large_patch_says_why(plate, tmp_path):
 def chunks(spec, levels, lo, hi, storage, region):
     layout = Layout(*(np.array(it, np.int64) for it in (levels, lo, hi, range(len(levels)))))
     pieces = MeshPieces(spec, [MeshPart(0, layout, {"f": storage})], 1, 1.0, None)
-    return MeshChunks(pieces, {"fields": ["f"], "region": region}, bulk.CHUNK_BYTES)
+    return MeshChunks(pieces, ["f"], items_in(pieces, region), bulk.CHUNK_BYTES)
 
 
 @pytest.mark.parametrize("shape", [SHAPE, (3, 1400, 1000)])

@@ -6,9 +6,10 @@ import asyncio
 import contextlib
 import logging
 import math
+from functools import partial
 from typing import Any
 
-from livesteer.agent.answers import Answerer
+from livesteer.agent.answers import Answerer, Later
 from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.listener import Listener
@@ -212,6 +213,10 @@ class Agent:
         self._want()
         self.meter.charge(board.AGENT_COMMANDS_S)
 
+    def _resume(self, link: Link, batch: tree.Batch, later: Later, _: object) -> None:
+        for message in self.answerer.resume(batch, later):
+            send_up(link, message)
+
     def _take_batch(self, link: Link, batch: tree.Batch) -> None:
         ranks = self._ranks
         if batch.serial == tree.BOUNDARY:
@@ -222,8 +227,11 @@ class Agent:
         if batch.pin:
             self.answerer.pin(batch)
         if batch.ask.view in self.answerer.services if batch.ask else not batch.wanted_s:
-            for message in self.answerer.answer(batch):
-                send_up(link, message)
+            try:
+                for message in self.answerer.answer(batch):
+                    send_up(link, message)
+            except Later as later:
+                later.work.add_done_callback(partial(self._resume, link, batch, later))
         else:
             (self._own_views if batch.ask else self._slow_stock_views).take(link, batch)
         if batch.serial == tree.NODE:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import logging
 from collections.abc import Callable
 from functools import lru_cache
@@ -24,6 +25,13 @@ logger = logging.getLogger(__name__)
 Service = Callable[[tree.Ask, dict[str, Any]], tuple[Any, bytes]]
 
 
+class Later(Abort):
+    """Raised by a service that has work in a thread. That gives its CPU time, and then `service` has the answer."""
+
+    def __init__(self, work: asyncio.Future[float], service: Service) -> None:
+        self.work, self.service = work, service
+
+
 class Answerer:
     def __init__(self, node: str, frames: NodeFrames) -> None:
         self.services: dict[str, Service] = {}  # by view path
@@ -38,7 +46,7 @@ class Answerer:
                 frame.pin(key, lease_s)
 
     def answer(self, batch: tree.Batch) -> list[tree.Answers]:
-        """On the event loop."""
+        """On the event loop. Raises Later."""
         ask, frame, until = batch.ask, None, monotonic() + _HURRY_S
 
         def hurry() -> None:
@@ -52,11 +60,20 @@ class Answerer:
                 return self.messages(batch, self._serve(service, ask, self.frame_of(batch) if batch.serial else None))
             frame = self.frame_of(batch)
             return self.messages(batch, self.read(batch, frame, hurry, batches.BATCH_BYTES_MAX))
+        except Later:
+            raise
         except TooSlow:
             return [replace(self.refuse(batch), slow=True)]
         except Abort:
             if frame:
                 self._frames.discard(frame)
+            return self.messages(batch, None)
+
+    def resume(self, batch: tree.Batch, later: Later) -> list[tree.Answers]:
+        assert batch.ask
+        try:
+            return self.messages(batch, self._serve(later.service, batch.ask, None, later.work.result()))
+        except Abort:
             return self.messages(batch, None)
 
     def frame_of(self, batch: tree.Batch) -> NodeFrame:
@@ -98,11 +115,13 @@ class Answerer:
         ranks = _without(self._frames.ranks, but)
         return tree.Answers(batch.gateway, batch.attempt, batch.serial, (batch.number, batch.number), (1, 0), ranks)
 
-    def _serve(self, service: Service, ask: tree.Ask, frame: NodeFrame | None) -> tuple[bytes, bytes]:
+    def _serve(
+        self, service: Service, ask: tree.Ask, frame: NodeFrame | None, spent_s: float = 0.0
+    ) -> tuple[bytes, bytes]:
         """A service checks the frames that it reads, since it may choose an older one."""
         if frame and ask.key not in frame.keys:
             return b"", frame.ranks
-        began = perf_counter()
+        began = perf_counter() - spent_s
         try:
             partial, ranks = service(replace(ask, key=frame.keys[ask.key]) if frame else ask, codec.decode(ask.args))
         except Abort:

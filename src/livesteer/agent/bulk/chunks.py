@@ -22,6 +22,13 @@ from livesteer.wire import bulk
 _RUN_BYTES_MIN = 16 << 10  # shorter runs of rows are quicker to copy together than to send one by one
 
 
+def items_in(pieces: MeshPieces | PointsPieces, region: Any) -> np.ndarray:
+    """The patches or rows to gather. It reads only tables, so any thread may call it."""
+    if isinstance(pieces, MeshPieces):
+        return _gathered(pieces, region)
+    return pieces.select(None if region is None else Region.from_wire(region))
+
+
 class NodeChunks:
     """Made on the loop. `read` may be called from any thread, and what it returns is good only if the frame lasts."""
 
@@ -73,10 +80,9 @@ class NodeChunks:
 
 
 class MeshChunks(NodeChunks):
-    def __init__(self, pieces: MeshPieces, args: dict[str, Any], bytes_max: int) -> None:
-        spec, fields = pieces.spec, args["fields"]
-        inputs = stored_inputs(spec, fields)
-        (part, patch), groups = _gathered(pieces, args["region"]).T, []
+    def __init__(self, pieces: MeshPieces, fields: list[str], items: np.ndarray, bytes_max: int) -> None:
+        spec, inputs = pieces.spec, stored_inputs(pieces.spec, fields)
+        (part, patch), groups = items.T, []
         if len(patch):
             for name in inputs:
                 pieces.check(name)
@@ -156,10 +162,9 @@ def _gathered(pieces: MeshPieces, region: Any) -> np.ndarray:
 
 
 class PointsChunks(NodeChunks):
-    def __init__(self, pieces: PointsPieces, args: dict[str, Any], bytes_max: int) -> None:
-        self._pieces, self._ranks = pieces, pieces.ranks
-        self._rows = pieces.select(None if args["region"] is None else Region.from_wire(args["region"]))
-        spec, fields, firsts = pieces.spec, args["fields"], np.unique(self._ranks, return_index=True)[1]
+    def __init__(self, pieces: PointsPieces, fields: list[str], items: np.ndarray, bytes_max: int) -> None:
+        self._pieces, self._ranks, self._rows = pieces, pieces.ranks, items
+        spec, firsts = pieces.spec, np.unique(self._ranks, return_index=True)[1]
         columns = [pieces.take(field, firsts).shape[1:] for field in fields]  # maps every rank's arrays, on the loop
         super().__init__(spec, bulk.cell_dtypes(spec, fields, columns), [(len(self._rows), ())], bytes_max)
 

@@ -10,15 +10,21 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
-from time import monotonic
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from functools import partial
+from time import monotonic, thread_time
 from typing import Any
 
-from livesteer.agent.bulk.chunks import MeshChunks, NodeChunks, PointsChunks
+import numpy as np
+
+from livesteer.agent.answers import Later
+from livesteer.agent.bulk.chunks import MeshChunks, NodeChunks, PointsChunks, items_in
 from livesteer.agent.bulk.reserves import Reserves, lacking_bytes
 from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrame, NodeFrames
 from livesteer.agent.meter import Meter
+from livesteer.agent.slow_views import Worker
 from livesteer.frames import control
 from livesteer.frames.head import Ref
 from livesteer.frames.reader import FrameLost, RankReader, Reads
@@ -48,7 +54,7 @@ class Hold:
         self._lease_s = lease_s + LATE_STEPS * frame.frames[0].reader.floats[control.STEP_S]
         self._last_until = monotonic() + AGE_S_MAX
         self.until = 0.0
-        self.ended = False
+        self.ended = self.matching = False
         self.covered = False  # its buffers have had reserves, or need none
         self.renew()
 
@@ -74,6 +80,7 @@ class Holds:
         self._node, self._frames, self._meter = node, frames, meter
         self._reserves, self._single_frame = reserves, single
         self._timer: asyncio.TimerHandle | None = None
+        self._matcher = Worker()
 
     def pin(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
         """The service behind PinView."""
@@ -98,15 +105,46 @@ class Holds:
         if in_use and self._reserves.filling and (lacking := self._prepare(hold.refs)):
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
         self.by_gather[args["gather"]] = hold
+        self._keep_ticking()
+        hold.pin()
+        if not isinstance(args["region"], dict):
+            return self._offer(hold, in_use, lambda: items_in(frame.pieces(hold.key), args["region"]), ask, args)
+        with self._reading(hold, args["gather"]):
+            pieces = frame.pieces(hold.key)
+        found: Future[np.ndarray] = Future()
+        spent_s: Future[float] = Future()
+        hold.matching = True
+        self._matcher.run(partial(self._match, hold, partial(items_in, pieces, args["region"]), found, spent_s))
+        raise Later(asyncio.wrap_future(spent_s), partial(self._offer, hold, in_use, found.result))
+
+    def _match(
+        self, hold: Hold, items: Callable[[], np.ndarray], found: Future[np.ndarray], spent_s: Future[float]
+    ) -> None:
+        """In a thread, since a polygon may take seconds."""
+        began = thread_time()
         try:
-            self._cut(hold, args)
-        except BaseException:
-            self._end(args["gather"])
-            raise
+            self._meter.charge()
+            if hold.ended:
+                raise FrameLost
+            result = items()
+            self._meter.charge()
+            found.set_result(result)
+        except BaseException as error:
+            found.set_exception(error)
+        spent_s.set_result(thread_time() - began)
+
+    def _offer(
+        self, hold: Hold, in_use: bool, items: Callable[[], np.ndarray], ask: tree.Ask, args: dict[str, Any]
+    ) -> tuple[Any, bytes]:
+        frame, hold.matching = hold.frame, False
+        bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
+        with self._reading(hold, args["gather"]):
+            pieces = frame.pieces(hold.key)
+            kind = MeshChunks if pieces.spec.kind == "mesh" else PointsChunks
+            hold.chunks = kind(pieces, args["fields"], items(), bytes_max)
         if in_use and (lacking := self._replace_buffers(hold)):
             self._end(args["gather"])
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
-        self._keep_ticking()
         return [Offer(hold.chunks.portion(self._node, frame.ranks), [frame.mark])], frame.ranks
 
     def keep(self, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
@@ -129,12 +167,16 @@ class Holds:
         for gather in list(self.by_gather):
             self._end(gather)
 
-    def _cut(self, hold: Hold, args: dict[str, Any]) -> None:
-        hold.pin()
-        bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
-        with hold.reading():
-            pieces = hold.frame.pieces(hold.key)
-            hold.chunks = (MeshChunks if pieces.spec.kind == "mesh" else PointsChunks)(pieces, args, bytes_max)
+    @contextlib.contextmanager
+    def _reading(self, hold: Hold, gather: str) -> Iterator[None]:
+        """A failure ends the hold, unless a later try has already taken its place."""
+        try:
+            with hold.reading():
+                yield
+        except BaseException:
+            if not hold.ended:
+                self._end(gather)
+            raise
 
     def _replace_buffers(self, hold: Hold) -> int:
         """See that the ranks can do without a new hold's buffers. Returns the bytes that must be allocated first."""
@@ -180,6 +222,8 @@ class Holds:
         self._timer = None
         self._keep_ticking()
         for gather, hold in list(self.by_gather.items()):
+            if hold.matching:
+                hold.renew()
             if hold.until < monotonic():
                 self._end(gather)
             else:
