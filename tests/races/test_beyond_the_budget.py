@@ -115,7 +115,6 @@ def test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget(boot
     assert world.job.ranks[0].spent.total() < 0.05 * 25 + 0.2
 
 
-@pytest.mark.xfail(strict=True, reason="bug 266: nothing shows that a handler's cost has leapt until a burst has run")
 def test_a_burst_is_spread_after_its_handler_has_grown_dear(boot):
     world = boot(toy=type("Cheap", (Toiling,), {"cost_s": 1e-5}), **SMALL)
     user = world.user("ann").ready()
@@ -126,6 +125,7 @@ def test_a_burst_is_spread_after_its_handler_has_grown_dear(boot):
     user.call(lambda run: asyncio.gather(*[run["knobs"].compute() for _ in range(20)], return_exceptions=True))
     world.run(3)
     assert max(world.job.ranks[0].spent.values()) < 0.25
+    assert world.job.ranks[0].spent.total() < 1.5  # the rest wait, once the accounts have shown the debt
 
 
 @pytest.mark.xfail(strict=True, reason="bug 157: the solver's own binding is charged, but can't be refused")

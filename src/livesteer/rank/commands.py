@@ -48,6 +48,7 @@ from livesteer.rank.fates import Fates
 from livesteer.rank.ledger import Ledger, decode_command
 from livesteer.rank.model_times import ModelTimes
 from livesteer.rank.opening import AttemptStart, Ending, LogSource
+from livesteer.rank.overruns import Stopwatch, runs_handler
 from livesteer.rank.payloads import Payloads
 from livesteer.rank.places import leads_straight_to_publish
 from livesteer.rank.repeats import FINAL, RAN, Repeats
@@ -166,7 +167,7 @@ class Commands:
         """Run what is due, and the entries up to `last`, and return their effects. Collective.
 
         It stops short of `last` once checks have taken more than `reductions_max`, the entries' prices have come to
-        `cost_us_max`, or a reaction has had its turns.
+        `cost_us_max`, handlers have taken far longer than that, or a reaction has had its turns.
         """
         fates = self._fates
         if fates.unwritten:
@@ -184,13 +185,14 @@ class Commands:
         return self.take_effects()
 
     def may_wait(self, frontier: int) -> bool:
-        """Whether the next entry was let in before its gateway knew its cost, and no cancellation is behind it."""
+        """Whether the next entry may cost far more than its gateway allowed for, and no cancellation is behind it."""
         ledger = self.ledger
         if self._waits[0] != (span := (ledger.applied, frontier)):
             bodies = [it.body for it in islice(ledger.pending, frontier - ledger.applied)]
             named = [decode_command(it) for it in bodies if CANCEL.encode() in it]
             cancels = any([not it.key and it.name == CANCEL for it in named])
-            self._waits = span, decode_command(bodies[0]).cost_us == _UNTIMED_US and not cancels
+            first = decode_command(bodies[0])
+            self._waits = span, (first.cost_us == _UNTIMED_US or runs_handler(first)) and not cancels
         return self._waits[1]
 
     def take_effects(self) -> frozenset[str]:
@@ -374,14 +376,18 @@ class Commands:
         while self._repeats.is_overdue(self._step):
             self._apply_entry(overdue=True)
         self._run_actions()
+        watch = Stopwatch(comm, cost_us_max) if last > self.ledger.applied + 1 and cost_us_max < math.inf else None
         while self._has_next(last):
-            cost_us = self._apply_entry()
+            command = self._apply_entry()
+            cost_us = command.cost_us if command else 0
             cost_us_max -= self.pace.untimed_us if cost_us == _UNTIMED_US else cost_us
             if (self._batch_full and not self._closing) or comm.reductions > reductions_max or cost_us_max < 0:
                 last = 0
+            if watch and command and self.ledger.applied < last and watch.is_up_after(command):
+                last = 0
 
-    def _apply_entry(self, overdue: bool = False) -> int:
-        """Returns its price."""
+    def _apply_entry(self, overdue: bool = False) -> Command | None:
+        """Returns it, unless it is repeated at its saved step."""
         saved = self._repeats.take()
         if saved and saved.closing and saved.status != "skipped":
             self._warn_of_closing(saved, overdue)
@@ -410,7 +416,7 @@ class Commands:
         self._note(receipt, saved)
         if not command.key:
             self._run_actions(self._before if overdue else None)
-        return 0 if saved else command.cost_us
+        return None if saved else command
 
     def _warn_of_closing(self, saved: Outcome, overdue: bool) -> None:
         """Once for each closing that is repeated elsewhere. A replay has no history in which to say so."""
