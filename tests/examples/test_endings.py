@@ -6,6 +6,7 @@ import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ import pytest
 import livesteer
 from livesteer import Field, Param, UsageError
 from livesteer.launch import LocalCluster
+from livesteer.wire import bulk
 from tests.examples.test_misuse import MESH, keep_stepping
 from tests.support import wait_until
 
@@ -88,6 +90,25 @@ def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkey
         assert time.monotonic() - began < 25 and (forcing["wind"], forcing["rain"].size) == (5, 1)
         cluster.signal("agent0", signal.SIGCONT)
         assert first.wait().status == "applied"
+
+
+@pytest.mark.parametrize("arrays", [1, 12])
+def test_arrays_that_come_slowly_do_not_hold_closing_up(cluster, monkeypatch, arrays):
+    def trickling(stream, part):
+        time.sleep(3.0)
+        receive_into(stream, part)
+
+    steering, receive_into = attach(cluster), bulk.receive_into
+    forcing = steering.parameters("forcing", rain=Param(np.zeros(1)))
+    with connect(cluster, steering) as run:
+        for number in range(arrays):
+            run["forcing"].set(rain=np.full(1_200_000 // arrays, number + 0.5))
+        wait_until(lambda: list(cluster.cluster.node_dir("node0").glob("blob-" + "?" * 64)))
+        monkeypatch.setattr("livesteer.wire.blobs.bulk", SimpleNamespace(**vars(bulk) | {"receive_into": trickling}))
+        began = time.monotonic()
+        steering.close()
+        assert time.monotonic() - began < 20 and forcing["rain"].size > 1
+        assert run.outcome(steering.index).status == "applied"
 
 
 def test_a_resume_that_lacks_the_object_of_an_applied_command_is_told_so(cluster):

@@ -260,6 +260,16 @@ async def test_members_restart_at_their_quota_and_win_back_what_space_they_can(t
             return acked > 6
 
         await until(has_taken_more_than_the_next_quota, 30)
+        rewritten = 0
+
+        async def has_won_space_back_again():
+            nonlocal rewritten
+            with suppress(Unavailable):
+                await log.store.etcd.call("kv/put", {"key": b"rewritten", "value": os.urandom(200_000)})
+                rewritten += 200_000
+            return rewritten > quota_bytes
+
+        await until(has_won_space_back_again, 60)
         await log.close()
 
         quota_bytes //= 4

@@ -268,6 +268,7 @@ def test_a_job_that_was_taken_for_dead_and_runs_on_takes_no_commands_and_says_so
     world.run(3)
     assert old.step > step + 20 and not any(rank.applied for rank in old.ranks)
     assert any("no longer steered" in line for line in world.story)
+    assert all(it.step < step + 20 for it in old.checkpoints)
 
 
 @pytest.mark.parametrize("shown_by", ["ticket", "next command"])

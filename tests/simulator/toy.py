@@ -215,7 +215,13 @@ class Toy:
             self.steering.release(old)
 
     def _checkpoint(self, kept: list[Checkpoint]) -> None:
-        job, data = self.job, self.steering.checkpoint()
+        job = self.job
+        try:
+            data = self.steering.checkpoint()
+        except UsageError as error:
+            if job is job.world.job or "taken the run over" not in str(error):
+                raise
+            return
         key = self.step, self.phase if kept is job.around_closing else ""
         draft = job.drafts.setdefault(key, Checkpoint(self.step, data, list(self.applied)))
         if data != draft.steering:

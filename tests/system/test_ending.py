@@ -214,7 +214,8 @@ def signal_family(process, number):
             member.send_signal(number)
 
 
-def test_when_a_whole_job_is_signalled_the_roles_outlast_the_solver(tmp_path, hosts):
+@pytest.mark.parametrize("gateway_killed", ["never", "just before", "just after"])
+def test_when_a_whole_job_is_signalled_the_roles_outlast_the_solver(tmp_path, hosts, gateway_killed):
     env = os.environ | {"LIVESTEER_DIR": str(tmp_path / "run")}
     with (
         supervised(tmp_path, hosts, "gateway", "station", "agent") as roles,
@@ -225,8 +226,14 @@ def test_when_a_whole_job_is_signalled_the_roles_outlast_the_solver(tmp_path, ho
         wait_until((tmp_path / "held").exists)
         with livesteer.connect(tmp_path / "run", timeout=TIMEOUT_S) as run:
             run["knobs"].set(gain=3.0)
+        gateway = live_pid(tmp_path / "run", "gateway0")
+        if gateway_killed == "just before":
+            os.kill(gateway, signal.SIGKILL)
         for process in (*roles, solver):
             signal_family(process, signal.SIGTERM)
+        if gateway_killed == "just after":
+            wait_until(lambda: "until the sim" in (tmp_path / "gateway").read_text())
+            os.kill(gateway, signal.SIGKILL)
         for name in ("gateway", "station", "agent"):
             wait_until(lambda name=name: any(it in (tmp_path / name).read_text() for it in ("until the sim", "ended")))
         (tmp_path / "long-step").unlink()

@@ -197,6 +197,7 @@ class Gateway:
                 await self.recorder.until(lambda: run_state.published)
                 return api.Catalogue(request.id, list(run_state.specs.values()))
             case api.History():
+                await self.recorder.hear_the_nodes()
                 if self.recorder.broken:  # a command that it lacks would seem safe to send again
                     raise Unavailable(self.recorder.broken)
                 async with self._histories:

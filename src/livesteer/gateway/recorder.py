@@ -26,7 +26,7 @@ if TYPE_CHECKING:
 
 AWAITING_MAX = 65536
 _DEFER_S_MIN, _DEFER_S_MAX, _RETRY_S = 0.1, 0.25, 0.02
-_LAST_STEPS_S = 1.0
+_LAST_STEPS_S, _HEARING_S = 1.0, 3.0
 logger = logging.getLogger(__name__)
 
 
@@ -37,6 +37,7 @@ class Recorder:
         self._log, self.run_state, self._alone = log, run_state, alone
         self.receipts = ReceiptCollector(log, run_state, children)
         self._loop = asyncio.get_running_loop()
+        self._heard_by = self._loop.time() + _HEARING_S  # a run that is over may have no stations left to wait for
         self._wake = asyncio.Event()
         self._changed: asyncio.Future[None] = self._loop.create_future()
         self._by_index: dict[int, asyncio.Future[None]] = {}  # of entries in the log that are not saved yet
@@ -115,6 +116,13 @@ class Recorder:
         await self._check_against_tree()
         if self.broken:
             raise BadRequest(self.broken)
+
+    async def hear_the_nodes(self) -> None:
+        """A lone gateway that has just started may be on an old disk. Afterwards `broken` says so, if they show it."""
+        if self._alone:
+            while not (self.broken or self.run_state.settled or self._loop.time() > self._heard_by):
+                await asyncio.sleep(_RETRY_S)
+            await self._check_against_tree()
 
     async def save_last_steps(self) -> None:
         """Before a new attempt fences them off: replies may have shown commands whose steps only receipts have."""

@@ -33,6 +33,7 @@ from livesteer.model.errors import UsageError
 END_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 CLOSE_S_MAX, TRIM_S = 10.0, 20.0
 LINGER_S_DEFAULT = 25.0  # Slurm's SIGKILL comes after 30 s
+HEARING_S = 3.0  # for the other roles to dial one that is back, and report
 LAST_WORDS_S = 1.5  # for what the ranks say as they close
 
 _MODULES = {
@@ -56,6 +57,8 @@ class Role(Struct, frozen=True):
     tls_key: str | None = None
     cluster_folder: str | None = None  # where this process has a cluster.json of its own
     linger_s: float = 0.0  # the longest that it serves on after SIGTERM
+    restarted: bool = False  # it must hear from the others before it knows whether it is in use
+    asked_to_end: bool = False  # SIGTERM came before it was started again
     crowded: bool = False  # hundreds of roles are on this machine, and must go on sharing their memory
 
     @property
@@ -131,14 +134,21 @@ async def _until_signalled(role: Role, cluster: Cluster) -> None:
 
 
 async def _linger(role: Role, asked: asyncio.Event, uses: list[InUse]) -> None:
-    await asked.wait()
-    if uses and await uses[0]():
-        logger.info("serving until the simulation ends, for %g s at most; SIGINT ends this at once", role.linger_s)
-        with suppress(TimeoutError):
-            async with asyncio.timeout(role.linger_s):
-                while await uses[0]():
-                    await asyncio.sleep(0.1)
-                await asyncio.sleep(LAST_WORDS_S)
+    now = asyncio.get_running_loop().time
+    heard_at = now() + HEARING_S * role.restarted
+    if not role.asked_to_end:
+        await asked.wait()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(role.linger_s):
+            while now() < heard_at and not (uses and await uses[0]()):
+                heard_at = heard_at if uses else now() + HEARING_S
+                await asyncio.sleep(0.1)
+            if not (uses and await uses[0]()):
+                return
+            logger.info("serving until the simulation ends, for %g s at most; SIGINT ends this at once", role.linger_s)
+            while await uses[0]():
+                await asyncio.sleep(0.1)
+            await asyncio.sleep(LAST_WORDS_S)
 
 
 async def _serve(role: Role, cluster: Cluster, uses: list[InUse]) -> None:

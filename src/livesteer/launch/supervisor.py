@@ -27,6 +27,7 @@ from typing import NoReturn
 import msgspec
 import psutil
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.launch import family, process_list, roles, system
 from livesteer.model.errors import SteeringError, UsageError
@@ -87,6 +88,7 @@ class Supervisor:
         self._running: dict[int, tuple[str, float]] = {}
         self._due: dict[str, float] = {}
         self._ending = False
+        self._lingering = False  # it is ending, and its roles may still be serving the simulation
         self._unread = b""
         self._woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         self._private = [*private, self._woken, wake, *([control.fileno()] if control else [])]
@@ -99,6 +101,7 @@ class Supervisor:
     def _signalled(self, number: int, _: object) -> None:
         """A scheduler signals the whole job. An owner then decides how long the simulation may take to end."""
         if not self._control:
+            self._lingering = number == signal.SIGTERM and (self._lingering or not self._ending)
             self._ending = True
             for pid in self._running:
                 with suppress(ProcessLookupError):
@@ -117,8 +120,8 @@ class Supervisor:
                 if self._woken in ready:
                     os.read(self._woken, 4096)
                 self._reap()
-                for name in [name for name, due in self._due.items() if due <= time.monotonic()]:
-                    self._start_again(name)
+                if not self._ending:
+                    self._start_those_due()
                 if self._control and self._control in ready:
                     self._take_orders(self._control)
         finally:
@@ -143,9 +146,14 @@ class Supervisor:
         if job.role:
             process_list.register(Path(job.role.folder), job.role.process(child.pid))
 
+    def _start_those_due(self) -> None:
+        for name in [name for name, due in self._due.items() if due <= time.monotonic()]:
+            self._start_again(name)
+
     def _start_again(self, name: str) -> None:
+        job = self._jobs[name]
         try:
-            self.start(self._jobs[name])
+            self.start(replace(job, role=job.role and replace(job.role, restarted=True, asked_to_end=self._ending)))
         except OSError as error:
             logger.error("cannot start %s: %s", name, error)
             self._due[name] = time.monotonic() + PAUSE_S_MAX
@@ -190,7 +198,9 @@ class Supervisor:
         failed = code not in (0, -signal.SIGKILL, -signal.SIGTERM) and now - started < SETTLED_S
         child.pid, child.exit_code, child.failures = None, code, child.failures + 1 if failed else 0
         self.gave_up = code == EXIT_USAGE and not self._control
-        if self._ending or self.gave_up or not self._jobs[name].restart:
+        job = self._jobs[name]
+        is_missed = self._lingering and code < 0 and job.role and job.role.linger_s  # the ranks may be closing
+        if (self._ending and not is_missed) or self.gave_up or not job.restart:
             return
         pause_s = min(PAUSE_S_MAX, 0.05 * 2 ** min(child.failures, 10)) if failed else 0.0
         logger.warning("%s %s; starting it again in %.1f s", name, describe_exit(code), pause_s)
@@ -217,7 +227,7 @@ class Supervisor:
             return self.children
         child = self.children.get(name, JobState())
         if isinstance(order, End) and name in self._jobs:
-            self._jobs[name] = msgspec.structs.replace(self._jobs[name], restart=False)
+            self._jobs[name] = replace(self._jobs[name], restart=False)
             self._due.pop(name, None)
             if child.pid is not None:
                 os.kill(child.pid, order.number)
@@ -232,9 +242,13 @@ class Supervisor:
             os.kill(pid, signal.SIGCONT)
         linger_s = max((job.role.linger_s for job in self._jobs.values() if job.role), default=0.0)
         deadline = time.monotonic() + linger_s + GRACE_S
-        while self._running and time.monotonic() < deadline:
+        self._due = {name: due for name, due in self._due.items() if linger_s and not self.children[name].failures}
+        while (self._running or (self._lingering and self._due)) and time.monotonic() < deadline:
             time.sleep(0.01)
             self._reap()
+            if self._lingering:
+                self._start_those_due()
+        self._lingering = False
         while descendants := psutil.Process().children(recursive=True):
             for process in descendants:
                 with suppress(psutil.NoSuchProcess):

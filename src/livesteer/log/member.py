@@ -363,7 +363,7 @@ class Member:
         """Returns when this member must stop, so that all can compare their disks."""
         self.state = "voting"
         self._say("is a voter")
-        healthy, reclaimed, voice = self._now(), False, self._voice
+        healthy, reclaimed, voice = self._now(), "", self._voice
         is_open, is_copied = asyncio.Event(), asyncio.Event()
         chores = [asyncio.create_task(self._audit(is_copied)), asyncio.create_task(self._retire(data, is_open))]
         chores.append(asyncio.create_task(self._watch_the_others()))
@@ -378,9 +378,8 @@ class Member:
                     if any(member.learner for member in roll.members):
                         is_copied.set()
                     if voice.has_enough(roll):
-                        if not reclaimed:  # once a life: a member that has just joined holds all old revisions
-                            others = [it.id for it in roll.members if self._peer not in it.peers]
-                            reclaimed = await voice.reclaim_space(others)
+                        others = [it.id for it in roll.members if self._peer not in it.peers]
+                        reclaimed = await voice.reclaim_space(others, reclaimed)
                         await voice.open_log(roll) if closed else is_open.set()
                 elif await self._has_lost_quorum(data, closed, healthy):
                     self._say("has lost its quorum, and stops to compare disks")

@@ -163,18 +163,23 @@ class Voice:
                     await self.reclaim_space()
         return bool(msgspec.json.decode(keys, type=Range).kvs)
 
-    async def reclaim_space(self, others: Container[str] = ()) -> bool:
-        """Whether there was an alarm for this member to deal with. Those of `others`, by id, are left to them."""
+    async def reclaim_space(self, others: Container[str] = (), done: str = "") -> str:
+        """Deals with this member's alarms, unless nothing was written since the revision `done`. Returns the new one.
+
+        The alarms of `others`, by id, are left to them.
+        """
         status = msgspec.json.decode(await self.call("maintenance/status", {}) or b"{}")
         alarms = re.findall(r"memberID:(\d+) +alarm:NOSPACE", " ".join(status.get("errors", ())))
         if not (alarms := [member for member in alarms if member not in others]):
-            return False
-        await self.call("kv/compaction", {"revision": status["header"]["revision"], "physical": True}, RECLAIM_S)
+            return done
+        if (revision := str(status["header"]["revision"])) == done:
+            return done
+        await self.call("kv/compaction", {"revision": revision, "physical": True}, RECLAIM_S)
         await self.call("maintenance/defragment", {}, RECLAIM_S)
         for member in alarms:
             request = {"action": "DEACTIVATE", "memberID": member, "alarm": "NOSPACE"}
             await self.call("maintenance/alarm", request, CHANGE_S)
-        return True
+        return revision
 
     async def _if_unchanged(self, roll: Roll, write: Any) -> bool | None:
         """Whether it was written. None if the log is at its quota, where it acks nothing and needs no guard."""

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from livesteer.log import resume
 from livesteer.log.records import Damaged
 from livesteer.log.rules import Draft
-from livesteer.log.sqlite_files import reading
+from livesteer.log.sqlite_files import check_not_parted, reading
 from livesteer.log.state import State
 from livesteer.model.entries import Entry, Outcome, Progress, Script, genesis
 from livesteer.model.errors import BadRequest, UsageError
@@ -45,6 +45,7 @@ class WholeLog:
     @classmethod
     def read(cls, path: str | Path) -> WholeLog:
         try:
+            check_not_parted(Path(path))
             with reading(Path(path)) as database:
                 (run_id,) = database.execute("SELECT max(id) FROM run").fetchone()
                 rows = database.execute("SELECT record FROM records ORDER BY position")

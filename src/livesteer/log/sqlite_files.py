@@ -22,12 +22,13 @@ from pathlib import Path
 
 from livesteer.log import marks
 from livesteer.log.disk import sync_folder, try_lock
+from livesteer.log.records import Damaged
 
 _SIDES = ("-wal", "-journal")
 HEADER_BYTES = 100  # the log's holds its user_version, and the -wal file's a number that is new after each fold
 _COPY_TRIES = 50
 _NAME_BYTES = 512
-_MODE_AT, _CLOSED = 18, b"\1\1"  # in the log's header; SQLite changes it before it makes a -wal file
+_MODE_AT, _CLOSED, _IN_USE = 18, b"\1\1", b"\2\2"  # in the log's header; SQLite changes it before it makes a -wal file
 
 
 @contextmanager
@@ -42,6 +43,16 @@ def reading(path: Path, more_marks: Sequence[Path] = ()) -> Iterator[sqlite3.Con
         database = stack.enter_context(closing(sqlite3.connect(uri, uri=True)))
         check_marks(database, path, expected)
         yield database
+
+
+def check_not_parted(path: Path) -> None:
+    """Raises Damaged for a log that was in use when it was copied, and has neither its `-wal` file nor its mark."""
+    path = path.resolve()
+    if not (_has_side_files(path) or marks.mark_beside(path).exists()) and _mode(path) == _IN_USE:
+        raise Damaged(
+            "it was copied while in use or after a crash, without the -wal file that has its newest commands. "
+            "Put that beside it, or make the copy with `livesteer history --export`"
+        )
 
 
 def marks_of(path: Path, more: Sequence[Path]) -> dict[Path, marks.Mark]:
@@ -63,8 +74,12 @@ def check_marks(database: sqlite3.Connection, path: Path, expected: dict[Path, m
 
 def _was_closed(path: Path) -> bool:
     """A `-wal` file beside such a log is another copy's, such as an earlier backup's. SQLite would lay it over."""
+    return _mode(path) == _CLOSED
+
+
+def _mode(path: Path) -> bytes:
     with open(path, "rb") as file:
-        return file.read(HEADER_BYTES)[_MODE_AT : _MODE_AT + len(_CLOSED)] == _CLOSED
+        return file.read(HEADER_BYTES)[_MODE_AT : _MODE_AT + len(_CLOSED)]
 
 
 def _has_side_files(path: Path) -> bool:

@@ -23,6 +23,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer import _native
+from livesteer.frames.mailbox import STAGED
 from livesteer.frames.writer import FrameWriter
 from livesteer.grant.constants import UNTIMED_S
 from livesteer.model.entries import (
@@ -242,6 +243,11 @@ class Commands:
         if self._astray:
             raise UsageError(self._astray)
         ledger = self.ledger
+        if self._commands_after_takeover() > ledger.applied:
+            raise UsageError(
+                f"another job has taken the run over, and this one lacks command {ledger.applied + 1}, so its "
+                "checkpoint could not be resumed and must not replace the other's; end this job"
+            )
         self._fates.settle(ledger.batches)
         return codec.encode(
             Progress(
@@ -286,6 +292,11 @@ class Commands:
         """After `close`, once the agents have been told: wait until the log has the outcomes, even if they are dead."""
         if self._sealed:
             self._source.finish(self._attempt, self._fates.outcomes())
+
+    def _commands_after_takeover(self) -> int:
+        """How many the run is known to have, if another attempt has begun. Ranks may differ in this."""
+        box, takeover = None if self._closing else self._mailbox, self._source.takeover
+        return max(box.ints[STAGED] if box and box.superseded else 0, takeover.commands_since() if takeover else 0)
 
     def _seal(self) -> None:
         """Afterwards all ranks hold the same entries. An attempt that has not caught up takes no more."""

@@ -20,11 +20,13 @@ from msgspec.structs import replace
 from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
-from livesteer.model.errors import Unavailable, UsageError
+from livesteer.model.errors import SteeringError, Unavailable, UsageError
+from livesteer.rank.takeover import note_attempt, started_file
 from livesteer.wire import blobs, codec, link, secure, tree
 
 RESUME_S, CLOSE_S, FIRST_S = 60.0, 8.0, 0.5
 _FINISH_S = 1.5  # of closing's time, which a lost array must leave for saving the outcomes
+_COPIED_BYTES_PER_S = 20e6  # closing counts only the time by which arrays come slower than this
 _BEYOND_ANY_LOG = 1 << 52
 _SOME_SCHEDULE = Command("", SCHEDULE, {})
 _verdicts = codec.decoder(tree.Verdict | tree.Beat)
@@ -46,9 +48,13 @@ class LogClient:
             progress = replace(progress, values={}, schedules=dict.fromkeys(progress.schedules, _SOME_SCHEDULE))
         while not attempt:
             newest = self._call(tree.Fetch(_BEYOND_ANY_LOG)).attempt
-            attempt = self._call(tree.Begin(nonce, progress, skip, newest, abandons)).number
+            try:
+                attempt = self._call(tree.Begin(nonce, progress, skip, newest, abandons)).number
+            except UsageError:
+                self._show_the_others(progress)
+                raise
         with suppress(OSError):
-            self._mark_started()
+            note_attempt(self.folder, self.cluster.run_id, attempt)
         script = self._fetch_saved(*((progress.index, progress.step) if progress else (0, -_BEYOND_ANY_LOG)))
         script.attempt = attempt
         return attempt, script
@@ -67,15 +73,26 @@ class LogClient:
     def download(self, blob: Blob) -> bytes:
         if not self._closing:
             return blobs.download_blob(self.cluster, blob)
-        started = monotonic()
+        started, copying_s = monotonic(), blobs.load_of([blob]) / _COPIED_BYTES_PER_S
         try:
-            return blobs.download_blob(self.cluster, blob, self._patience_s - _FINISH_S)
+            return blobs.download_blob(self.cluster, blob, self._patience_s - _FINISH_S, copying_s)
         except Unavailable:
-            self._patience_s -= monotonic() - started
+            copying_s = 0.0
             raise
+        finally:
+            spare_s = max(self._patience_s - _FINISH_S, 0.0)
+            self._patience_s -= min(max(monotonic() - started - copying_s, 0.0), spare_s)
 
     def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
         self._call(tree.Finish(attempt, outcomes))
+
+    def _show_the_others(self, progress: Progress | None) -> None:
+        """A refused checkpoint may prove that the log has gone back. This begins nothing, as no attempt is so late."""
+        for _ in self.cluster.gateways if progress and len(self.cluster.gateways) > 1 else ():
+            turn = self._turn
+            with suppress(SteeringError, OSError):
+                self._try(tree.Begin(secrets.token_hex(8), progress, [], _BEYOND_ANY_LOG, 0), FIRST_S, 2.0)
+            self._turn = turn + 1
 
     def _is_first(self) -> bool:
         """Only the run's own folder can tell. The log numbers attempts from copies, so no two get one number."""
@@ -92,7 +109,7 @@ class LogClient:
     def _mark_started(self) -> bool:
         """False if the folder has the mark already. The first attempt has nothing to replay, so needs no gateway."""
         try:
-            os.close(os.open(self.folder / f"started-{self.cluster.run_id}", os.O_CREAT | os.O_EXCL, 0o600))
+            os.close(os.open(started_file(self.folder, self.cluster.run_id), os.O_CREAT | os.O_EXCL, 0o600))
         except FileExistsError:
             return False
         sync_folder(self.folder)

@@ -24,6 +24,7 @@ from livesteer.wire import codec
 
 if TYPE_CHECKING:
     from livesteer.rank.log_client import LogClient
+    from livesteer.rank.takeover import Takeover
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +89,7 @@ class LogSource:
         self._spool: IO[bytes] | None = None  # a file with no name, for arrays that wait for their commands
         self._spooled: dict[str, tuple[int, int]] = {}  # by digest: where, and how long
         self._skipped: set[int] = set()
+        self.takeover: Takeover | None = None  # until this attempt has ended the run itself
         self.abandoned = False  # the simulation has left its `with` block by an exception
 
     def describe(self) -> AttemptStart:
@@ -106,11 +108,13 @@ class LogSource:
         if not self._folder:
             return AttemptStart(Script(progress.run_id, attempt=progress.attempt) if progress else Script(""), progress)
         from livesteer.rank.log_client import LogClient
+        from livesteer.rank.takeover import Takeover
 
         cluster = load_cluster(self._folder)
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.run_id)
         attempt, script = self._client.begin(progress, skip, _abandoned_attempt(cluster.run_id, progress))
+        self.takeover = Takeover(Path(self._folder), cluster, attempt)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
         return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
 
@@ -120,7 +124,7 @@ class LogSource:
         entries: list[Entry] = []
         last = None
         try:
-            last = self._client.seal(attempt, step)
+            last, self.takeover = self._client.seal(attempt, step), None
             for entry in self._client.entries(last if after is None else after, last):
                 self._fetch_blobs([] if entry.index in self._skipped else [entry])
                 entries.append(entry)

@@ -10,6 +10,7 @@ import socket
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any, cast
 
 import numpy as np
 
@@ -97,8 +98,20 @@ def copy(stream: socket.socket, blob: Blob, write: Callable[[memoryview], object
         raise Unavailable(f"the bytes of {blob.param} that arrived don't match their SHA-256")
 
 
-def download_blob(cluster: Cluster, blob: Blob, wait_s: float = _DOWNLOAD_S) -> bytes:
-    """From whichever gateway has it. Tries begin for `wait_s`, and one that keeps getting data may go on longer."""
+class _Timed:
+    """A stream that ends at a deadline, however steadily its bytes trickle in."""
+
+    def __init__(self, stream: socket.socket, deadline: float) -> None:
+        self._stream, self._deadline = stream, deadline
+
+    def recv_into(self, *args: Any) -> int:
+        if time.monotonic() > self._deadline:
+            raise TimeoutError("it comes too slowly")
+        return self._stream.recv_into(*args)
+
+
+def download_blob(cluster: Cluster, blob: Blob, wait_s: float = _DOWNLOAD_S, more_s: float = math.inf) -> bytes:
+    """From whichever gateway has it. Tries begin for `wait_s`, and one that keeps getting data has `more_s` longer."""
     deadline, trouble = time.monotonic() + wait_s, "there was no time left"
     for gateway, patience_s in itertools.takewhile(lambda _: time.monotonic() < deadline, turns(cluster, deadline)):
         data = bytearray()
@@ -106,7 +119,7 @@ def download_blob(cluster: Cluster, blob: Blob, wait_s: float = _DOWNLOAD_S) -> 
             with secure.connect_blocking(secure.run_keys(cluster), gateway, patience_s) as stream:
                 bulk.greet_inside(stream, bulk.Fetch(blob))
                 bulk.expect(stream, bulk.Begin)
-                copy(stream, blob, data.extend)
+                copy(cast(socket.socket, _Timed(stream, deadline + more_s)), blob, data.extend)
             return bytes(data)
         except (OSError, SteeringError) as error:
             trouble = f"{gateway}: {error}"
