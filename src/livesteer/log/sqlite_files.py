@@ -48,7 +48,8 @@ def reading(path: Path, more_marks: Sequence[Path] = ()) -> Iterator[sqlite3.Con
 def check_not_parted(path: Path) -> None:
     """Raises Damaged for a log that was in use when it was copied, and has neither its `-wal` file nor its mark."""
     path = path.resolve()
-    if not (_has_side_files(path) or marks.mark_beside(path).exists()) and _mode(path) == _IN_USE:
+    is_alone = path.is_file() and not (_has_side_files(path) or marks.mark_beside(path).exists())
+    if is_alone and _mode(path) == _IN_USE:
         raise Damaged(
             "it was copied while in use or after a crash, without the -wal file that has its newest commands. "
             "Put that beside it, or make the copy with `livesteer history --export`"
