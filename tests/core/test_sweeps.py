@@ -8,7 +8,7 @@ import pytest
 
 from livesteer import Field
 from livesteer._native import digest
-from livesteer.rank import publisher, showing, sweep
+from livesteer.rank import publisher, showing, sweep, tripwire
 from tests.core.scene import Scene, field
 
 CELLS, FRAME_S = 160, 0.05
@@ -20,6 +20,7 @@ FORMS = {"stack": np.array, "Fortran": np.asfortranarray, "list": list, "strided
 def clock(monkeypatch):
     clock = SimpleNamespace(now=1.0)
     monkeypatch.setattr(publisher, "monotonic", lambda: clock.now)
+    monkeypatch.setattr(tripwire, "_files", lambda pid: None)  # which would find most writes before the sweeps do
     return clock
 
 
@@ -80,7 +81,7 @@ def test_a_write_to_a_static_list_of_small_patches_is_found_within_the_stated_ti
     assert total(frame, "bed") == 64 * len(written)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 69: a small write is found only when the sweep gets there")
+@pytest.mark.xfail(strict=True, reason="bug 69: with no help from the kernel, a small write waits for the sweep")
 def test_one_write_to_a_large_static_field_is_right_in_the_next_frame(tmp_path, clock):
     scene, bed = settled(tmp_path, clock, "stack", 400)
     bed[5, 390, 7] = 7

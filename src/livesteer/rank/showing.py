@@ -5,8 +5,8 @@ Static fields and tables are left as they are until they change. A lent one that
 
 Naming an array, or not copying it again, trusts the solver to say when it writes. A sample of cells finds a large
 write at once. For a small one, two sweeps go through every cell: one compares static fields with their copies, and the
-other sees whether a named array is still as it was published. A field that fails is copied into every frame from then
-on, and clients are told why.
+other sees whether a named array is still as it was published. Where it can, a `Tripwire` tells of any write to a
+copied static field at once. A field that fails is copied into every frame from then on, and clients are told why.
 """
 
 from __future__ import annotations
@@ -29,6 +29,7 @@ from livesteer.model.errors import UsageError
 from livesteer.rank.mirror import MIRRORED_BYTES_MIN, Mirror
 from livesteer.rank.objects import Fielded, Mesh
 from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
+from livesteer.rank.tripwire import Tripwires
 
 INLINE_BYTES = 1 << 14
 _SAMPLED_PATCHES = 16
@@ -78,6 +79,7 @@ class Showing:
         self._copies: dict[str, tuple[np.ndarray, bytes | None]] = {}  # of static fields, with where patches start
         self._digests: dict[str, dict[int, int]] = {}  # of the stretches of static fields that are lent
         self._owned: bytes | None = None  # a flag for each row, once it is needed
+        self._wires = Tripwires()
         self._mirrors: dict[str, Mirror] = {}
         self._edited_at: dict[str, int] = {}  # the count of frames when some rows of a field were last edited
 
@@ -93,6 +95,9 @@ class Showing:
         self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
             self.verify(None, self._thorough)
+        if self._wires.laid or self._wires.waiting:
+            for field in self._wires.take_tripped(owner.unchanged):
+                all(map(partial(self._compare_copy, field, 0, 1), count()))
         if owner.table is not self.shown_table:
             self._store_table(serial)
         if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
@@ -190,7 +195,7 @@ class Showing:
             yield from takewhile(bool, map(partial(self._note_stretch, field), count()))
 
     def close(self) -> None:
-        self._fields, self._copies, self.stretches = (), {}, []
+        self._fields, self._copies, self.stretches, self._wires = (), {}, [], Tripwires()
         for field in list(self._mirrors):
             self._end_mirror(field)
         while self._held:
@@ -256,6 +261,8 @@ class Showing:
         if field in owner.static and field not in self.distrusted and not self._pool.is_in_place(array):
             self._settle(field, array, None, buffer)
             self._copies[field] = copy if buffer else np.ndarray(array.shape, array.dtype, ref.data), starts
+            if starts is None:
+                self._wires.note_copy(field, array, self._frames < _THOROUGH_FRAMES)
         elif buffer:
             self._pool.drop(buffer)
         return ref
@@ -294,6 +301,7 @@ class Showing:
 
     def _hold(self, name: str, buffer: Buffer | None) -> None:
         self._copies.pop(name, None)
+        self._wires.forget(name)
         if old := self._held.pop(name, None):
             self._pool.drop(old)
         if buffer:
