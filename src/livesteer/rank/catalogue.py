@@ -23,12 +23,13 @@ class Objects:
         self.trails = Trails()
         self.changed = self.unshown = False
         self._rank, self._revision = rank, 0
+        self._query_keys: dict[str, str] = {}  # by name
         self._compared: dict[str, tuple[str, bytes]] = {}  # each one's kind and declaration, by name
         self._deleted: dict[str, bytes] = {}  # of those, since they were compared
         self._shown: dict[str, ObjectSpec] = {}  # declarations that were listed before they had been compared
 
     def add(self, made: Steerable) -> None:
-        key = query_key(made.spec)
+        key = self._query_keys[made.spec.name] = query_key(made.spec)
         self.own[made.spec.name] = self.by_query_key[key] = made
         if isinstance(made, Fielded):
             self.trails.add(made)
@@ -40,8 +41,9 @@ class Objects:
         """Every rank deletes an object, whether it has it or not."""
         if gone := self._compared.pop(name, None):
             self._deleted[name] = gone[1]
-        self.by_query_key = {key: it for key, it in self.by_query_key.items() if it.spec.name != name}
-        self.live_meshes = {key: it for key, it in self.live_meshes.items() if key in self.by_query_key}
+        if key := self._query_keys.pop(name, None):
+            del self.by_query_key[key]
+            self.live_meshes.pop(key, None)
         self.trails.remove(name)
         self.changed = self.unshown = True
         return self.own.pop(name, None)

@@ -163,12 +163,13 @@ def compare(comm: Communicator, objects: Iterable[Comparable]) -> list[dict[str,
         shown = from_first(comm, msgspec.msgpack.encode(news) if news else None)
         if shown is None:
             break
-        for theirs in msgspec.msgpack.decode(shown[1]):
-            declared.append(theirs)
+        for encoded in map(bytes, msgspec.msgpack.decode(shown[1], type=list[msgspec.Raw])):
+            declared.append(theirs := msgspec.msgpack.decode(encoded))
             if it := own.get(theirs["name"]):
                 it.compared = True
-                ours = msgspec.msgpack.decode(msgspec.msgpack.encode(it.spec))
-                if not problem and (found := _difference(theirs, ours, shown[0], comm.rank)):
+                if problem or (ours := msgspec.msgpack.encode(it.spec)) == encoded:
+                    continue
+                if found := _difference(theirs, msgspec.msgpack.decode(ours), shown[0], comm.rank):
                     problem = f"ranks declare {it.spec.name!r} differently: {found}".encode()
     if told := from_first(comm, problem):
         raise UsageError(f"{told[1].decode()}. Declare it alike, between the same two boundaries, wherever it exists")

@@ -48,35 +48,36 @@ class _Trail:
     def __init__(self, owner: Fielded) -> None:
         self.owner, self.fields = owner, [it for it in owner.stored if it not in owner.static]
         self.rows = b""  # to be sampled
-        self.step: int | None = None  # of the last boundary, unless the objects were not up to date there
-        self._table: Any = None
+        self.table: Any = None  # at the last boundary at which the objects were up to date
         self._columns: list[np.ndarray] = []
-        self._habit = {_TABLE, *self.fields}  # renewed at each boundary that was looking
-        self._shown = dict.fromkeys(self._habit, 0)  # how often that can't have been for the sake of a regrid alone
+        self.habit = {_TABLE, *self.fields}  # renewed at each boundary that was looking
+        self._shown = dict.fromkeys(self.habit, 0)  # how often that can't have been for the sake of a regrid alone
         self._alone: set[str] = set()  # bound with no table; any other loses its habit if it is renewed unasked
         self._addresses: dict[str, int] = {}
-        self._owed: Set[str] = _NONE  # those of them that were last left as they were
+        self._owed: tuple[int, Set[str]] = (0, _NONE)  # at that boundary, those of them that were left as they were
 
-    def pass_boundary(self, step: int, readable: bool) -> None:
+    def pass_boundary(self, number: int, readable: bool) -> None:
+        """It needn't hear of one before which nothing was renewed, unless that is `readable` and ends a habit."""
         owner = self.owner
-        retabled = owner.table is not self._table
+        retabled = owner.table is not self.table
         if not readable:
-            self.step, self._owed = None, self._left() if self._habit else self._habit
-            if self._owed != self._habit and self._table is not None:
-                self._habit &= self._owed | self._alone
+            self._owed = number, (owed := self._left())
+            if owed != self.habit and self.table is not None:
+                self.habit &= owed | self._alone
             return
-        if self._habit:
-            self._habit &= owner.rebound | {_TABLE} if retabled else owner.rebound
-            if self._table is not None:
+        if self.habit:
+            self.habit &= owner.rebound | {_TABLE} if retabled else owner.rebound
+            if self.table is not None:
                 self._count_habits(retabled)
         if retabled:
-            self._table, self._columns, self.rows = owner.table, owner.columns(), owner.sampled_rows()
-        self.step, self._owed = step, _NONE
+            self.table, self._columns, self.rows = owner.table, owner.columns(), owner.sampled_rows()
 
-    def close(self) -> None:
+    def close(self, unread: int | None) -> None:
+        """`unread` is the number of the last boundary, if the objects were not up to date there."""
         owner = self.owner
         owner.watches.clear()  # a function that has returned since has dropped its arrays, which are still the last
-        owed = {it for it in self._owed & self._left() if self._shown[it] >= _HABIT_BOUNDARIES}
+        left = _NONE if unread is None else self._owed[1] if self._owed[0] == unread else self.habit
+        owed = {it for it in left & self._left() if self._shown[it] >= _HABIT_BOUNDARIES}
         for field in owner.stored if _TABLE in owed else ():
             owner.disown(field, _NO_TABLE)
         for field in owed - {_TABLE} - owner.functions.keys():
@@ -85,17 +86,17 @@ class _Trail:
     def has_new_table(self) -> bool:
         owner = self.owner
         pairs = zip(owner.columns(), self._columns, strict=True)
-        return owner.table is not self._table and any([new.tobytes() != old.tobytes() for new, old in pairs])
+        return owner.table is not self.table and any([new.tobytes() != old.tobytes() for new, old in pairs])
 
     def _left(self) -> set[str]:
         """What the solver has not renewed."""
-        return self._habit - self.owner.rebound - ({_TABLE} if self.owner.table is not self._table else set())
+        return self.habit - self.owner.rebound - ({_TABLE} if self.owner.table is not self.table else set())
 
     def _count_habits(self, retabled: bool) -> None:
         """A table counts if it differs. So does a binding that comes with no table, or that is to other memory."""
         if not retabled:
-            self._alone |= self._habit
-        for it in [it for it in self._habit if self._shown[it] < _HABIT_BOUNDARIES]:
+            self._alone |= self.habit
+        for it in [it for it in self.habit if self._shown[it] < _HABIT_BOUNDARIES]:
             if it == _TABLE:
                 self._shown[it] += self.has_new_table()
                 continue
@@ -176,7 +177,8 @@ class Trails:
         self._trails: dict[str, _Trail] = {}  # by name
         self._spots: deque[_Spot] = deque()
         self._sampled: list[_Spot] = []  # at the last boundary
-        self._passed_at = perf_counter()
+        self._passed_at, self._passed = perf_counter(), 0
+        self._step: int | None = None  # of the last boundary, unless the objects were not up to date there
 
     def add(self, owner: Fielded) -> None:
         trail = self._trails[owner.spec.name] = _Trail(owner)
@@ -188,10 +190,13 @@ class Trails:
             self._sampled = [it for it in self._sampled if it.trail is not gone]
 
     def pass_boundary(self, step: int, readable: bool, steered: bool) -> None:
+        self._passed += 1
+        self._step = step if readable else None
         for trail in self._trails.values():
-            if steered:
-                trail.pass_boundary(step, readable)
-            trail.owner.touched(readable)
+            owner = trail.owner
+            if steered and (owner.rebound or owner.table is not trail.table or (readable and trail.habit)):
+                trail.pass_boundary(self._passed, readable)
+            owner.touched(readable)
         spots, now = self._spots, perf_counter()
         step_s, self._passed_at = now - self._passed_at, now
         if not (steered and readable and spots):
@@ -208,9 +213,10 @@ class Trails:
     def examine(self, comm: Communicator, step: int, kept: bool) -> Findings:
         """Collective, before the last commands. `step` is that of the last `apply`."""
         for trail in self._trails.values():
-            trail.close()
-        new_tables = any([it.step == step and it.has_new_table() for it in self._trails.values()])
-        new_cells = new_tables or any([it.has_changed() for it in self._sampled if it.trail.step == step])
+            trail.close(self._passed if self._step is None else None)
+        traced = [it for it in self._trails.values() if it.table is not None and self._step == step]
+        new_tables = any([it.has_new_table() for it in traced])
+        new_cells = new_tables or any([it.has_changed() for it in self._sampled if self._step == step])
         votes = np.array([kept, not new_cells, not new_tables], np.float64)
         comm.minimum(votes)
         return Findings(bool(votes[0]), not votes[1], not votes[2])
