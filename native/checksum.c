@@ -11,8 +11,8 @@ INLINE uint64_t mix_bits(uint64_t bits) {
 /* All addresses are found first, so that the loads, which miss every cache, overlap. False if there is no such cell. */
 static bool choose(const char **cells, const Py_buffer *view, const char *rows, size_t count, int ghosts,
                    uint64_t seed) {
-    for (int cell = 0; cell < CELLS; cell++) {
-        int64_t row = LOAD(int64_t, rows + 8 * (cell % count));
+    for (size_t cell = 0, at = 0; cell < CELLS; cell++, at = at + 1 < count ? at + 1 : 0) {
+        int64_t row = LOAD(int64_t, rows + 8 * at);
         if (row < 0 || row >= view->shape[0]) return false;
         cells[cell] = (const char *)view->buf + row * view->strides[0];
         for (int axis = 1; axis < view->ndim; axis++) {
@@ -40,7 +40,8 @@ PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given)
         for (int cell = 0; cell < CELLS; cell++) __builtin_prefetch(cells[cell]);
         for (int cell = 0; cell < CELLS; cell++) {
             uint64_t bits = 0;
-            memcpy(&bits, cells[cell], least(view.itemsize, 8)); /* the rest of a long double includes padding */
+            if (view.itemsize >= 8) memcpy(&bits, cells[cell], 8); /* the rest of a long double includes padding */
+            else memcpy(&bits, cells[cell], view.itemsize);
             if (keeps) memcpy(PyByteArray_AS_STRING(args[4]) + 8 * cell, &bits, 8);
             sum = mix_bits(sum + bits + 1);
         }

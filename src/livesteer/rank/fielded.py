@@ -6,8 +6,10 @@ import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from operator import attrgetter, countOf
 from sys import getrefcount
 from time import thread_time
+from types import NoneType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -36,6 +38,7 @@ _THROWAWAY = (
 )
 _SAMPLED_ROWS, _VISITS = 64, 3000
 _FLOAT64 = np.dtype(np.float64)
+_dtype_of = attrgetter("dtype")
 
 
 def _is_same(array: Any, other: Any) -> bool:
@@ -119,6 +122,7 @@ class Fielded(Steerable):
         self._orphans = False  # some watches may be of arrays that no boundary has seen held
         self._running = False  # it has passed a boundary
         self._swaps_due = True  # some must see this boundary, even if nothing uses their arrays
+        self._swaps_open = False  # some must see the next at which those can be read
         self._failures: dict[str, str] = {}  # of functions
         self._proved: set[str] = set()  # fields whose functions have kept a write
         self._before_write: dict[str, int] = {}  # digests of the others, from before this handler's
@@ -185,7 +189,8 @@ class Fielded(Steerable):
         self._failures.pop(field, None)
         if first:
             for owner in self._publisher.owners.values():
-                owner._excuse_unheld()
+                if owner.rebound:  # since the last boundary, which has looked at all earlier watches
+                    owner._excuse_unheld()
             if not callable(array) and watched:
                 self.watches[field] = Watch(sys._getframe(1), receivers(sys._getframe(1), array))
         self._watch_swaps(field, first)
@@ -254,13 +259,14 @@ class Fielded(Steerable):
                 self._seek_successors()
         if self.rhythms:
             self._follow_rhythms(readable)
-        if self._swaps_due:
+        if self._swaps_due or (readable and self._swaps_open):
             if not self._running:
                 self._running, self._fetched = True, set()
             for field, swaps in self.swaps.items():
                 if swaps.due:
                     swaps.pass_boundary(self.arrays[field], readable, partial(self._is_shown_elsewhere, field))
-            self._swaps_due = any([it.due for it in self.swaps.values()])
+            due = [it for it in self.swaps.values() if it.due]
+            self._swaps_open, self._swaps_due = bool(due), any([readable or it.is_closely_watched for it in due])
         self.rebound.clear()
 
     def interrupt(self) -> None:
@@ -385,12 +391,8 @@ class Fielded(Steerable):
         if isinstance(array, np.ndarray):
             self._check_dtype(field, array)
             array = array[None] if array.ndim == self.lone_ndim else array
-        elif not isinstance(array, Sequence) or not all(isinstance(patch, np.ndarray | None) for patch in array):
-            raise self.misfit(field, "must be a NumPy array or a list of them, so that commands can write to it")
         else:
-            for patch in array:
-                if patch is not None:  # a slot that the layout doesn't use
-                    self._check_dtype(field, patch)
+            self._check_patches(field, array)
             self.fitting.pop(field, None)
         if field not in self.functions or field not in self.unchanged or not _is_same(array, self.arrays.get(field)):
             self.unchanged.discard(field)
@@ -546,7 +548,7 @@ class Fielded(Steerable):
             self.rhythms[field] = Rhythm(self.spec.ghosts)
         elif first or (swaps and swaps.setting_up):
             owners = self._publisher.owners.values()
-            others = [(it, owner.arrays[name]) for owner in owners for name, it in owner.swaps.items()]
+            others = [(it, owner.arrays[name]) for owner in owners if owner.rebound for name, it in owner.swaps.items()]
             mid_run = bool(self.spec.incarnation) or any([owner._running for owner in owners])
             restarts = swaps.restarts + 1 if swaps else 0
             swaps = Swaps(field, bound, self._coarsest_row(), self.spec.ghosts, others, restarts, mid_run)
@@ -573,6 +575,16 @@ class Fielded(Steerable):
         if not isinstance(self.arrays[field], np.ndarray):
             return is_list_held(self.arrays, field)
         return is_held(self.arrays, field, [owner.arrays for owner in self._publisher.owners.values()])
+
+    def _check_patches(self, field: str, patches: Any) -> None:
+        """A solver may bind many thousands at every step. None is for a slot that the layout doesn't use."""
+        kinds = set(map(type, patches)) if isinstance(patches, Sequence) else {object}
+        if not all([issubclass(it, np.ndarray | None) for it in kinds]):
+            raise self.misfit(field, "must be a NumPy array or a list of them, so that commands can write to it")
+        used = [it for it in patches if it is not None] if NoneType in kinds else patches
+        if kinds - {np.ndarray, NoneType} or countOf(map(_dtype_of, used), self.dtypes[field]) < len(used):
+            for patch in used:
+                self._check_dtype(field, patch)
 
     def _check_dtype(self, field: str, array: np.ndarray) -> None:
         if hasattr(array, "mask"):

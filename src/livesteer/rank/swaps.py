@@ -113,6 +113,11 @@ class Swaps:
         return not self._certain and bool(self._steps_left or self._turns)
 
     @property
+    def is_closely_watched(self) -> bool:
+        """If not, a run of boundaries at which the array can't be read need only call it at the first."""
+        return self._steps_left > 0
+
+    @property
     def setting_up(self) -> bool:
         """Whether a new binding should be watched as if it were the first."""
         return not self._steps and self.restarts < _BINDINGS
