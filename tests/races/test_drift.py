@@ -68,13 +68,27 @@ class TimedSwaying(Swaying, Timed):
     pass
 
 
-MEETING = pytest.mark.xfail(strict=True, reason="bug 244: with one reduction at a time, as from C, the ranks meet")
+MEETING = pytest.mark.xfail(strict=True, reason="bug 244: ranks meet if their own communicator can't overlap")
 
 
-@pytest.mark.parametrize("independent", [True, pytest.param(False, marks=MEETING)])
-def test_a_schedule_for_a_model_time_leaves_ranks_apart_and_runs_at_its_step(boot, monkeypatch, independent):
-    monkeypatch.setattr(StartingComm, "independent", independent)
+def test_status_counts_the_waits_of_ranks_that_must_meet_for_a_model_time(boot, monkeypatch):
+    monkeypatch.setattr(StartingComm, "independent", False)
     world = boot(toy=TimedSwaying, step_s=0.02, unevenness=0, **APART)
+    widen_at(user := world.user("ann").ready(), at_time=1e9)
+    world.run(30)
+    began, first, claims = world.now, world.job.step, []
+    for _ in range(20):
+        world.run(2)
+        claims.append(user.call(lambda run: run.status()).overhead)
+    lost = 1 - (world.job.step - first) * 0.0225 / (world.now - began)
+    assert sum(claims) / len(claims) == pytest.approx(lost, abs=0.015)
+    assert user.call(lambda run: run.status()).shares["upkeep"] > 0.05
+
+
+@pytest.mark.parametrize("offer", ["independent", "overlaps", pytest.param("one at a time", marks=MEETING)])
+def test_a_schedule_for_a_model_time_leaves_ranks_apart_and_runs_at_its_step(boot, monkeypatch, offer):
+    monkeypatch.setattr(StartingComm, "independent", offer == "independent")
+    world = boot(toy=TimedSwaying, step_s=0.02, unevenness=0, **APART | {"like_mpi": offer != "overlaps"})
     world.run(20)
     user, step = world.user("ann").ready(), world.job.step + 3000
     plan = widen_at(user, at_time=world.job.ranks[0].time_of(step)[0])

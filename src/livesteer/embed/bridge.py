@@ -51,10 +51,10 @@ class Bridge:
         code = MISUSE if isinstance(error, UsageError | TypeError | ValueError) else FAILED
         return code, text.replace("\0", " ").encode(errors="replace").decode()
 
-    def attach(self, comm: int, resume: bytes | None, options: str | None) -> None:
+    def attach(self, comm: int, resume: bytes | None, options: str | None, data_bytes: int = 0) -> None:
         if self._is_open:
             raise UsageError("this process is attached already; close that run first")
-        ranks = CompiledComm(comm, self._reduce) if comm else None
+        ranks = CompiledComm(comm, self._reduce, data_bytes) if comm else None
         self._steering = attach(ranks, resume=resume, **declarations.keywords(options))
         self._steering.charge_binding(lambda: self._spent_s.value)
         self._is_open, self._objects, self._arrays, self._effects = True, {}, {}, frozenset()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from ctypes import CFUNCTYPE, Structure, addressof, c_char, c_int, c_void_p
+from ctypes import CFUNCTYPE, Structure, addressof, c_char, c_int, c_void_p, string_at
 from typing import Any
 
 import numpy as np
@@ -13,7 +13,7 @@ from livesteer.model.errors import SteeringError, UsageError
 Reduce = Callable[[int, int, np.ndarray], int]  # the shim's: calls the function at an address, with data and values
 _PIECE_BYTES_MAX = 1 << 30  # counts are C ints
 # MPI writes to a request's array even if the run has been dropped.
-_under_way: dict[int, np.ndarray] = {}
+_under_way: set[_Request] = set()
 
 
 class _Functions(Structure):
@@ -29,12 +29,14 @@ class _Functions(Structure):
 
 
 class CompiledComm:
-    def __init__(self, address: int, reduce: Reduce) -> None:
+    def __init__(self, address: int, reduce: Reduce, data_bytes: int = 0) -> None:
+        """With `data_bytes`, each reduction that is started gets its own copy of the data."""
         self._functions = it = _Functions.from_buffer_copy(_Functions.from_address(address))
         if not (0 <= it.rank < it.size and it.minimum and it.broadcast):
             raise UsageError("a livesteer_comm needs a rank below its size, a minimum and a broadcast")
         self.rank, self.size, self._data, self._minimum = it.rank, it.size, it.data or 0, it.minimum
-        self._reduce = reduce
+        self._reduce, self._data_bytes = reduce, data_bytes if it.data else 0
+        self.independent = self._data_bytes > 0
         if it.start_minimum and it.finish_minimum:
             self.start_minimum = self._start_minimum
 
@@ -51,21 +53,29 @@ class CompiledComm:
             _check(self._functions.broadcast(self._data, _address(buffer) + start, count, root))
         return bytes(buffer)
 
-    def _start_minimum(self, values: np.ndarray) -> CompiledComm:
-        """One is under way at a time, so the communicator is its own request."""
-        _under_way[self._data] = values
-        _check(self._reduce(self._functions.start_minimum, self._data, values))
-        return self
+    def _start_minimum(self, values: np.ndarray) -> _Request:
+        copy = np.frombuffer(string_at(self._data, self._data_bytes), np.uint8).copy()
+        data = _address(copy) if self._data_bytes else self._data
+        _under_way.add(request := _Request(self._functions.finish_minimum, data, (copy, values)))
+        _check(self._reduce(self._functions.start_minimum, data, values))
+        return request
+
+
+class _Request:
+    def __init__(self, finish: Callable[[int, int, int], int], data: int, memory: Any) -> None:
+        self._finish, self._data, self._memory = finish, data, memory
 
     def Test(self) -> bool:
-        return self._finish(wait=False)
+        return self._is_done(wait=False)
 
     def Wait(self) -> None:
-        self._finish(wait=True)
+        self._is_done(wait=True)
 
-    def _finish(self, wait: bool) -> bool:
+    def _is_done(self, wait: bool) -> bool:
         done = c_int()
-        _check(self._functions.finish_minimum(self._data, wait, addressof(done)))
+        _check(self._finish(self._data, wait, addressof(done)))
+        if wait or done.value:
+            _under_way.discard(self)
         return bool(done.value)
 
 

@@ -189,7 +189,13 @@ static int get_number(const char *method, const char *owner, const char *name, v
 }
 
 int livesteer_attach(const livesteer_comm *comm, const void *resume, size_t resume_bytes, const char *options) {
-    return forgetting(collective("attach", "(Ky#s)", AT(comm), (const char *)resume, (Py_ssize_t)resume_bytes, options));
+    return livesteer_attach_copying(comm, 0, resume, resume_bytes, options);
+}
+
+int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, const void *resume, size_t resume_bytes,
+                             const char *options) {
+    return forgetting(collective("attach", "(Ky#sK)", AT(comm), (const char *)resume, (Py_ssize_t)resume_bytes, options,
+                                 SIZE(data_bytes)));
 }
 
 int livesteer_close(void) {

@@ -229,8 +229,11 @@ class Boundary:
             spent_s = max(held_s() - began_s - own_s, 0.0)
             cpu_s = max(thread_time() - began_cpu_s, 0.0)  # another thread may have called `apply`
             aftermath_s = self.costs.note_aftermath(spent_s, cpu_s, commanded, self._met)
+        entered_at = monotonic()
         if news := self._commands.publish(time, aftermath_s):
             self._commanding = self._has_commands()
+        elif self._commanding:
+            self._voter.note_expecting(monotonic() - entered_at)
         if self._publisher.redeclared:
             self._publisher.redeclared = False
             objects.check()
@@ -287,6 +290,7 @@ class Boundary:
             started = thread_time()
             self._objects.compare(self._comm)
             self.costs.calls_s += (thread_time() - started) * (self._grant.ballots > 1)
+        began_s = monotonic()
         changes, reductions_max, binding_s = commands.changes, math.inf, self._publisher.binding_s
         if self._last > self._ledger.applied:
             self.costs.frames_s += self._publisher.take_editing_s()
@@ -304,6 +308,8 @@ class Boundary:
             if self._keeping is _NONE:
                 self.costs.add_commands(self._node, self._take_binding_s())
             self._charge_commands()
+        else:
+            voter.note_expecting(monotonic() - began_s)
         self._commanding = self._has_commands()
         return effects
 

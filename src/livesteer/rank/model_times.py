@@ -15,16 +15,20 @@ Times = tuple[float | None, float | None]  # the last that was given before this
 # How far short of a moment a rank still waits, as parts of its last step and of its time. MPI works only inside its
 # calls, so those that may be waited for must stay. Neither is round, lest clocks that round apart fall on either side.
 _OF_A_STEP, _OF_THE_TIME = 1 / math.e, 1e-9 * math.pi
+_UNMET_MAX = 1024  # comparisons, after which all ranks wait for one, and so learn whether their clocks have parted
 
 
 class ModelTimes:
     def __init__(self, comm: Communicator) -> None:
         self._comm = comm
-        self._start = getattr(comm, "start_minimum", None) if getattr(comm, "independent", False) else None
+        several = getattr(comm, "independent", False) or getattr(comm, "overlaps", False)
+        self._start = getattr(comm, "start_minimum", None) if several else None
         self._under_way: deque[Any] = deque()
+        self._unmet = 0  # comparisons before the next that all ranks wait for; the same on all of them
 
     def least(self, own: Times) -> Times:
-        """Collective."""
+        """Collective. Call it when a moment is added."""
+        self._unmet = 0
         self._comm.minimum(votes := _votes(own))
         return _time(votes[0]), _time(votes[1])
 
@@ -36,11 +40,14 @@ class ModelTimes:
         if not self._start:
             return self.least(own)
         self._under_way.append(self._start(votes := _votes(own)))
-        if _is_well_short(own, moment):
+        self._unmet -= 1
+        if self._unmet >= 0 and _is_well_short(own, moment):
             while self._under_way and self._under_way[0].Test():
                 self._under_way.popleft()
             return own
         self.finish()
+        if self._unmet < 0:
+            self._unmet = _safe_to_part(float(votes[1]), -float(votes[2]), -float(votes[3]), moment)
         time = _time(votes[1])  # whether one has been given must stay as on the ranks that don't wait
         return _time(votes[0]), math.nan if time is None and own[1] is not None else time
 
@@ -50,7 +57,25 @@ class ModelTimes:
 
 
 def _votes(times: Times) -> np.ndarray:
-    return np.array([-math.inf if it is None or it != it else it for it in times], np.float64)
+    """For the least of each, the greatest of the second, and the longest step."""
+    before, time = [math.nan if it is None else it for it in times]
+    return np.array([it if it == it else -math.inf for it in (before, time, -time, before - time)])
+
+
+def _safe_to_part(least: float, most: float, step: float, moment: float) -> int:
+    """For how many steps no rank is likely to want to wait while another leaves, as ranks with equal clocks never do.
+
+    The one that left might next wait for the other outside the communicator, and neither would go on.
+    """
+    if least == most:
+        return _UNMET_MAX
+    if not 0 <= step < math.inf or (room := moment - most - _margin(step, most)) <= 0:
+        return 0
+    return int(room / 2 / step) if room < 2 * step * _UNMET_MAX else _UNMET_MAX
+
+
+def _margin(step: float, time: float) -> float:
+    return max(_OF_A_STEP * abs(step), _OF_THE_TIME * abs(time))
 
 
 def _time(vote: float) -> float | None:
@@ -60,5 +85,5 @@ def _time(vote: float) -> float | None:
 def _is_well_short(times: Times, moment: float) -> bool:
     if not (known := [it for it in times if it is not None]):
         return False
-    margin = max(_OF_A_STEP * abs(known[-1] - known[0]), _OF_THE_TIME * abs(known[-1]))
+    margin = _margin(known[-1] - known[0], known[-1])
     return all([it + margin < moment for it in known])

@@ -68,6 +68,7 @@ class Voter:
         *(
             "_owed_us",
             "_lost_s",
+            "_waited_s",
             "_least_wait_s",
             "_proved",
             "_shown",
@@ -104,7 +105,8 @@ class Voter:
         self.collective_s = 0.0  # what one takes: the less of the last two of those, since a pause may be in one
         self.commands_blocked_s = 0.0  # waits for other ranks, since `vote_alone` last cast its votes
         self._blocked_s = self._owed_us = 0.0  # the same in ballots; and what commands' waits have overdrawn
-        self._lost_s = 0.0  # both kinds of wait, for each step, fading
+        self._waited_s = 0.0  # the same for the sake of schedules
+        self._lost_s = 0.0  # all kinds of wait, for each step, fading
         self._commands, self._ledger, self._comm, self._writer = commands, commands.ledger, comm, writer
         self._costs, self._objects = costs, objects
         self._copy = bytearray(_BALLOT_AT + _BALLOT.size)  # of this rank's last ballot, with no topics
@@ -125,6 +127,11 @@ class Voter:
         """Frames and answers are matched by counting, so all ranks must publish at the same steps."""
         if step != self._shown_step:
             self._shown_step, self._shown = step, (self._shown * 1_000_003 + int(step) + 1) % _DIGESTS
+
+    def note_expecting(self, held_s: float) -> None:
+        """Time spent on finding that no action is due. Beyond a little, it is a wait for other ranks' model times."""
+        self._costs.calls_s += (own_s := min(held_s, _WAIT_CHARGED_S))
+        self._waited_s += held_s - own_s
 
     def align(self) -> bool:
         """At the close: agree on the last serial, and say whether all ranks have published alike. Collective."""
@@ -250,9 +257,9 @@ class Voter:
     def _cast_alone(self, step: int) -> np.ndarray:
         self._words[_BLOCKED], self._words[_HELD] = -self._blocked_s, -self.commands_blocked_s
         kept = (1 - 1 / _LOST_STEPS) ** self._calls
-        self._lost_s = kept * self._lost_s + (self._blocked_s + self.commands_blocked_s) / _LOST_STEPS
+        self._lost_s = kept * self._lost_s + (self._blocked_s + self.commands_blocked_s + self._waited_s) / _LOST_STEPS
         self._words[_LOST] = self._lost_s
-        self._blocked_s = self.commands_blocked_s = 0.0
+        self._blocked_s = self.commands_blocked_s = self._waited_s = 0.0
         return self.cast(0.0, step)
 
     def _cast_news(self, commanded: bool, now: float) -> None:

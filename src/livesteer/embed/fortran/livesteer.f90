@@ -77,18 +77,21 @@ contains
     livesteer_fail = c_fail(c(message))
   end function
 
-  !> An empty or unallocated `resume` starts afresh.
-  subroutine livesteer_attach(comm, resume, options, stat)
+  !> An empty or unallocated `resume` starts afresh. `data_bytes` is as for livesteer_attach_copying.
+  subroutine livesteer_attach(comm, resume, options, stat, data_bytes)
     type(livesteer_comm), intent(in), optional :: comm
     integer(c_int8_t), intent(in), optional :: resume(:)
     character(*), intent(in), optional :: options
     integer, intent(out), optional :: stat
+    integer, intent(in), optional :: data_bytes
     integer(c_int8_t), allocatable :: bytes(:)
-    integer(c_size_t) :: count
+    integer(c_size_t) :: count, copied
     count = 0
+    copied = 0
+    if (present(data_bytes)) copied = data_bytes
     if (present(resume)) count = size(resume, kind=c_size_t)
     if (count > 0) bytes = resume
-    call check(c_attach(comm, bytes, count, c(options)), stat)
+    call check(c_attach(comm, copied, bytes, count, c(options)), stat)
   end subroutine
 
   subroutine livesteer_close(stat)

@@ -28,7 +28,8 @@ contains
     call MPI_Comm_rank(comm, rank, code)
     call MPI_Comm_size(comm, ranks, code)
     call livesteer_attach(livesteer_comm(rank, ranks, c_loc(own), c_funloc(minimum), c_funloc(broadcast), &
-                                         c_funloc(start), c_funloc(finish)), resume, options, stat)
+                                         c_funloc(start), c_funloc(finish)), resume, options, stat, &
+                          storage_size(own) / 8)
     code = 0
     if (present(stat)) code = stat
     unused => own

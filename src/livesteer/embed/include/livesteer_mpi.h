@@ -44,7 +44,7 @@ static inline int livesteer_attach_mpi(MPI_Comm comm, const void *resume, size_t
     }
     MPI_Comm_rank(comm, &ranks.rank);
     MPI_Comm_size(comm, &ranks.size);
-    code = livesteer_attach(&ranks, resume, resume_bytes, options);
+    code = livesteer_attach_copying(&ranks, sizeof *state, resume, resume_bytes, options);
     if (!code) {
         unused = attached;
         attached = state;

@@ -1,0 +1,40 @@
+"""Ranks under real MPI whose model times differ by part of a step, while a schedule waits for one."""
+
+import sys
+
+from tests.support import wait_until
+
+SOLVER = """
+import itertools, pathlib, sys, time
+
+from mpi4py import MPI
+
+import livesteer
+
+folder, rank, size = pathlib.Path(sys.argv[1]), MPI.COMM_WORLD.rank, MPI.COMM_WORLD.size
+steering = livesteer.attach(MPI.COMM_WORLD)
+clock = steering.parameters("clock", gate=livesteer.Param(0.0))
+for step in itertools.count(1):
+    now = step - 0.5 * (rank == 0)
+    steering.apply(step)
+    time.sleep(0.02 * (rank != 0))  # so rank 0 would have left MPI before the others come
+    steering.publish(step, now)
+    (folder / f"{step}.{rank}").touch()
+    while len(list(folder.glob(f"{step}.*"))) < size:
+        time.sleep(0.002)
+    if clock["gate"]:
+        break
+steering.close()
+(folder / f"closed{rank}").write_text(str(now))
+"""
+
+
+def test_they_reach_the_action_though_they_wait_for_each_other_outside_mpi(start_cluster, tmp_path):
+    (folder := tmp_path / "marks").mkdir()
+    (program := tmp_path / "solver.py").write_text(SOLVER)
+    command = [sys.executable, "-m", "mpi4py", program, folder]
+    with start_cluster(command=command, nodes=1, ranks=4, mpi=True).connect(timeout=60) as run:
+        moment = int(run["clock"].values().time) + 200
+        assert run.schedule("clock", "set", {"gate": 1.0}, at_time=moment).wait().status == "applied"
+        wait_until(lambda: len([it for it in folder.glob("closed*") if it.read_text()]) == 4)
+    assert [float(it.read_text()) - moment for it in sorted(folder.glob("closed*"))] == [0.5, 1, 1, 1]
