@@ -31,7 +31,12 @@ is not tested.
 - **A tunnel's near end,** taken by somebody who can also reach the live gateway. They can relay every message, and without TLS nothing
   ties an answer to the page's own socket.
 
-Only refusing plain HTTP altogether would end these, at the price of a certificate warning for every user of the console. `https://`
-works on the same port.
+In the first two, the gateway receives nothing, so nothing that it could do matters. An earlier form of this page said that refusing plain HTTP would end them. It wouldn't: curl sends
+its token to `http://` whatever a gateway would have said, and a browser's user who clicks through the warning about a certificate trusts a stranger's just as well. They end only where the client
+checks the listener first, as the Python clients do, or `https://` with `ca.pem` or the site's certificate. That works on the same port.
+
+What is left for the project is what it prints. The link of `livesteer run` is for a port that is held until the run ends, and a new run revokes its token. So it leaks only if it is opened
+after the end, while a stranger holds that port, and the token is of use only if that run is then resumed. A link whose token died with its launcher would close this. It was not built,
+since every open console would then be logged out by each `--resume`.
 
 **Cost.** One more round trip for each connection. A tab that is reloaded after missing a gateway's restart asks for the token again.

@@ -250,7 +250,12 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
 class Connections:
     def __init__(
-        self, gateway: Gateway, folder: Path, limits: Limits, choose: Callable[[Connection, bytes], Inner]
+        self,
+        gateway: Gateway,
+        folder: Path,
+        limits: Limits,
+        choose: Callable[[Connection, bytes], Inner],
+        data: Path | None,
     ) -> None:
         self.gateway, self.keyring, self.limits, self.choose = gateway, Keyring(folder), limits, choose
         self.memory = memory.Memory(limits.memory_bytes_max)
@@ -259,7 +264,7 @@ class Connections:
         self.clock = self.loop.time
         self.open: dict[Connection, None] = {}
         self.counters: Counter[str] = Counter()
-        self.unanswered = Unanswered()
+        self.unanswered = Unanswered(data and data / "unanswered")
         self._strangers: dict[Connection, None] = {}  # oldest first
         self._refusals, self._short_until = 0, 0.0
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]

@@ -355,12 +355,15 @@ async def _submit(
     open_name = earlier  # of a command that may be logged, and whose sender hasn't been told
     try:
         if not earlier or (response := await _refuse_repeat(request, submit, earlier, options)) is None:
-            open_name = client, born
+            unanswered.begin(key, open_name := (client, born))
             response = await _send(request, submit, options)
         if response.status not in (429, 503) or (response.status == 429 and open_name != earlier):
             open_name = None
         return response
     finally:  # also if the client has gone, which cancels this
+        for name_done in {earlier, (client, born)} - {open_name}:
+            if name_done:
+                unanswered.end(key, name_done)
         if open_name:
             unanswered.add(key, open_name, connections.clock())
 

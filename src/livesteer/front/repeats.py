@@ -6,31 +6,77 @@ answer, it can't be right to guess. So the first is settled, and if it was logge
 
 from __future__ import annotations
 
+import asyncio
+import time
+from contextlib import suppress
+from functools import partial
 from hashlib import blake2b
+from pathlib import Path
 
+from livesteer.front.impatient import Impatient
 from livesteer.wire import api, codec
 
 KEPT_S, KEPT_MAX = 600.0, 4096
+DISK_WAIT_S, START_WAIT_S = 0.05, 2.0
 
 Name = tuple[str, int]  # a client, and when it was born
 
 
 class Unanswered:
-    """The nameless commands that this gateway may have logged, and did not answer for."""
+    """The nameless commands that this gateway may have logged, and did not answer for.
 
-    def __init__(self) -> None:
+    Each has an empty file in `folder` from before it is sent, so that they are known after a restart too.
+    """
+
+    def __init__(self, folder: Path | None = None) -> None:
         self._names: dict[bytes, tuple[Name, float]] = {}  # oldest first
+        self._folder, self._disk, self._loop = folder, Impatient("repeats", DISK_WAIT_S), asyncio.get_running_loop()
+        with suppress(OSError):
+            for written_at, key, name in self._disk.call(partial(_left_in, folder), START_WAIT_S) if folder else ():
+                self.add(key, name, self._loop.time() - (time.time() - written_at))
 
     @staticmethod
     def key(user: str, submit: api.Submit) -> bytes:
         return blake2b(codec.encode((user, submit.object, submit.command, submit.args)), digest_size=16).digest()
 
+    def begin(self, key: bytes, name: Name) -> None:
+        if self._folder:
+            with suppress(OSError):
+                self._disk.call(_file(self._folder, key, name).touch)
+
+    def end(self, key: bytes, name: Name) -> None:
+        """Once the answer is on its way."""
+        if self._folder:
+            self._loop.call_soon(self._remove, _file(self._folder, key, name))
+
     def add(self, key: bytes, name: Name, now: float) -> None:
-        self._names.pop(key, None)
+        if old := self._names.pop(key, None):
+            self.end(key, old[0])
         self._names[key] = name, now + KEPT_S
         if len(self._names) > KEPT_MAX:
-            del self._names[next(iter(self._names))]
+            self.end(oldest := next(iter(self._names)), self._names.pop(oldest)[0])
 
     def take(self, key: bytes, now: float) -> Name | None:
+        """The caller ends it, or adds it again."""
         name, until = self._names.pop(key, (None, now))
+        if name and now >= until:
+            self.end(key, name)
         return name if now < until else None
+
+    def _remove(self, file: Path) -> None:
+        with suppress(OSError):
+            self._disk.call(file.unlink)
+
+
+def _file(folder: Path, key: bytes, name: Name) -> Path:
+    return folder / f"{key.hex()}-{name[0]}-{name[1]}"
+
+
+def _left_in(folder: Path) -> list[tuple[float, bytes, Name]]:
+    folder.mkdir(exist_ok=True)
+    found = []
+    for file in folder.iterdir():
+        with suppress(ValueError):
+            key, client, born = file.name.split("-")
+            found.append((file.stat().st_mtime, bytes.fromhex(key), (client, int(born))))
+    return sorted(found)

@@ -27,7 +27,7 @@ _UNHEARD = logging.Logger("livesteer.front.aiohttp", logging.CRITICAL + 1)
 
 
 class Front:
-    """Serves the advertised `address`, bound to the host `listen` if that is given."""
+    """Serves the advertised `address`, bound to the host `listen` if that is given. `data` is its own disk."""
 
     def __init__(
         self,
@@ -37,10 +37,11 @@ class Front:
         tls: ssl.SSLContext | None = None,
         limits: Limits | None = None,
         listen: str | None = None,
+        data: Path | None = None,
     ) -> None:
         self.gateway, self.folder, self.address, self.tls, self.listen = gateway, Path(folder), address, tls, listen
         self.limits = limits or Limits()
-        self.connections = Connections(gateway, self.folder, self.limits, self._choose)
+        self.connections = Connections(gateway, self.folder, self.limits, self._choose, data)
         self._bulk = BulkFront(gateway, self._admit_stream)
         app = http.make_app(self.connections)
         app.router.add_get(http.OBJECT + "/gather", TarRoute(gateway).handle, allow_head=False)
