@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import dataclasses
+import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 import msgspec
 
@@ -17,6 +18,7 @@ from bench.workload import Load
 from faults.record import Attempt, Fault, Read, Sent, Trial
 from faults.stage import Setting
 from livesteer.log import read_script
+from livesteer.model.entries import Script
 
 _HONEST = ("ok", "gathered", "streamed", "incomplete", "unavailable", "overloaded", "rank_died")
 TOLD_S = 1.0  # that news may take to reach a client
@@ -183,17 +185,31 @@ class Verdict:
     unvouched: int = 0  # whole replies that show commands whose steps no log kept; only their witnesses are checked
 
 
+def counted_steps(script: Script) -> list[int]:
+    """The steps by which replies count each command. One that is skipped keeps its old step in the log, though those
+    around it may have taken others since, and the ranks count it between them."""
+    skipped = {*script.skipped}
+    own = [None if index in skipped else step for index, step in enumerate(script.steps, 1)]
+    floors = accumulate((-math.inf if it is None else it for it in own), max)
+    steps = [
+        max(step, floor) if mine is None else step for step, mine, floor in zip(script.steps, own, floors, strict=True)
+    ]
+    for at in reversed(range(len(steps) - 1)):
+        steps[at] = min(steps[at], steps[at + 1]) if own[at] is None else steps[at]
+    return steps
+
+
 def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt, verdict: Verdict) -> None:
     """Every whole reply against a replay of the log, and `inflow` and `age` against what clients sent.
 
     Gathers and incomplete replies too must name the commands that the log has up to their step.
     """
     script, usable, unsaved = read_script(attempt.log), [], []
-    last = number == len(trial.attempts)
+    last, steps = number == len(trial.attempts), counted_steps(script)
     for read in (read for read in trial.reads if read.step >= 0 and read.attempt == number):
-        expected = bisect_right(script.steps, read.step)
+        expected = bisect_right(steps, read.step)
         # Closing applies more commands at the last step, which has then been shown both without and with them.
-        closing = read.step == attempt.steps and bisect_right(script.steps, read.step - 1) <= read.index
+        closing = read.step == attempt.steps and bisect_right(steps, read.step - 1) <= read.index
         # A skipped command changes nothing, and is counted as soon as the one before it has applied.
         if read.index >= expected and {*range(expected + 1, read.index + 1)} <= {*script.skipped}:
             usable.append(read)
@@ -204,7 +220,7 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
     usable, unsaved = ([read for read in reads if read.status == "ok"] for reads in (usable, unsaved))
     logged = [
         msgspec.structs.replace(entry, step=step, status="skipped" if entry.index in script.skipped else "applied")
-        for entry, step in zip(trial.history, script.steps, strict=False)
+        for entry, step in zip(trial.history, steps, strict=False)
     ]
     record = Record(Header(Load(0), trial.grid, 0.0), ordered=trial.sent, logged=logged)
     witnessed = usable + [read for read in unsaved if read.question.field != "inflow"]

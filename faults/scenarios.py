@@ -401,6 +401,7 @@ def double_resume(stage: Stage) -> None:
         own = stage.folder / name
         shutil.copytree(cluster.checkpoints, own)
         files = ["--checkpoint-dir", own, "--step-log", own / "steps", "--pid-file", own / "ranks.json"]
+        files += ["--checkpoint-every", 10**9]  # so that it runs on, up to its last
         cluster.start_saltmarsh([*stage.saltmarsh_options(), *map(str, files)], resume=True, name=name)
 
     start_other_job("duplicate")
@@ -425,7 +426,10 @@ def double_resume(stage: Stage) -> None:
         process.resume()
     stage.wait(lambda: None if "no longer steered" in cluster.output("superseded") else "the old job has not been told")
     time.sleep(3.0)
-    cluster.end_simulation(name="superseded")
+    with suppress(LaunchError):
+        cluster.end_simulation(name="superseded")
+    said = cluster.output("superseded")
+    stage.expect("must not replace the other's" in said, f"the old job could save a checkpoint: {said[-500:]}")
 
 
 def _last_after_checkpoint(stage: Stage, newest: int) -> int:

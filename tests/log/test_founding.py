@@ -2,6 +2,7 @@
 
 from itertools import product
 
+import pytest
 from msgspec.structs import replace
 
 from livesteer.log.founding import MemberReport, founder, must_give_up
@@ -16,6 +17,23 @@ def waiting(position, partner=None, disk="sound"):
 def test_without_a_witness_it_takes_every_member():
     assert founder([waiting(3), waiting(4), waiting(4)]) == 1
     assert {founder([waiting(3), waiting(4), third]) for third in (AWAY, READING, MemberReport("running"))} == {None}
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_whichever_disks_are_harmed_the_founder_has_the_last_ack_or_all_wait(count):
+    """The ack was on the first majority. A minority may suffer anything, and any number may become unreadable."""
+    old, gone = waiting(2), MemberReport("waiting", "empty")
+    unreadable = MemberReport("waiting", "unreadable")
+    for harms in product((None, old, gone, unreadable, AWAY), repeat=count):
+        if 2 * (harms.count(old) + harms.count(gone)) > count:
+            continue
+        sound = [waiting(5 if 2 * index < count else 4) for index in range(count)]
+        reports = [harm or own for harm, own in zip(harms, sound, strict=True)]
+        found, is_minority = founder(reports), 2 * harms.count(None) > count
+        if is_minority and AWAY not in harms:
+            assert reports[found].rank[0] == 5, harms
+        elif old not in harms or AWAY in harms:
+            assert found is None, harms
 
 
 def test_nobody_else_founds_while_a_witness_stands():

@@ -7,7 +7,7 @@ import sqlite3
 import subprocess
 import sys
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -224,6 +224,35 @@ async def test_a_gateway_that_pauses_in_its_takeover_cannot_harm_the_next_ones_l
     assert len(read_script(log_path(CLUSTER, tmp_path)).entries) == 5
 
 
+@pytest.mark.parametrize("looks", [1, 2, 3])
+async def test_a_gateway_that_pauses_as_it_closes_cannot_harm_the_next_ones_log(tmp_path, monkeypatch, looks):
+    """It pauses just after it has seen, so many times, that the log is still its own."""
+    monkeypatch.setattr(sqlite_files, "try_lock", lambda _: False)
+    first, paused, thaw = await open_log(CLUSTER, tmp_path), threading.Event(), threading.Event()
+    await fill(first, 3)
+    check, seen = first.store._check, []
+
+    def checking(**options):
+        seen.append(check(**options))
+        if len(seen) == looks:
+            paused.set()
+            thaw.wait()
+
+    monkeypatch.setattr(first.store, "_check", checking)
+    late = asyncio.create_task(first.close())
+    assert await asyncio.to_thread(paused.wait, 30)
+    log = await open_log(CLUSTER, tmp_path)
+    assert await log.submit(command("b", 1)) == 4
+    thaw.set()
+    await late
+    with suppress(Unavailable):
+        await log.submit(command("b", 2))
+    await log.close()
+    again = await open_log(CLUSTER, tmp_path)
+    assert again.head == 5
+    await again.close()
+
+
 async def test_a_log_opens_on_a_full_disk_and_takes_commands_once_there_is_room(tmp_path, monkeypatch):
     log = await open_log(CLUSTER, tmp_path)
     await steer(log, 3)
@@ -278,6 +307,7 @@ async def test_a_restart_on_the_same_machine_needs_no_copy(tmp_path, monkeypatch
     monkeypatch.delattr(sqlite_files, "_copy")
     log = await open_log(CLUSTER, tmp_path)
     assert await log.submit(command("b", 1)) == 4
+    monkeypatch.undo()
     await log.close()
 
 

@@ -78,6 +78,15 @@ async def test_what_closing_applied_after_the_last_checkpoint_moves_to_the_next_
     assert await log.begin_attempt("c", await checkpoint(log, 60, [50, 51, 51]), []) == 4
 
 
+async def test_a_skipped_commands_later_step_does_not_hide_what_closing_applied_behind_it(log, monkeypatch):
+    monkeypatch.setattr("livesteer.log.resume.BACKLOG_MAX", 2)  # the first page ends with it
+    await fill(log, 3, [10, 90])
+    await log.begin_attempt("a", await checkpoint(log, 20, [10]), [2])
+    await log.save_outcomes(2, [Outcome(3, 50, closing=True)])
+    await log.begin_attempt("b", await checkpoint(log, 50, [10]), [])
+    assert await steps(log) == [10, 90, 51]
+
+
 async def test_a_plan_that_only_a_dead_attempt_accepted_is_not_listed_for_ever(log):
     await fill(log, 2)
     await log.save_outcomes(1, [Outcome(2, None, "scheduled", action=True)])  # the first entry's receipt was lost

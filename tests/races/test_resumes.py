@@ -362,6 +362,7 @@ def test_the_history_says_which_closings_a_resume_has_passed(boot):
 def test_a_resume_begins_only_once_the_steps_that_the_gateway_has_heard_of_are_saved(boot):
     world = boot(toy=Timed)
     user = world.user("ann").ready()
+    world.run(1)
     save = CommandLog.save_outcomes
 
     async def saving(log, *args):  # the disk has room again just as the next attempt asks
@@ -370,7 +371,11 @@ def test_a_resume_begins_only_once_the_steps_that_the_gateway_has_heard_of_are_s
         return await save(log, *args)
 
     with patch.object(CommandLog, "save_outcomes", saving), patch("livesteer.gateway.recorder._RETRY_S", 5.0):
+        thaws = [world.freeze(f"station{number}") for number in range(2)]
         sent = acked(world, user.send())
+        world.run(0.3)  # so that it applies later than another attempt would apply it
+        for thaw in thaws:
+            thaw()
         while not answered(world, user.ask()).reply.index:
             pass
         shown = history(world.job)[0].step

@@ -26,7 +26,15 @@ from livesteer.log.rules import Draft
 from livesteer.rank import log_client, voter
 from livesteer.rank.ballot import Ballot
 from livesteer.rank.boundary import Boundary
-from tests.simulator.trial import DIRECT_SEEDS, FORKING_EVERY, PLAIN_SEEDS, Result, random_shape, run_trial
+from tests.simulator.trial import (
+    DAMAGED_SEEDS,
+    DIRECT_SEEDS,
+    FORKING_EVERY,
+    PLAIN_SEEDS,
+    Result,
+    random_shape,
+    run_trial,
+)
 
 PLAIN, VARIED = range(PLAIN_SEEDS), range(PLAIN_SEEDS, PLAIN_SEEDS + 60)
 SEEDS_OF_A_KIND = 25  # `python -m tests.simulator` runs any number
@@ -70,6 +78,14 @@ def test_closes_resumes_and_skips_leave_a_history_that_the_solver_and_a_replay_a
         assert not result.kind, f"see `python -m tests.simulator --tell {result.seed}`\n{result.detail}"
         marks |= result.marks
     assert marks >= {"move", "revision", "skip", "checkpoint refused"}
+
+
+def test_damaged_logs_and_five_gateways_keep_every_promise():
+    marks, stories = set(), ""
+    for result in map(trial, range(DAMAGED_SEEDS, DAMAGED_SEEDS + SEEDS_OF_A_KIND)):
+        assert not result.kind, f"see `python -m tests.simulator --tell {result.seed}`\n{result.detail}"
+        marks, stories = marks | result.marks, stories + result.story[0]
+    assert "log refused" in marks and "gateways=5" in stories
 
 
 def test_a_backlog_of_commands_drains_though_votes_are_many_seconds_apart():

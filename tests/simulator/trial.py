@@ -25,6 +25,7 @@ HEALED_S = 12.0  # after the last fault is undone, everything must work again wi
 PLAIN_SEEDS = 100  # later ones also vary the lane, the solver's ways and the kinds of query
 DIRECT_SEEDS = 200  # from here on, half of the clusters with one gateway have no station
 FORKING_EVERY = 4  # from there on too, such seeds close and resume again and again, with skips
+DAMAGED_SEEDS = 1000  # from here on, some seeds damage the log, and half of the clusters with etcd have five gateways
 Undo = Callable[[], None] | None
 
 
@@ -323,6 +324,40 @@ class HangingTrial(Trial):
         return thaw
 
 
+class DamagedTrial(Trial):
+    """Among its faults, gateways start again on a log with a bad record, until the sound one is put back."""
+
+    _damaged = False
+
+    def _kinds(self) -> list[Callable[[], Undo]]:
+        spared = (self._roll_back, self._split_history, self._crash_ranks)  # a refused log ends a resume for good
+        return [self._damage] * 3 + [kind for kind in super()._kinds() if kind not in spared]
+
+    def _damage(self) -> Undo:
+        world, random, records = self.world, self.random, self.world.disk.records
+        if self._damaged or not records:
+            return None
+        names = [name for name in world.names if name.startswith("gateway")]
+
+        def restart(between: Callable[[], Undo]) -> Undo:
+            for name in names:
+                world.kill(name)
+            result = between()
+            for name in names:
+                world.start(name)
+            return result
+
+        position, count = random.choice((len(records), random.randint(1, len(records)))), len(records)
+        mend, self._damaged = restart(partial(world.damage, position, random.random() < 0.5)), True
+
+        def heal() -> None:
+            require(len(records) == count, "damage", "a damaged log was written to")
+            self._damaged = False
+            restart(mend)
+
+        return heal
+
+
 class ForkingTrial(Trial):
     """Attempts close or die under faults, and the next resumes from any checkpoint, sometimes with a skip."""
 
@@ -413,8 +448,12 @@ def run_trial(seed: int, toy: type[Toy] = Toy, plain: bool = False, hanging: boo
             shape = replace(shape, stations=0)
     if forking := variety and seed >= DIRECT_SEEDS and not seed % FORKING_EVERY:
         shape = replace(shape, toy=Tallying, stride=variety.choice((1, 1, 7, 10)))
+    damaging = variety and seed >= DAMAGED_SEEDS and seed % FORKING_EVERY == 1
+    if variety and seed >= DAMAGED_SEEDS and shape.gateways == 3 and variety.random() < 0.5:
+        shape = replace(shape, gateways=5)
     with World(replace(shape, lane="boundary") if hanging else shape, seed) as world:
-        trial = (HangingTrial if hanging else ForkingTrial if forking else Trial)(world, random, variety)
+        kind_of_trial = HangingTrial if hanging else ForkingTrial if forking else DamagedTrial if damaging else Trial
+        trial = kind_of_trial(world, random, variety)
         world.say(str(world.shape))
         try:
             trial.run()

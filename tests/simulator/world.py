@@ -26,6 +26,7 @@ from livesteer.front.server import Front
 from livesteer.gateway import Gateway
 from livesteer.log import CommandLog
 from livesteer.log.memory import MemoryDisk, MemoryStore
+from livesteer.log.records import Damaged
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace
 from livesteer.model.errors import Unavailable
@@ -216,6 +217,13 @@ class World(contextlib.ExitStack):
         del self.disk.records[position:]
         self.disk.snapshot = None
 
+    def damage(self, position: int, cut: bool) -> Callable[[], None]:
+        """Change a bit of a stored record, or cut it short. Returns the function that puts the sound one back."""
+        records, sound = self.disk.records, self.disk.records[position - 1]
+        at = self.random.randrange(len(sound))
+        records[position - 1] = sound[:at] + (b"" if cut else bytes([sound[at] ^ 1]) + sound[at + 1 :])
+        return self._undoable(f"damage record {position}", lambda: records.__setitem__(position - 1, sound))
+
     def _undoable(self, what: str, undo: Callable[[], None]) -> Callable[[], None]:
         self.say(what)
         return lambda: (self.say(f"undo: {what}"), undo())[1]
@@ -244,6 +252,10 @@ class World(contextlib.ExitStack):
         while True:
             store = MemoryStore(self.disk, delay)
             store.shared = shared
-            with contextlib.suppress(Unavailable):
+            try:
                 return await CommandLog.open(store, self.cluster.run_id, number)
-            await asyncio.sleep(0.1)
+            except Damaged as error:
+                self.mark("log refused")
+                return CommandLog.refused(self.cluster.run_id, str(error))
+            except Unavailable:
+                await asyncio.sleep(0.1)

@@ -229,15 +229,27 @@ class SqliteStore(Store):
     def _finish(self) -> None:
         with suppress(sqlite3.Error, OSError, Damaged):
             self._check()
-            if self._database and self._fingerprint:  # leave one file, which can be copied alone
+            if self._database and self._fingerprint and self._ownership:
                 self._fold(self._database, self._fingerprint)
-                self._check()  # after the slow part, since the next deletes the -wal file by its name
-                self._fingerprint = None
-                self._database.execute("PRAGMA journal_mode = DELETE")
+                self._leave_one_file(self._database, self._ownership)
         self._disconnect()
         if ownership := self._ownership:
             self._ownership = None
             ownership.release()
+
+    def _leave_one_file(self, database: sqlite3.Connection, ownership: Ownership) -> None:
+        """SQLite would delete the `-wal` file by its name, which after a pause may be the next owner's.
+
+        It leaves that alone if the log has moved, and a move can't outlive a takeover.
+        """
+        self._check()
+        try:
+            ownership.move_to_new_file(self.path, marks_of(self.path, ()))
+            self._fingerprint = None
+        except (OSError, sqlite3.Error):  # as when there is no room for a copy
+            self._check()
+            self._fingerprint = None
+            database.execute("PRAGMA journal_mode = DELETE")
 
     def _disconnect(self) -> None:
         if self._database:

@@ -4,7 +4,7 @@
 - Readers work on a private copy. Ranks are among them, so this module stays light.
 - The gateway names itself in an `-owner` file. One that takes over from another machine changes that name first, and
   then moves the log to a new file, where no late write of the old gateway can reach. It then signs a second time,
-  so that a takeover which was cut short is done again.
+  so that a takeover which was cut short is done again. A gateway that closes the log moves it in the same way.
 - SQLite takes a damaged `-wal` file for a shorter one. So nothing is changed until the marked records are found.
 """
 
@@ -135,7 +135,7 @@ class Ownership:
                     shutil.rmtree(scratch)
             is_ours = self.locks and earlier == settled and earlier.partition(b" ")[2] == socket.gethostname().encode()
             if _has_side_files(path) and path.exists() and (not is_ours or _was_closed(path)):
-                self._move_to_new_file(path, expected)
+                self.move_to_new_file(path, expected)
             os.pwrite(self._fd, name, _NAME_BYTES)
         except BaseException:
             os.close(self._fd)
@@ -159,7 +159,7 @@ class Ownership:
                 os.unlink(self._path)
         os.close(self._fd)
 
-    def _move_to_new_file(self, path: Path, expected: dict[Path, marks.Mark]) -> None:
+    def move_to_new_file(self, path: Path, expected: dict[Path, marks.Mark]) -> None:
         """Each change is a rename out of a folder, or into it, that the next owner deletes before it reads the log."""
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".takeover-") as scratch:
             if self.taken:  # by one that may have looked for this folder already
