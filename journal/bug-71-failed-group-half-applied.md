@@ -4,13 +4,24 @@ State: partly fixed
 
 The project's records admitted it, and a model testing commands repeated it: a handler raised on one rank, and the rest of its group still ran.
 
-Now stock commands, and groups of them, [apply wholly or not at all](commands-agreeing.md). After each of the solver's own handlers or reactions
-in a group, the ranks compare, and a failure on any ends the group on all. The error says where.
+**Fixed.** Stock commands, and groups of them, [apply wholly or not at all](commands-agreeing.md). After each of the solver's own handlers or reactions in a group, the ranks compare, and a failure on any ends the group on all.
+And if the group's first own command fails, the stock commands before it are taken back on every rank, and their effects come again. To the solver that is as if more stock commands had put the values back.
+The ranks first agree that nothing rests on them: that the handler has edited no field, that no layout has changed, and that the cells and parameters are as the stock commands left them. Otherwise they stay, on all ranks. The error says which.
 
-What the solver's code has done by then stays, and can't be undone. In the script, rank 0's handler appends to a list in a closure, which the library
-never sees. To stop that, rank 0 would have to know that rank 1's handler will raise before running its own. A trial run in a forked child could tell, but
-handlers may communicate and write files. Undoing only the fields and parameters would leave them at odds with whatever the handler derived from them, so I didn't.
-For the same reason, a handler that raises before its own collective leaves the other ranks waiting. A `check` avoids both.
+`test_a_group_ends_on_all_ranks_at_a_handler_that_raises_on_one` and `tests/races/test_failed_groups.py` show these.
 
-`test_a_group_ends_on_all_ranks_at_a_handler_that_raises_on_one` fails on the old code. `test_a_handler_that_raises_on_one_rank_leaves_all_as_they_were`
-shows what is left, and the script still fails. Each own command of a group but the last costs a reduction.
+**What can't be fixed.** In the script, which still fails, rank 0's handler appends to a list in a closure, and rank 1's raises. `test_a_handler_that_raises_on_one_rank_leaves_all_as_they_were` shows the same.
+Any cure must either not run rank 0's handler or undo it.
+
+| Way | Why not |
+|---|---|
+| Learn first that rank 1's will raise | Only running it can tell. If ranks took turns, the earlier ones would still have run, and a handler that communicates would hang |
+| A trial run in a forked child | Handlers may use MPI, a GPU or files, which a child can't use or can't use twice |
+| Undo it | Its writes may be anywhere in the process, or outside it. Putting back only fields would leave them at odds with the rest |
+| End the job and resume with `skip` | That is exact, and any user may do it. Doing it unasked would end a run for a mistyped argument |
+
+**The hang** is the same. A rank that raises before its handler's own collective leaves the others inside a call that the library never sees, on a communicator that isn't its own. MPI can't cancel a collective, and
+the library can't join one whose kind and size it doesn't know. We weighed ending the job after 60 s, as for a reaction. But the others may only be slow, as in a handler that writes a checkpoint, and a run that would have gone on would be lost. A hung run
+can still be inspected, and the traceback is logged. A `check` avoids both.
+
+**Cost.** Each own command of a group but the last costs a reduction. Stock commands before a group's first own one copy their rows twice.

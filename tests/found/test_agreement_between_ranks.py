@@ -147,15 +147,16 @@ def test_on_edit_may_make_a_read_only_array_writable(start_solver, locked):
         assert run["water"].min("bed").value == 2
 
 
-def test_a_fraction_for_a_whole_parameter_is_refused_with_the_way_out():
+def test_a_fraction_for_a_whole_parameter_is_refused_before_the_run_begins():
     control = livesteer.attach().parameters("control", dt=livesteer.Param(15, "s"))
     with pytest.raises(livesteer.UsageError, match=r"cannot hold 7\.5.*give it a default such as 1\.0"):
         control["dt"] /= 2
 
 
-def test_a_solver_may_halve_a_parameter_whose_default_is_a_float(start_solver):
-    body = """
-        control = steering.parameters("control", dt=Param(60.0, "s"), rough=Param(False))
+@pytest.mark.parametrize("default", [60, 60.0])
+def test_a_solver_may_halve_a_parameter_whatever_its_default(start_solver, default):
+    body = f"""
+        control = steering.parameters("control", dt=Param({default}, "s"), rough=Param(False))
 
         def advance(step):
             if control["rough"] and control["dt"] > 10:
@@ -167,7 +168,8 @@ def test_a_solver_may_halve_a_parameter_whose_default_is_a_float(start_solver):
         applied = run["control"].set(rough=True).wait().step
         while (reply := run["control"].values()).step < applied + 10:
             assert run.status().state != "dead"
-        assert 7 <= reply.value["dt"] <= 8
+        assert reply.value["dt"] == 7.5
+        assert run["control"].set(dt=2.5).wait().status == "applied" and run["control"].values().value["dt"] == 2.5
 
 
 @pytest.mark.parametrize("caught", [True, False])

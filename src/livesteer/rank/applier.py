@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from itertools import islice
 from typing import Any, NamedTuple
 
@@ -25,6 +26,7 @@ from livesteer.rank.fates import read_vote, vote_for
 from livesteer.rank.ghosts import follow_owners
 from livesteer.rank.objects import Fielded, Points, Steerable
 from livesteer.rank.parameters import TYPED, Parameters
+from livesteer.rank.undo import Undo
 from livesteer.wire import codec
 from livesteer.wire.receipts import may_have_raised
 
@@ -166,6 +168,8 @@ class Applier:
         if refusal := self._vet_to_run(parts, arrays, checking=True):
             return refusal
         results: list[Result] = []
+        first_own = next((place for place, it in enumerate(parts) if not it.stock), 0) * stops
+        undo = Undo(self.targets) if first_own else None
         for place, part in enumerate(parts):
             refusal = self._admit(part, arrays[place], checking=False) if place else None  # a handler may rebind
             if refusal and refusal.fate == "rejected":
@@ -173,13 +177,33 @@ class Applier:
                     refusal._replace(fate="failed", error=refusal.error * (self._comm.rank in refusal.raised))
                 )
                 break
-            results.append(refusal or self._perform(part, arrays[place]))
+            results.append(refusal or self._perform(part, arrays[place], undo if place <= first_own else None))
             may_fail = (
                 stops and place + 1 < len(parts) and (part.effects or not part.stock or part.key in self._watched)
             )
             if may_fail and any([fate == "failed" for fate, _ in self._compare(results)]):
                 break
-        return self._sum_up(parts, results)
+        result = self._sum_up(parts, results)
+        if undo and result.fate == "failed" and len(results) == first_own + 1 and self._take_back(undo):
+            result = result._replace(error=result.error and f"{result.error}; those before it were taken back")
+        return result
+
+    def _take_back(self, undo: Undo) -> bool:
+        """Collective. The commands' effects come again, so that the solver follows."""
+        self._comm.minimum(votes := np.array([float(self._failures.held is None and undo.is_possible())]))
+        if not votes[0]:
+            return False
+        try:
+            undo.run()
+        except Exception:
+            logger.exception("a failed group's stock commands could not be taken back")
+            votes[0] = 0
+        self._comm.minimum(votes)
+        for part in undo.parts:
+            if part.key in self._holders:
+                self._share_values(part)
+        self._on_effects([effect for part in undo.parts for effect in part.effects])
+        return bool(votes[0])
 
     def _sum_up(self, parts: Sequence[Command], results: list[Result]) -> Result:
         pieces, decided = sum(it.pieces for it in results), self._compare(results)
@@ -213,8 +237,9 @@ class Applier:
             return describe(failure)
         return ""
 
-    def _perform(self, command: Command, arrays: Arrays) -> Result:
-        fate, pieces, error = self._handle(command, arrays)
+    def _perform(self, command: Command, arrays: Arrays, undo: Undo | None = None) -> Result:
+        with undo.recording(command) if undo else nullcontext():
+            fate, pieces, error = self._handle(command, arrays)
         if not command.stock:
             self.doubt_bindings()
         if command.key in self._holders and self._rules == PRESENT_RULES:

@@ -176,11 +176,18 @@ def compare(comm: Communicator, objects: Iterable[Comparable]) -> list[dict[str,
     return declared
 
 
+def _may_be_widened(*params: dict[str, Any]) -> bool:
+    """A rank that assigns a fraction makes an int parameter a float, and another may not have done so yet."""
+    return all([it.get("type") in ("int", "float") and not isinstance(it.get("default"), float) for it in params])
+
+
 def _difference(theirs: Any, ours: Any, their_rank: int, our_rank: int, path: str = "") -> str | None:
     if theirs is _ABSENT or ours is _ABSENT:
         has, lacks = (our_rank, their_rank) if theirs is _ABSENT else (their_rank, our_rank)
         return f"rank {has} has {path}, and rank {lacks} does not"
     if isinstance(theirs, dict) and isinstance(ours, dict):
+        if path.startswith(("params.", "commands.set.params.")) and _may_be_widened(theirs, ours):
+            ours = ours | {"type": theirs["type"]}
         for key in theirs | ours:
             pair = theirs.get(key, _ABSENT), ours.get(key, _ABSENT)
             if found := _difference(*pair, their_rank, our_rank, f"{path}.{key}" if path else key):

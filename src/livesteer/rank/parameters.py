@@ -8,12 +8,13 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import ParametersPart
 from livesteer.model.region import Region, brief
-from livesteer.model.spec import ObjectSpec
+from livesteer.model.spec import ObjectSpec, Param
 from livesteer.rank.objects import Frames, Steerable
 from livesteer.rank.steerable import Handler
 from livesteer.wire import codec
@@ -38,6 +39,7 @@ class Parameters(Steerable):
         self._declared = spec.params  # in which arrays still have their types
         self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
         self._typed: set[str] = set()
+        self.is_running: Callable[[], bool] = bool  # whether the run has passed a boundary, and so has work to lose
         for name, param in spec.params.items():
             self[name] = copy(param.default)
         self.handlers["set"] = Handler(partial(self._set_for_client, self.handlers["set"].apply))
@@ -64,9 +66,16 @@ class Parameters(Steerable):
         for name, value in params.bind(self.spec, self._declared, saved).items():
             if name in self.values and self._declared[name].type in _NUMBERS:
                 self.values[name], self.encoded = value, None
+                if self._declared[name].type == "int" and isinstance(value, float):
+                    self._widen(name)
             elif name in self.values:
                 self[name] = value
         self._typed = set(saved.get(TYPED, ()))
+
+    def put_back(self, saved: dict[str, Any]) -> None:
+        """Some of what `saved` has returned."""
+        self.values.update({name: it for name, it in saved.items() if name != TYPED})
+        self._typed, self.encoded = set(saved.get(TYPED, ())), None
 
     def saved(self) -> dict[str, Any]:
         """What `restore` takes."""
@@ -119,6 +128,32 @@ class Parameters(Steerable):
             return sent
         raise ValueError(f"{name} is an array of {dtype}, which can't hold these values")
 
+    def _number(self, name: str, kind: type, value: Any) -> Any:
+        """One that doesn't fit shows a wrong declaration. That is refused at the start, but ends no run later."""
+        number = codec.decode(codec.encode(value.item() if isinstance(value, np.ndarray) else value))
+        if not isinstance(number, int | float):
+            raise TypeError(f"its type is {kind.__name__}")
+        if kind is float or not (number % 1 or kind(number) != number):
+            return kind(number)
+        if not self.is_running():
+            advice = "; for fractions, give it a default such as 1.0" * (kind is int)
+            raise TypeError(f"its type is {kind.__name__}{advice}")
+        if kind is bool:
+            return bool(number)
+        self._widen(name)
+        return number
+
+    def _widen(self, name: str) -> None:
+        """Make an int parameter a float, for clients too. Its default stays whole, by which other ranks can tell."""
+
+        def widened(declared: dict[str, Param]) -> dict[str, Param]:
+            return declared | {name: replace(declared[name], type="float")}
+
+        commands, self._declared = self.spec.commands, widened(self._declared)
+        if (stock := commands["set"]).stock:
+            commands = commands | {"set": replace(stock, params=widened(stock.params))}
+        self._redeclare(params=widened(self.spec.params), commands=commands)
+
     def _held(self, name: str, value: Any) -> Any:
         param = self._declared[name]
         if param.type == "region":
@@ -129,11 +164,7 @@ class Parameters(Steerable):
                 dtype = np.result_type(dtype, param.default.dtype)  # in JSON, [1, 2] is how 1.0 and 2.0 are written
             return array if array.dtype == dtype and array.flags.writeable else array.astype(dtype)
         if kind := _NUMBERS.get(param.type):
-            number = codec.decode(codec.encode(value[()] if isinstance(value, np.ndarray) else value))
-            if not isinstance(number, int | float) or (kind is not float and (number % 1 or kind(number) != number)):
-                advice = "; for fractions, give it a default such as 1.0" * (kind is int and isinstance(number, float))
-                raise TypeError(f"its type is {param.type}{advice}")
-            return kind(number)
+            return self._number(name, kind, value)
         if param.type in ("point", "shape"):
             value = list(value)
         return params.bind(self.spec, self._declared, {name: codec.decode(codec.encode(value))})[name]

@@ -8,6 +8,7 @@ import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
+from weakref import ref
 
 import numpy as np
 from msgspec.structs import replace
@@ -153,7 +154,8 @@ class Steering:
                 typed[key] = params.typed(param)
         spec = ObjectSpec(name, "parameters", params=typed, effects=effects)  # type: ignore[arg-type]
         with declaring(f"the parameters {name!r}"), self._boundary.upkeep():
-            made = self._declare(Parameters, spec)
+            made, steering = self._declare(Parameters, spec), ref(self)
+            made.is_running = lambda: (it := steering()) is not None and it.step >= 0
             made.restore(self._saved_values.pop(made.key, {}) | self._commands.values_elsewhere.pop(made.key, {}))
         return made
 

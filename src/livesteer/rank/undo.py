@@ -1,0 +1,124 @@
+"""Takes back a group's stock commands, if the solver's own command that follows them fails.
+
+To the solver that is as if further stock commands had put the values back. It is right only if nothing has been built
+on them since, so the ranks first agree that the handler has edited no field, and that what was written is still there.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from livesteer.model.entries import Command
+from livesteer.model.errors import UsageError
+from livesteer.rank.objects import Fielded, Steerable
+from livesteer.rank.parameters import TYPED, Parameters
+from livesteer.wire import codec
+
+
+class _Write(NamedTuple):
+    owner: Fielded
+    field: str
+    rows: np.ndarray
+    table: Any
+    before: list[np.ndarray]
+
+
+class Undo:
+    """Of one group. `parts` are its stock commands that have run."""
+
+    def __init__(self, targets: dict[str, Steerable]) -> None:
+        self.parts: list[Command] = []
+        self._targets, self._edited = targets, False
+        self._writes: list[_Write] = []
+        self._after: list[list[np.ndarray]] = []  # for each of those, once all have run
+        self._values: dict[Parameters, dict[str, Any]] = {}  # as they were at first
+        self._left: list[bytes] = []  # and once all had run
+
+    @contextmanager
+    def recording(self, part: Command) -> Iterator[None]:
+        """Around each stock command, and then around the solver's own."""
+        target = self._targets.get(part.key)
+        if not part.stock:
+            self._after, self._left = [_read(*it[:3]) for it in self._writes if _stands(it)], self._encoded()
+        elif isinstance(target, Parameters):
+            names, saved = [*part.args, *[it.param for it in part.uploads], TYPED], target.saved()
+            self._values[target] = {it: saved[it] for it in names if it in saved} | self._values.get(target, {})
+        self.parts += [part] * part.stock
+        owners = [it for it in self._targets.values() if isinstance(it, Fielded)]
+        with _hearing(owners, self._note_write if part.stock else self._note_edit):
+            yield
+
+    def is_possible(self) -> bool:
+        if self._edited or not all(map(_stands, self._writes)) or self._left != self._encoded():
+            return False
+        now = [_read(*it[:3]) for it in self._writes]
+        return [[it.tobytes() for it in one] for one in now] == [[it.tobytes() for it in one] for one in self._after]
+
+    def run(self) -> None:
+        for owner, field, rows, _, before in reversed(self._writes):
+            owner.handling = True  # or it would seem that the solver had fetched the field
+            try:
+                storage = owner.edit(field, rows)
+            finally:
+                owner.end_handling(())
+            if isinstance(storage, np.ndarray):
+                storage[rows] = before[0]
+            else:
+                for row, cells in zip(rows.tolist(), before, strict=True):
+                    storage[row][...] = cells
+        for target, values in self._values.items():
+            target.put_back(values)
+
+    def _note_write(self, owner: Fielded, field: str, rows: Any) -> None:
+        self._edited |= rows is None
+        if rows is not None:
+            self._writes.append(_Write(owner, field, rows, owner.table, _read(owner, field, rows)))
+
+    def _note_edit(self, owner: Fielded, field: str, rows: Any) -> None:
+        self._edited = True
+
+    def _encoded(self) -> list[bytes]:
+        return [codec.encode([it.saved()[name] for name in values]) for it, values in self._values.items()]
+
+
+def _stands(write: _Write) -> bool:
+    """Whether its rows still mean what they did."""
+    owner = write.owner
+    if owner.table is not write.table:
+        return False
+    try:
+        owner.check_writable(write.field)
+        owner.check(write.field)
+    except UsageError:
+        return False
+    return True
+
+
+def _read(owner: Fielded, field: str, rows: np.ndarray) -> list[np.ndarray]:
+    storage = owner.arrays[field]
+    return [storage[rows]] if isinstance(storage, np.ndarray) else [storage[row].copy() for row in rows.tolist()]
+
+
+@contextmanager
+def _hearing(owners: Iterable[Fielded], note: Callable[[Fielded, str, Any], None]) -> Iterator[None]:
+    """Of each `edit`, before the solver's `on_edit` does."""
+
+    def hear(owner: Fielded, theirs: Callable[[str, Any], object] | None, field: str, rows: Any) -> None:
+        note(owner, field, rows)
+        if theirs:
+            theirs(field, rows)
+
+    hooks = [(it, it.on_edit, partial(hear, it, it.on_edit)) for it in owners]
+    for owner, _, ours in hooks:
+        owner.on_edit = ours
+    try:
+        yield
+    finally:
+        for owner, theirs, ours in hooks:
+            if owner.on_edit is ours:
+                owner.on_edit = theirs

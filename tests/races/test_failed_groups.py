@@ -1,0 +1,76 @@
+"""A group's stock commands are taken back if the solver's own, which follows them, raises."""
+
+from __future__ import annotations
+
+import numpy as np
+import pytest
+
+from livesteer import Field, Param
+from tests.races.test_agreement import BOX, group
+from tests.simulator.toy import Toy
+
+STOCK = [
+    ("dike", "set", {"inflow": 9, "gaps": [1.0, 2.0], "at": (3, 3), "area": (0, 0, 2, 2)}),
+    ("dust", "add", {"field": "mass", "value": 1, "region": (0, 0, 2.5, 1)}),
+    ("mud", "add", {"field": "depth", "value": 2, "region": (1, 0, 7, 1)}),
+    ("mud", "set", {"field": "depth", "value": 7, "region": (3, 0, 5, 2)}),
+    ("dike", "set", {"inflow": 11}),
+]
+
+
+class Site(Toy):
+    def declare(self):
+        super().declare()
+        steering, self.flows = self.steering, []
+        others = {"gaps": Param(type="array"), "at": Param((1, 1), type="point"), "area": Param(BOX, type="region")}
+        self.dike = steering.parameters("dike", effects=("flow",), inflow=Param(5.0), **others)
+        steering.react("flow", lambda: self.flows.append(self.dike["inflow"]), per_step=9)
+        dust = steering.points("dust", domain=BOX, fields={"mass": "kg"})
+        dust.set_rows([self.rank], [(self.rank, 0.5)])
+        dust["mass"] = self.mass = np.ones(1)
+        mud = steering.mesh("mud", domain=(0, 0, 8, 2), cells=(8, 2), fields={"depth": Field(static=True)})
+        mud.set_layout(0, (2 * self.rank, 0), (2 * self.rank + 2, 2))
+        self.depth = np.ones((2, 2))
+        mud["depth"] = [self.depth] if self.rank % 2 else self.depth
+
+        @self.dike.command
+        def heighten(target, failing: int, first: str = ""):
+            if self.rank == 1 and first == "edit":
+                dust.edit("mass")
+            elif self.rank == 1 and first == "write":
+                self.depth *= 2
+            elif self.rank == 1 and first == "rows":
+                dust.set_rows([1], [(3, 0.5)])
+            elif first == "assign":
+                target["inflow"] += 1
+            if failing in (self.rank, -1):
+                raise ValueError("no stone here")
+
+
+def states(world):
+    return [(it.dike["inflow"], it.dike["gaps"], it.mass.sum(), it.depth.sum()) for it in world.job.ranks]
+
+
+@pytest.mark.parametrize("failing", [-1, 0, 3])
+def test_the_stock_commands_before_a_handler_that_raises_are_taken_back(boot, failing):
+    world = boot(toy=Site)
+    user, before = world.user("ann").ready(), repr(world.job.ranks[2].dike.values)
+    ended = group(user, *STOCK, ("dike", "heighten", {"failing": failing}))
+    assert ended.status == "failed" and "no stone here; those before it were taken back" in ended.error
+    assert states(world) == [(5.0, None, 1, 4)] * 4 and repr(world.job.ranks[2].dike.values) == before
+    assert [it.flows for it in world.job.ranks] == [[9, 11, 5]] * 4
+    assert user.call(lambda run: run["mud"].max("depth")).value == 1
+
+
+@pytest.mark.parametrize("first", ["edit", "write", "rows", "assign"])
+def test_they_stay_on_all_ranks_if_the_handler_has_built_on_them_on_one(boot, first):
+    world = boot(toy=Site)
+    ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 0, "first": first}))
+    assert ended.status == "failed" and "taken back" not in ended.error
+    assert [(it[0] >= 11, it[2]) for it in states(world)] == [(True, 2)] * 3 + [(True, 1)]
+
+
+def test_they_stay_if_it_succeeds(boot):
+    world = boot(toy=Site)
+    assert group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 9})).status == "applied"
+    assert [(it[0], it[3]) for it in states(world)] == [(11, 6), (11, 18), (11, 18), (11, 6)]
