@@ -10,7 +10,7 @@ from contextlib import suppress
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 
 _PROGRAM = """
 import itertools, json, os, pathlib, time
@@ -48,7 +48,7 @@ for step in itertools.count(max(steering.step or 0, 0) + 1):
 """
 
 
-@pytest.mark.parametrize("sent", with_and_without("while dead", "after the resume", "bug 294: all are acked unpriced"))
+@pytest.mark.parametrize("sent", ["while dead", "after the resume"])
 def test_they_keep_within_the_budget(tmp_path, sent):
     def start(name: str):
         return site.start(name, "mpiexec", "-n", 4, sys.executable, program, env={"LIVESTEER_DIR": str(site.folder)})

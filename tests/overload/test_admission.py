@@ -190,6 +190,20 @@ def test_trips_that_a_busy_machine_slows_do_not_shrink_the_window_to_nothing():
 
 
 @pytest.mark.parametrize("lane", PAID)
+def test_a_crowd_that_presses_leaves_savings_for_a_newcomers_few_queries(lane):
+    model, (newcomer, *crowd) = Model(lane), callers(13)
+    load = (crowd, 10 * SHARE / 1e-3, 1e-3)
+    model.run(10, load)
+    began = model.now
+    for _ in range(12):
+        model.ask(newcomer, 1e-3)
+        model.run(TICK_S, load)
+        while not model.waits[newcomer]:
+            assert not model.refusals[newcomer] and model.now < began + 2
+            model.run(TICK_S, load)
+
+
+@pytest.mark.parametrize("lane", PAID)
 def test_a_newcomer_is_not_refused_for_the_debt_of_a_runaway(lane):
     model, (runaway, newcomer) = Model(lane), callers(2)
     model.run(3, ([runaway], 1000, 1e-3))

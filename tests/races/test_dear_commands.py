@@ -257,6 +257,26 @@ def test_schedules_that_the_budget_cannot_pay_for_are_rejected_and_the_rest_run(
     assert applied(user, "set", gain=2)
 
 
+@pytest.mark.parametrize("moment", ["at_step", "at_time"])
+def test_schedules_that_apply_as_a_run_resumes_are_held_to_the_budget_too(boot, moment):
+    world = boot(toy=Toiling, **SMALL | {"checkpoint_every": 1})
+    user = world.user("ann").ready()
+    world.run(1)
+    step, time = (status := user.call(lambda run: run.status())).step, status.time
+    world.job.kill()
+    world.run(3)
+
+    async def send(run):
+        moments = [{moment: it if moment == "at_step" else it * time / step} for it in range(1000, 1300)]
+        return await asyncio.gather(*[run.schedule("knobs", "compute", {}, **it) for it in moments])
+
+    tickets = user.call(send)
+    world.launch(world.job.checkpoints[-1])
+    world.run(5)
+    outcomes = user.call(lambda run: asyncio.gather(*[it.wait(30) for it in tickets]))
+    assert 20 < sum(it.status == "applied" for it in outcomes) < 60
+
+
 def test_light_or_sparse_schedules_are_all_kept(boot):
     world = boot(toy=Toiling, **SMALL)
     user = world.user("ann").ready()

@@ -176,11 +176,13 @@ class CommandQueue:
         if log.sealed or not funds.ballot:
             return log.sealed or unsaved < _OPEN_UNPRICED_MAX
         now = self._loop.time()
-        if quote is FREE or run_state.dead or (quote.kind == CANCEL and self._cancels.read(now) < SCHEDULES_MAX):
+        if quote is FREE or (quote.kind == CANCEL and self._cancels.read(now) < SCHEDULES_MAX):
             return unsaved < _UNSAVED_MAX
         if request.upload_load and self._uploads >= _UPLOADS_ANY_SIZE and self._upload_load >= blobs.AHEAD_LOAD:
             return False
         owed_s = self._owed_s()
+        if run_state.dead:  # the next attempt starts with full savings, and can soon pay off a little more
+            return unsaved < _UNSAVED_MAX and owed_s < constants.PLANNED_S * funds.income
         balance_s = funds.commands_s + (now - run_state.funds_at) * funds.income * constants.COMMANDS_SHARE
         pressing = now < share.pressing_until and not self._is_behind(share, now)
         ample = balance_s - owed_s > _AMPLE * funds.full_s  # or bursts would keep a caller pressing

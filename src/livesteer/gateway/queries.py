@@ -34,6 +34,7 @@ _LEAST_S, _OLD_S, _PUT_OFF_S, _CHOOSE_S = 1e-6, 0.25, 1.0, 0.1
 _POINT_S = 1e-7  # the most that a stock view is expected to take for each
 _SLOW_S = 0.05  # of an agent's time
 _FEW_CALLERS = 16  # with more in the queue, putting them in order is worth doing only once in a pass of the loop
+_PASSED_MAX = 64  # callers that are gone through to find one that doesn't press
 _TOO_MUCH = "more is being asked than can be served"
 logger = logging.getLogger(__name__)
 
@@ -262,7 +263,7 @@ class Queries:
             in_vain = not from_frame and flight.deadline - now < cpu_s < flight.deadline - flight.arrived_at
             if in_vain or (untimed and not self._may_try(flight, untimed, from_frame)):
                 return Turn.SKIP
-            turn = self._turn(flight, cost_s, part, from_frame, now)
+            turn = self._turn(flight, cost_s, part, from_frame, account.is_pressing(now), now)
             if turn is not Turn.GO:
                 return turn
         if not flight.caller.memory.reserve(reply_bytes, True):
@@ -291,8 +292,11 @@ class Queries:
             self._blocked_at = self._loop.time()
         return False
 
-    def _turn(self, flight: Flight, cost_s: float, part: int, from_frame: bool, now: float) -> Turn:
-        """Whether the window and the credit have room for it, and if not, whether others may pass it."""
+    def _turn(self, flight: Flight, cost_s: float, part: int, from_frame: bool, pressing: bool, now: float) -> Turn:
+        """Whether the window and the credit have room for it, and if not, whether others may pass it.
+
+        Callers that press leave some of the savings to others, since in a crowd of them none is heavy.
+        """
         spending, saver = self._spending, self._queue.saver
         lacking = Turn.STOP if part == window.MODEST and not spending.is_costly(cost_s) else Turn.SKIP
         if len(self._flights.open) >= FLIGHTS_MAX or (from_frame and not self._window.has_room(part)):
@@ -305,6 +309,10 @@ class Queries:
                 return Turn.SKIP
             if put_by_s := spending.put_by_s(now):
                 saved_s, lacking = saved_s - put_by_s, Turn.SKIP
+        if pressing and part == window.MODEST:
+            spending.note_pressing(now)
+            saved_s -= spending.left_by_crowd_s(now)
+            lacking = Turn.SKIP if self._queue.callers <= _PASSED_MAX else lacking
         return Turn.GO if spending.affords(cost_s, saved_s, part != window.MODEST) else lacking
 
     def _choose_saver(self, now: float) -> None:
@@ -373,7 +381,8 @@ class Queries:
             return True
         run_state, now = self._run_state, self._loop.time()
         step_s = run_state.vitals.step_s
-        shortage = self._spending.shortage(self._spending.saved_s(now, step_s))
+        left_s = self._spending.left_by_crowd_s(now)  # which must not make its batches smaller
+        shortage = self._spending.shortage(self._spending.saved_s(now, step_s) - left_s)
         if lane:
             due_at = pacing.boundary_due_at(
                 self._sent_at[1], run_state.answered_at, step_s, run_state.shortest_s, run_state.price, shortage

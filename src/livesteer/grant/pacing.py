@@ -14,6 +14,7 @@ from livesteer.grant.prices import Prices
 from livesteer.model.view import Plan
 
 _SAVED_TURNS = 3
+_LEAVING_SHARE, _PRESSED_S = 0.1, 1.0  # of the income is left by a crowd that presses, until it has not for so long
 _BILLED_AFTER = 2  # reports: the next may have been on its way already
 _SCALE_FIRST, _SCALE_MIN, _KEPT = 0.1, 0.03, 0.75
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.125
@@ -42,6 +43,7 @@ class Spending:
         self._unbilled = 0  # reports to come, until one has counted the last costly query
         self._debtors: set[object] = set()  # the users whose queries the loan may be for
         self._saving_since = math.inf
+        self._pressed_since = self._pressed_at = -math.inf
         self._stalled, self._watched_at = False, 0.0
         self._stalled_s = self._repaid_s = 0.0  # earned in a stall since the last report, for the balance and the loan
 
@@ -111,6 +113,17 @@ class Spending:
 
     def put_by_s(self, now: float) -> float:
         return min(max(now - self._saving_since, 0.0) * SAVING_SHARE * self._funds.income, self._funds.full_s)
+
+    def note_pressing(self, now: float) -> None:
+        if now > self._pressed_at + _PRESSED_S:
+            self._pressed_since = now
+        self._pressed_at = now
+
+    def left_by_crowd_s(self, now: float) -> float:
+        """It grows slowly to half of the savings, since all of the crowd would have to wait for a sudden rise."""
+        if now > self._pressed_at + _PRESSED_S:
+            return 0.0
+        return min((now - self._pressed_since) * _LEAVING_SHARE * self._funds.income, self._funds.full_s / 2)
 
     def needs_second_loan(self, cost_s: float) -> bool:
         return self.may_be_lent(cost_s) and self._has_loan()

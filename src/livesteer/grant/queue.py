@@ -39,14 +39,18 @@ class Turn(Enum):
 class Account(Generic[_Item]):
     """One connection's place in the queue. `used` is in the queue's own units, which shrink as time passes."""
 
-    __slots__ = ("cut_at", "epoch", "items", "lost_at", "patient", "served", "turned_at", "used", "user")
+    __slots__ = ("cut_at", "epoch", "items", "lost_at", "patient", "served", "shed_at", "turned_at", "used", "user")
 
     def __init__(self, user: Hashable, patient: bool = False) -> None:
         self.user, self.patient = user, patient
         self.items: deque[tuple[float, _Item, float]] = deque()  # with when each was queued, and its likely cost
         self.used, self.epoch = 0.0, 0
         self.served = Fading(_RATE_S)  # from the queue
-        self.turned_at = self.cut_at = self.lost_at = -math.inf
+        self.turned_at = self.cut_at = self.lost_at = self.shed_at = -math.inf
+
+    def is_pressing(self, now: float) -> bool:
+        """Whether it has lately asked for more than it could be given."""
+        return now < self.shed_at + constants.QUEUED_S
 
     def is_of_crowd(self, now: float) -> bool:
         """Whether it has no backlog of its own."""
@@ -169,6 +173,8 @@ class FairQueue(Generic[_Item]):
                 self._cut(account, long_ago, kept, shed)
             while account.items and expired(account.items[0][1]):
                 shed.append(self._take(account))
+            if len(shed) > count:
+                account.shed_at = now
         for account in [it for some in losses if len(some) >= _MANY for it in some]:
             account.lost_at = now
         return shed

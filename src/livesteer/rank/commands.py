@@ -394,8 +394,18 @@ class Commands:
             cost_us_max -= self.pace.untimed_us if cost_us == _UNTIMED_US else cost_us
             if (self._batch_full and not self._closing) or comm.reductions > reductions_max or cost_us_max < 0:
                 last = 0
+            if command and not self._closing and self._outruns_pace(command):
+                last = 0
             if watch and command and self.ledger.applied < last and watch.is_up_after(command):
                 last = 0
+
+    def _outruns_pace(self, command: Command) -> bool:
+        """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""
+        pace, first = self.pace, self._first
+        if command.key or command.name != SCHEDULE or not pace.budget:
+            return False
+        known = pace.step_s and first and first.step < self._step_before
+        return not known and self._schedules.may_overload(pace)
 
     def _apply_entry(self, overdue: bool = False) -> Command | None:
         """Returns it, unless it is repeated at its saved step."""

@@ -95,6 +95,11 @@ class Schedules:
                 )
         return ""
 
+    def may_overload(self, pace: Pace) -> bool:
+        """Whether the budget could not pay for them if they came all at once."""
+        cost_us = sum([it.parts[0].cost_us for it in self.waiting.values()])
+        return cost_us > 1e6 * pace.budget * constants.EARNED_SHARE * constants.PLANNED_S
+
     def add(self, index: int, schedule: Command) -> None:
         self.waiting[index] = schedule
         self._find_next()
