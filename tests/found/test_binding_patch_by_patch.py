@@ -66,18 +66,36 @@ SUBCYCLED = """
         if (k >= {}) call livesteer_bind("water", "h", q(2)%h, patch=2)
       end do
 """
-UNBOUND = pytest.mark.xfail(strict=True, reason="bug 288: a release, or a second bind of one patch, forgets the others")
+RENEWED_SUBSTEPS = """
+      q(1)%h = q(1)%h + 1
+      call livesteer_bind("water", "h", q(1)%h, patch=1)
+      do k = 1, 2
+        call make(2)
+        q(2)%h = old(2)%h + 0.5
+        {}
+        call livesteer_bind("water", "h", q(2)%h, patch=2)
+      end do
+"""
 
 
 @pytest.mark.parametrize(
     "advance",
     [
         RENEWED.format("", "call livesteer_release(old(1)%at); call livesteer_release(old(2)%at)"),
-        pytest.param(RENEWED.format("call livesteer_release(old(i)%at)", ""), marks=UNBOUND),
+        RENEWED.format("call livesteer_release(old(i)%at)", ""),
         SUBCYCLED.format(2),
-        pytest.param(SUBCYCLED.format(1), marks=UNBOUND),
+        SUBCYCLED.format(1),
+        RENEWED_SUBSTEPS.format(""),
+        RENEWED_SUBSTEPS.format("call livesteer_release(old(2)%at)"),
     ],
-    ids=["released_afterwards", "released_in_turn", "bound_once_a_step", "bound_at_each_substep"],
+    ids=[
+        "released_afterwards",
+        "released_in_turn",
+        "bound_once_a_step",
+        "bound_at_each_substep",
+        "moved",
+        "moved_and_released",
+    ],
 )
 def test_a_field_whose_patches_were_all_bound_is_served(start_cluster, tmp_path, monkeypatch, advance):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))

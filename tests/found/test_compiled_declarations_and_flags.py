@@ -53,10 +53,6 @@ end program
 """
 
 
-def bug(reason, *values):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
 @pytest.fixture
 def connect(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
@@ -75,24 +71,20 @@ def declaring(connect, default="[0.0, 0.0, -10.0]", name="rate"):
     return connect("solver.c", DECLARING.replace("DEFAULT", default).replace("NAME", name), "cc", *config("--cflags"))
 
 
-@pytest.mark.parametrize(
-    "default", ["[0.0, 0.0, -10.0]", bug("bug 312: an array whose default is whole refuses fractions", "[0, 0, -10]")]
-)
+@pytest.mark.parametrize("default", ["[0.0, 0.0, -10.0]", "[0, 0, -10]"])
 def test_a_number_in_c_is_a_float_unless_it_is_declared_otherwise(connect, default):
     with declaring(connect, default=default) as client:
         outcome = client["model"].set(gravity=[0, 0, -9.81]).wait()
         assert outcome.status == "applied", outcome.error
 
 
-@pytest.mark.parametrize("name", ["rate", bug("bug 314: Python's keywords are refused as names in C", "lambda")])
+@pytest.mark.parametrize("name", ["rate", "lambda"])
 def test_a_command_in_c_may_call_its_argument_anything(connect, name):
     with declaring(connect, name=name) as client:
         assert client["model"].command("relax", **{name: 0.25}).wait().status == "applied"
 
 
-SAVING = pytest.mark.parametrize(
-    "flag", ["-O2", bug("bug 311: the module's local arrays outlive a call under -fno-automatic", "-fno-automatic")]
-)
+SAVING = pytest.mark.parametrize("flag", ["-O2", "-fno-automatic"])
 
 
 @SAVING

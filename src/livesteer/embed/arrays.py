@@ -21,7 +21,7 @@ class Arrays:
     def __init__(self, owner: Mesh | Points, allocations: Allocations) -> None:
         self._owner, self._allocations = owner, allocations
         self._views: dict[Hashable, Any] = {}
-        self._patches: dict[str, dict[int, np.ndarray]] = {}  # of fields that are being bound patch by patch
+        self._patches: dict[str, dict[int, np.ndarray]] = {}  # the latest round of each field bound patch by patch
         for name, field in owner.stored.items():
             owner.unbind(name)
             if not self.count:
@@ -57,20 +57,30 @@ class Arrays:
         if array.shape != self._shapes[patch]:
             wanted = f"{self._shapes[patch]}, with ghosts and the fastest axis last"
             raise UsageError(f"patch {patch} of {name} has the shape {array.shape}, and its box needs {wanted}")
-        patches = self._patches.setdefault(field, {})
-        patches[patch] = array
-        if len(patches) == self.count:  # Each round binds every patch, so none is left over from an old buffer.
-            del self._patches[field]
-            self._owner[field] = [patches[at] for at in range(self.count)]
+        patches, owner = self._round_of(field), self._owner
+        was_whole, patches[patch] = len(patches) == self.count, array
+        if len(patches) < self.count:
+            owner.unbind(field)
+        elif was_whole and field in owner.arrays and array.dtype == owner.dtypes[field]:
+            owner.arrays[field][patch] = array  # a new list for each would take quadratic time
+            owner.unchanged.discard(field)
         else:
-            self._owner.unbind(field)
+            owner[field] = [patches[at] for at in range(self.count)]
 
     def forget(self, freed: np.ndarray) -> None:
         self._views.clear()
-        self._patches.clear()
+        for field in self._patches:
+            self._patches[field] = {at: it for at, it in self._round_of(field).items() if it.base is not freed}
         for field, bound in list(self._owner.arrays.items()):
             if any(it.base is freed for it in (bound if isinstance(bound, list) else [bound])):
                 self._owner.unbind(field)
+
+    def _round_of(self, field: str) -> dict[int, np.ndarray]:
+        """Each binds every patch, so none is left over from an old buffer. One that is whole lasts until a boundary."""
+        patches = self._patches.setdefault(field, {})
+        if len(patches) == self.count and field not in self._owner.rebound:
+            patches.clear()
+        return patches
 
     def _bind(self, field: str, key: Hashable, make: Callable[[], Any]) -> None:
         if (view := self._views.get(key)) is None:

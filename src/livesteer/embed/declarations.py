@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import inspect
+import keyword
 import tomllib
 from collections.abc import Callable, Sequence
 from typing import Annotated, Any
@@ -34,7 +35,9 @@ def params(text: str | None, defaults: Sequence[float] = ()) -> dict[str, Param]
         declared[name] = msgspec.structs.replace(declared[name], default=as_type(default, declared[name]))
     # C reads both as a double, and `inflow = 120` must not refuse a client's 120.5.
     whole = [name for name, it in declared.items() if it.type is None and type(it.default) is int]
-    return declared | {name: msgspec.structs.replace(declared[name], type="float") for name in whole}
+    declared |= {name: msgspec.structs.replace(declared[name], type="float") for name in whole}
+    arrays = {name: it for name, it in declared.items() if it.type == "array"}
+    return declared | {name: msgspec.structs.replace(it, default=_in_floats(it.default)) for name, it in arrays.items()}
 
 
 def as_type(value: float, param: Param) -> float | int | bool:
@@ -49,16 +52,27 @@ def as_type(value: float, param: Param) -> float | int | bool:
 
 def sign(function: Callable[..., Any], declared: dict[str, Param]) -> None:
     """Give a handler the signature from which the library reads a command's parameters."""
-    kinds = inspect.Parameter
-    taken = [
-        kinds(name, kinds.KEYWORD_ONLY, annotation=Annotated[type(it.default), it]) for name, it in declared.items()
-    ]
-    taken = [it.replace(default=None) if _may_be_left_out(declared[it.name]) else it for it in taken]
-    function.__signature__ = inspect.Signature([kinds("_target", kinds.POSITIONAL_ONLY), *taken])  # type: ignore[attr-defined]
+    target = inspect.Parameter("_target", inspect.Parameter.POSITIONAL_ONLY)
+    function.__signature__ = inspect.Signature([target, *map(_Argument, declared, declared.values())])  # type: ignore[attr-defined]
 
 
-def _may_be_left_out(param: Param) -> bool:
-    return param.nullable and param.default is None
+class _Argument(inspect.Parameter):
+    """Its name may be one of Python's keywords, such as `lambda`."""
+
+    def __init__(self, name: str, param: Param) -> None:
+        default = None if param.nullable and param.default is None else self.empty
+        annotation, self._given_name = Annotated[type(param.default), param], name
+        super().__init__(
+            name + "_" * keyword.iskeyword(name), self.KEYWORD_ONLY, default=default, annotation=annotation
+        )
+
+    @property
+    def name(self) -> str:
+        return self._given_name
+
+
+def _in_floats(value: Any) -> Any:
+    return list(map(_in_floats, value)) if isinstance(value, list) else float(value) if type(value) is int else value
 
 
 def _made(kind: Any, name: str, given: Any, lone: str) -> Any:

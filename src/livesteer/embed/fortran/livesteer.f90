@@ -64,7 +64,9 @@ module livesteer
 
 contains
 
-  function livesteer_error() result(text)
+  ! All are recursive, since flags such as -fno-automatic would otherwise keep their local arrays between calls.
+
+  recursive function livesteer_error() result(text)
     character(:), allocatable :: text
     character(kind=c_char), pointer :: letters(:)
     call c_f_pointer(c_error(), letters, [c_length(c_error())])
@@ -72,13 +74,13 @@ contains
     text = transfer(letters, text)
   end function
 
-  integer function livesteer_fail(message)
+  recursive integer function livesteer_fail(message)
     character(*), intent(in) :: message
     livesteer_fail = c_fail(c(message))
   end function
 
   !> An empty or unallocated `resume` starts afresh. `data_bytes` is as for livesteer_attach_copying.
-  subroutine livesteer_attach(comm, resume, options, stat, data_bytes)
+  recursive subroutine livesteer_attach(comm, resume, options, stat, data_bytes)
     type(livesteer_comm), intent(in), optional :: comm
     integer(c_int8_t), intent(in), optional :: resume(:)
     character(*), intent(in), optional :: options
@@ -94,12 +96,12 @@ contains
     call check(c_attach(comm, copied, bytes, count, c(options)), stat)
   end subroutine
 
-  subroutine livesteer_close(stat)
+  recursive subroutine livesteer_close(stat)
     integer, intent(out), optional :: stat
     call check(c_close(), stat)
   end subroutine
 
-  subroutine livesteer_checkpoint(state, stat)
+  recursive subroutine livesteer_checkpoint(state, stat)
     integer(c_int8_t), allocatable, intent(out) :: state(:)
     integer, intent(out), optional :: stat
     integer(c_int8_t), pointer :: bytes(:)
@@ -110,35 +112,35 @@ contains
     state = bytes
   end subroutine
 
-  subroutine livesteer_progress(step, index, stat)
+  recursive subroutine livesteer_progress(step, index, stat)
     integer(int64), intent(out), optional :: step, index
     integer, intent(out), optional :: stat
     call check(c_progress(step, index), stat)
   end subroutine
 
-  subroutine livesteer_agree(value, stat)
+  recursive subroutine livesteer_agree(value, stat)
     real(dp), intent(inout) :: value
     integer, intent(out), optional :: stat
     call check(c_agree(value), stat)
   end subroutine
 
-  logical function livesteer_looking()
+  recursive logical function livesteer_looking()
     livesteer_looking = c_looking()
   end function
 
-  subroutine livesteer_apply(step, time, stat)
+  recursive subroutine livesteer_apply(step, time, stat)
     integer, intent(in) :: step
     real(dp), intent(in) :: time
     integer, intent(out), optional :: stat
     call check(c_apply(int(step, int64), time), stat)
   end subroutine
 
-  logical function livesteer_caused(effect)
+  recursive logical function livesteer_caused(effect)
     character(*), intent(in) :: effect
     livesteer_caused = c_caused(c(effect))
   end function
 
-  subroutine livesteer_publish(step, time, stat)
+  recursive subroutine livesteer_publish(step, time, stat)
     integer, intent(in) :: step
     real(dp), intent(in) :: time
     integer, intent(out), optional :: stat
@@ -146,7 +148,7 @@ contains
   end subroutine
 
   !> There is one level more than there are `ratios`.
-  subroutine livesteer_mesh(name, domain, cells, fields, ratios, ghosts, options, stat)
+  recursive subroutine livesteer_mesh(name, domain, cells, fields, ratios, ghosts, options, stat)
     character(*), intent(in) :: name, fields
     real(dp), intent(in) :: domain(:)
     integer, intent(in) :: cells(:)
@@ -165,7 +167,7 @@ contains
   end subroutine
 
   !> `lo` and `hi` are (axis, patch).
-  subroutine livesteer_set_layout(mesh, level, lo, hi, stat)
+  recursive subroutine livesteer_set_layout(mesh, level, lo, hi, stat)
     character(*), intent(in) :: mesh
     integer, intent(in) :: level(:), lo(:, :), hi(:, :)
     integer, intent(out), optional :: stat
@@ -174,7 +176,7 @@ contains
                             int(hi, c_int)), stat)
   end subroutine
 
-  subroutine livesteer_set_bounds(mesh, field, high, low, stat)
+  recursive subroutine livesteer_set_bounds(mesh, field, high, low, stat)
     character(*), intent(in) :: mesh, field
     real(dp), intent(in), optional :: high(:), low(:)
     integer, intent(out), optional :: stat
@@ -191,7 +193,7 @@ contains
     call check(c_set_bounds(c(mesh), c(field), count, highs, lows), stat)
   end subroutine
 
-  subroutine livesteer_points(name, domain, fields, options, stat)
+  recursive subroutine livesteer_points(name, domain, fields, options, stat)
     character(*), intent(in) :: name, fields
     real(dp), intent(in) :: domain(:)
     character(*), intent(in), optional :: options
@@ -201,7 +203,7 @@ contains
   end subroutine
 
   !> `positions` is (axis, point).
-  subroutine livesteer_set_rows(points, ids, positions, ghost, stat)
+  recursive subroutine livesteer_set_rows(points, ids, positions, ghost, stat)
     character(*), intent(in) :: points
     integer(int64), intent(in), optional :: ids(:)
     real(dp), intent(in) :: positions(:, :)
@@ -222,7 +224,7 @@ contains
     call check(c_set_rows(c(points), count, size(positions, 1, c_int), numbers, positions, flags), stat)
   end subroutine
 
-  subroutine livesteer_parameters(name, params, defaults, options, stat)
+  recursive subroutine livesteer_parameters(name, params, defaults, options, stat)
     character(*), intent(in) :: name, params
     real(dp), intent(in), optional :: defaults(:)
     character(*), intent(in), optional :: options
@@ -233,13 +235,13 @@ contains
     call check(c_parameters(c(name), c(params), size(values, kind=c_size_t), values, c(options)), stat)
   end subroutine
 
-  subroutine livesteer_view(object, name, path, stat)
+  recursive subroutine livesteer_view(object, name, path, stat)
     character(*), intent(in) :: object, name, path
     integer, intent(out), optional :: stat
     call check(c_view(c(object), c(name), c(path)), stat)
   end subroutine
 
-  subroutine livesteer_delete(object, stat)
+  recursive subroutine livesteer_delete(object, stat)
     character(*), intent(in) :: object
     integer, intent(out), optional :: stat
     call check(c_delete(c(object)), stat)
@@ -247,36 +249,36 @@ contains
 
   ! A mesh's array is (x, y, [z,] [patch]), and a point set's is ([value,] point). With `patch`, it is that patch's,
   ! and every patch must be bound before the next boundary. As a pointer, it can't be a compiler's passing copy.
-  subroutine bind_float64(object, field, array, patch, stat)
+  recursive subroutine bind_float64(object, field, array, patch, stat)
     real(c_double), pointer, intent(in) :: array(..)
     integer(c_int), parameter :: code = LIVESTEER_FLOAT64
     include "livesteer_bind.inc"
   end subroutine
 
-  subroutine bind_float32(object, field, array, patch, stat)
+  recursive subroutine bind_float32(object, field, array, patch, stat)
     real(c_float), pointer, intent(in) :: array(..)
     integer(c_int), parameter :: code = LIVESTEER_FLOAT32
     include "livesteer_bind.inc"
   end subroutine
 
-  subroutine bind_int64(object, field, array, patch, stat)
+  recursive subroutine bind_int64(object, field, array, patch, stat)
     integer(c_int64_t), pointer, intent(in) :: array(..)
     integer(c_int), parameter :: code = LIVESTEER_INT64
     include "livesteer_bind.inc"
   end subroutine
 
-  subroutine bind_int32(object, field, array, patch, stat)
+  recursive subroutine bind_int32(object, field, array, patch, stat)
     integer(c_int32_t), pointer, intent(in) :: array(..)
     integer(c_int), parameter :: code = LIVESTEER_INT32
     include "livesteer_bind.inc"
   end subroutine
 
-  integer(c_intptr_t) function span_in(descriptor) bind(c, name="livesteer_fortran_span")
+  recursive integer(c_intptr_t) function span_in(descriptor) bind(c, name="livesteer_fortran_span")
     type(gfortran_descriptor), intent(in) :: descriptor
     span_in = descriptor%span
   end function
 
-  subroutine bind_strided(object, field, code, at, extents, patch, stat)
+  recursive subroutine bind_strided(object, field, code, at, extents, patch, stat)
     character(*), intent(in) :: object, field
     integer(c_int), intent(in) :: code
     type(c_ptr), intent(in) :: at(0:4)
@@ -297,14 +299,14 @@ contains
                               int(address(axes:1:-1) - address(0), int64)), stat)
   end subroutine
 
-  subroutine livesteer_edit(object, field, stat)
+  recursive subroutine livesteer_edit(object, field, stat)
     character(*), intent(in) :: object, field
     integer, intent(out), optional :: stat
     call check(c_edit(c(object), c(field)), stat)
   end subroutine
 
   !> Give `data` its shape with c_f_pointer.
-  subroutine livesteer_allocate(type, extents, data, stat)
+  recursive subroutine livesteer_allocate(type, extents, data, stat)
     integer(c_int), intent(in) :: type
     integer, intent(in) :: extents(:)
     type(c_ptr), intent(out) :: data
@@ -312,20 +314,20 @@ contains
     call check(c_allocate(type, product(int(max(extents, 0), c_size_t)), data), stat)
   end subroutine
 
-  subroutine livesteer_writing(data, stat)
+  recursive subroutine livesteer_writing(data, stat)
     type(c_ptr), intent(in), optional :: data
     integer, intent(out), optional :: stat
     if (present(data)) call check(c_writing(data), stat)
     if (.not. present(data)) call check(c_writing(c_null_ptr), stat)
   end subroutine
 
-  subroutine livesteer_release(data, stat)
+  recursive subroutine livesteer_release(data, stat)
     type(c_ptr), intent(in) :: data
     integer, intent(out), optional :: stat
     call check(c_release(data), stat)
   end subroutine
 
-  subroutine livesteer_command(object, name, params, handler, checker, options, stat)
+  recursive subroutine livesteer_command(object, name, params, handler, checker, options, stat)
     character(*), intent(in) :: object, name, params
     procedure(livesteer_callback) :: handler
     procedure(livesteer_callback), optional :: checker
@@ -341,7 +343,7 @@ contains
     call check(c_command(c(object), c(name), c(params), c(options), c_funloc(run_handler), checking, c_loc(own)), stat)
   end subroutine
 
-  subroutine livesteer_react(effect, reaction, per_step, stat)
+  recursive subroutine livesteer_react(effect, reaction, per_step, stat)
     character(*), intent(in) :: effect
     procedure(livesteer_callback) :: reaction
     integer, intent(in), optional :: per_step
@@ -355,40 +357,40 @@ contains
     call check(c_react(c(effect), times, c_funloc(run_handler), c_loc(own)), stat)
   end subroutine
 
-  integer(int64) function run_handler(data) bind(c, name="livesteer_fortran_handler")
+  recursive integer(int64) function run_handler(data) bind(c, name="livesteer_fortran_handler")
     type(c_ptr), value :: data
     type(callbacks), pointer :: own
     call c_f_pointer(data, own)
     run_handler = own%handler()
   end function
 
-  integer(int64) function run_check(data) bind(c, name="livesteer_fortran_check")
+  recursive integer(int64) function run_check(data) bind(c, name="livesteer_fortran_check")
     type(c_ptr), value :: data
     type(callbacks), pointer :: own
     call c_f_pointer(data, own)
     run_check = own%check()
   end function
 
-  logical function livesteer_given(owner, name)
+  recursive logical function livesteer_given(owner, name)
     character(*), intent(in) :: owner, name
     livesteer_given = c_given(c(owner), c(name))
   end function
 
-  subroutine get_real(owner, name, value, stat)
+  recursive subroutine get_real(owner, name, value, stat)
     character(*), intent(in) :: owner, name
     real(dp), intent(out) :: value
     integer, intent(out), optional :: stat
     call check(c_get(c(owner), c(name), value), stat)
   end subroutine
 
-  subroutine get_int64(owner, name, value, stat)
+  recursive subroutine get_int64(owner, name, value, stat)
     character(*), intent(in) :: owner, name
     integer(int64), intent(out) :: value
     integer, intent(out), optional :: stat
     call check(c_get_int(c(owner), c(name), value), stat)
   end subroutine
 
-  subroutine get_int32(owner, name, value, stat)
+  recursive subroutine get_int32(owner, name, value, stat)
     character(*), intent(in) :: owner, name
     integer(c_int32_t), intent(out) :: value
     integer, intent(out), optional :: stat
@@ -397,7 +399,7 @@ contains
     if (.not. misfit(abs(wide) <= huge(value), name//" does not fit in 32 bits", stat)) value = int(wide, c_int32_t)
   end subroutine
 
-  subroutine get_logical(owner, name, value, stat)
+  recursive subroutine get_logical(owner, name, value, stat)
     character(*), intent(in) :: owner, name
     logical, intent(out) :: value
     integer, intent(out), optional :: stat
@@ -405,7 +407,7 @@ contains
     if (.not. failed(c_get_int(c(owner), c(name), wide), stat)) value = wide /= 0
   end subroutine
 
-  subroutine get_text(owner, name, value, stat)
+  recursive subroutine get_text(owner, name, value, stat)
     character(*), intent(in) :: owner, name
     character(*), intent(out) :: value
     integer, intent(out), optional :: stat
@@ -414,7 +416,7 @@ contains
     value = text(:index(text, c_null_char) - 1)
   end subroutine
 
-  subroutine get_array(owner, name, value, stat)
+  recursive subroutine get_array(owner, name, value, stat)
     character(*), intent(in) :: owner, name
     real(dp), allocatable, intent(out) :: value(:)
     integer, intent(out), optional :: stat
@@ -425,7 +427,7 @@ contains
   end subroutine
 
   !> `positions` is (axis, point).
-  subroutine livesteer_contains(owner, name, positions, inside, stat)
+  recursive subroutine livesteer_contains(owner, name, positions, inside, stat)
     character(*), intent(in) :: owner, name
     real(dp), intent(in) :: positions(:, :)
     logical, intent(out) :: inside(:)
@@ -438,21 +440,21 @@ contains
     inside = flags
   end subroutine
 
-  subroutine livesteer_set(parameters, name, value, stat)
+  recursive subroutine livesteer_set(parameters, name, value, stat)
     character(*), intent(in) :: parameters, name
     real(dp), intent(in) :: value
     integer, intent(out), optional :: stat
     call check(c_set(c(parameters), c(name), value), stat)
   end subroutine
 
-  function c(text)
+  recursive function c(text)
     character(*), intent(in), optional :: text
     character(:, c_char), allocatable :: c
     c = c_null_char
     if (present(text)) c = trim(text)//c_null_char
   end function
 
-  subroutine check(code, stat)
+  recursive subroutine check(code, stat)
     integer(c_int), intent(in) :: code
     integer, intent(out), optional :: stat
     if (present(stat)) then
@@ -464,7 +466,7 @@ contains
     end if
   end subroutine
 
-  logical function failed(code, stat)
+  recursive logical function failed(code, stat)
     integer(c_int), intent(in) :: code
     integer, intent(out), optional :: stat
     call check(code, stat)
@@ -472,7 +474,7 @@ contains
   end function
 
   !> Fails the call with this message, unless the arguments fit.
-  logical function misfit(fits, message, stat)
+  recursive logical function misfit(fits, message, stat)
     logical, intent(in) :: fits
     character(*), intent(in) :: message
     integer, intent(out), optional :: stat
