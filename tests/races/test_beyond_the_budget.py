@@ -51,13 +51,20 @@ def test_queries_that_disturb_the_solver_more_than_their_price_are_held_to_the_b
     assert added(world, 0.025, 5) < 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="bug 166: with no start_minimum, drifting ranks meet at least every 65 steps")
+@pytest.mark.xfail(strict=True, reason="bug 166: with no start_minimum, drifting ranks meet every 65 steps or 1.5 s")
 def test_drifting_ranks_whose_ballots_block_are_within_the_budget(boot):
     world = boot(
         toy=type("Quicker", (Swaying,), {"turn_steps": 100}), step_s=0.02, unevenness=0, overlaps=False, **APART
     )
     world.run(20)
     assert added(world, 0.0225, 60) < 0.05
+
+
+def test_they_are_within_it_if_their_steps_are_short(boot):
+    toy = type("Quicker", (Swaying,), {"turn_steps": 150})
+    world = boot(toy=toy, step_s=0.008, unevenness=0, overlaps=False, **APART)
+    world.run(20)
+    assert added(world, 0.009, 25) < 0.05
 
 
 def write(world, user, cost_s, rate):

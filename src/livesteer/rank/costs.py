@@ -38,6 +38,7 @@ class Costs:
         self.grant, self.habit = Grant(budget), Habit()
         self.upkeep_s = self.commands_s = self.frames_s = self.work_s = self.beyond_slack_s = 0.0
         self.calls_s = 0.0  # upkeep that fewer ballots would not save
+        self.drift_s = 0.0  # upkeep too: waits for other ranks, which ranks that share a core don't pay in turn
         self.waited_s = 0.0  # by this rank, in this period's reductions
         self.steps = self.ballots = self.commands = self.collectives = 0  # the same on all ranks
         self.cramped = False  # this rank could not keep its last frame
@@ -140,6 +141,7 @@ class Costs:
         self.upkeep_s += 0.0 if before is None else self._binding_s - before  # the first is of starting up
         due = min((now - self._cast_at) / _SPREAD_S, 0.25)
         upkeep_s, frames_s, calls_s = due * self.upkeep_s, due * self.frames_s, due * self.calls_s
+        drift_s = due * self.drift_s
         votes = (
             -budget,  # the newest, since a node whose agent is lost hears of no change
             self._aftermath_s + self.collectives * wait_s,
@@ -147,7 +149,7 @@ class Costs:
             -self._held_s,
             -staging_s,
             (self._cast_at - now) * self._first,  # one rank's times add up to the clock; the longest would not
-            -(upkeep_s + calls_s) * crowding * self._sampled,
+            -((upkeep_s + calls_s) * crowding + drift_s) * self._sampled,
             -self.commands_s,
             -frames_s * crowding * self._sampled,
             -self._answers_s,
@@ -162,7 +164,7 @@ class Costs:
         self._counts, self._cast_at = (self.steps, self.ballots, self.commands), now
         self.steps = self.ballots = self.commands = self.collectives = self._called_steps = 0
         self.upkeep_s, self.frames_s = self.upkeep_s - upkeep_s, self.frames_s - frames_s
-        self.calls_s -= calls_s
+        self.calls_s, self.drift_s = self.calls_s - calls_s, self.drift_s - drift_s
         self.commands_s = self._answers_s = self._lasting_s = self._aftermath_s = self.waited_s = 0.0
         self._held_s = self._own_cpu_s = 0.0
         return votes

@@ -47,6 +47,7 @@ _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overf
 _TAKE_AGAIN_S, _RELAY_IN_DEBT_S = 0.04, 0.5
 _DRIFT_STEPS_MAX, _LOST_STEPS = 64.0, 256  # waits are remembered for about so many
 _BALLOT_US_MAX, _LOST_SHARE = 2.5e6, 0.6  # commands wait for over two, so one is longer only to save this much budget
+_DEAR_STEPS_MAX, _DEAR_BALLOT_US_MAX = 256.0, 1.5e6  # to save that, one may have more steps if they are short
 _WAIT_CHARGED_S = 5e-5  # completing a reduction; a longer wait is for a slower rank, and costs the step nothing
 _IN_STEP_CALLS_MAX = 5
 
@@ -57,8 +58,8 @@ def _disagreement(first: int, last: int) -> UsageError:
     return UsageError(f"ranks gave apply steps from {first} to {last} at one boundary")
 
 
-def _lengthened(steps: float) -> float:
-    return min(1.25 * steps + 1, _DRIFT_STEPS_MAX)
+def _lengthened(steps: float, most: float = _DRIFT_STEPS_MAX) -> float:
+    return min(1.25 * steps + 1, max(most, steps))
 
 
 class Voter:
@@ -316,9 +317,11 @@ class Voter:
         felt = 1e6 * self._words[_LOST] > share * call_us / 4
         self._space_commands(-1e6 * self._words[_HELD] * felt, 2 * share, call_us)
         waited = costly and -1e6 * self._words[_BLOCKED] > 4 * share * call_us * self._calls
-        steps = _lengthened(self._drift_steps) if waited else 0.95 * self._drift_steps
+        longest = max(min(_DEAR_BALLOT_US_MAX / (call_us or 1), _DEAR_STEPS_MAX) * dear, _DRIFT_STEPS_MAX)
+        most = min(most, longest) if dear else most
+        steps = _lengthened(self._drift_steps, longest) if waited else 0.95 * self._drift_steps
         self._drift_steps = min(steps, max(most, 0.8 * self._drift_steps))
-        self._costs.calls_s += self._words[_LOST] * self._calls
+        self._costs.drift_s += self._words[_LOST] * self._calls
         self._costs.upkeep_s += thread_time() - started + min(blocked_s, _WAIT_CHARGED_S)
 
     def _space_commands(self, waited_us: float, share: float, call_us: int) -> None:
