@@ -93,3 +93,18 @@ def test_a_scatter_from_the_cells_corners_takes_each_column_once(start_cluster, 
     with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
         run["water"].scatter("bed", corners).wait()
         assert set(np.diff(run["water"].gather("bed").value.ravel())) == {1}
+
+
+@pytest.mark.parametrize("fill", with_and_without(None, -9999.0, "bug 334: 9.97e36 is written"))
+def test_a_scatter_never_writes_the_gaps_of_a_netcdf_file(start_cluster, tmp_path, fill):
+    """With no `_FillValue`, NetCDF marks gaps by its default, as ncdump, netCDF4 and GDAL know. xarray leaves those."""
+    netcdf, xarray = pytest.importorskip("netCDF4"), pytest.importorskip("xarray")
+    with netcdf.Dataset(tmp_path / "survey.nc", "w") as file:
+        dims = [file.createDimension(name, 2) for name in "yx"]
+        bed = file.createVariable("bed", "f4", dims, fill_value=fill)
+        bed[:] = np.ma.masked_array([[1, 2], [3, 4]], [[0, 1], [0, 0]])
+    cluster = start_solver(start_cluster, tmp_path, 'mesh("water", (0, 0, 2, 2), (2, 2), {"bed": "m"})')
+    with cluster.connect(timeout=60) as run, xarray.open_dataset(tmp_path / "survey.nc") as survey:
+        with contextlib.suppress(BadRequest):
+            run["water"].scatter("bed", survey["bed"]).wait()
+        assert run["water"].max("bed").value <= 4
