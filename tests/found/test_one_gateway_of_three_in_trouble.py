@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import livesteer
-from tests.found.deployment_support import Deployment, deployment, until, with_and_without
+from tests.found.deployment_support import Deployment, deployment, until
 
 pytestmark = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
 _OWN_MOUNTS = ("unshare", "--map-root-user", "--mount")
@@ -27,7 +27,7 @@ def _start_all_but_gateways(site: Deployment) -> list[Any]:
     return members
 
 
-@pytest.mark.parametrize("room", with_and_without("200m", "2g", "bug 295: one full disk refuses large arrays"))
+@pytest.mark.parametrize("room", ["200m", "2g"])
 def test_a_scatter_outlasts_one_gateways_full_disk(tmp_path, room):
     if subprocess.run([*_OWN_MOUNTS, "true"], check=False).returncode:
         pytest.skip("a small disk needs a mount namespace")
@@ -53,12 +53,13 @@ def test_a_scatter_outlasts_one_gateways_full_disk(tmp_path, room):
         assert until(scatter_if_at_the_first, "a client to choose gateway 0") == "applied"
 
 
-@pytest.mark.parametrize("gateway", with_and_without("restarted", "left running", "bug 296: it never listens"))
+@pytest.mark.parametrize("gateway", ["restarted", "left running"])
 def test_queries_go_on_while_the_log_has_no_quorum(tmp_path, gateway):
     with deployment(tmp_path) as site:
         members = _start_all_but_gateways(site)
         first = site.role("gateway", "--index", 0)
-        site.connect().close()
+        with site.connect() as run:
+            run["plate"].set("heat", 0.0).wait()
         site.kill(*members[1:])
         if gateway == "restarted":
             site.kill(first)
@@ -69,3 +70,7 @@ def test_queries_go_on_while_the_log_has_no_quorum(tmp_path, gateway):
         with suppress(livesteer.Unavailable), livesteer.connect(target, timeout=20) as run:
             answer = run["plate"].max("heat").value
         assert answer == 0.0
+        for index in (1, 2):
+            site.role("log", "--index", index, name=f"log{index}-again")
+        with livesteer.connect(target, timeout=90) as run:
+            assert run["plate"].set("heat", 1.0).wait().index == len(run.history()) == 2

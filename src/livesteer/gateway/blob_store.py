@@ -62,6 +62,7 @@ class BlobStore:
         self._threads = ThreadPoolExecutor(16, "blobs")
         self._senders = {peer: ThreadPoolExecutor(8, "copies") for peer in self._peers}  # a hung one stops no other
         self._lock, self._reserved = threading.Lock(), 0
+        self._lacked = 0  # the size of the last array, if the disk had no room for it
         self._logged: dict[str, Blob] = {}
         self._brought: set[str] = set()  # by this process. Older files may belong to a newer copy of the log
         self._pulls: dict[str, asyncio.Task[None]] = {}
@@ -69,6 +70,10 @@ class BlobStore:
         for draft in self._folder.glob("draft-*"):
             draft.unlink()
         self._following = keep_running("looking after large arrays", self._follow)
+
+    @property
+    def problem(self) -> str:
+        return f"this gateway's disk has no room for a large array of {self._lacked} bytes" if self._lacked else ""
 
     def close(self) -> None:
         for task in (self._following, *self._pulls.values(), *self._verdicts.values()):
@@ -178,7 +183,10 @@ class BlobStore:
                     f"may keep {self._quota / 1e9:g}; restart them with a larger {QUOTA_VARIABLE}"
                 )
             if shutil.disk_usage(self._folder).free < self._reserved + size + FREE_BYTES_MIN:
-                raise BadRequest(f"a gateway's disk has no room for {size} more bytes; free some space on it")
+                self._lacked = size
+                error = Unavailable if self._peers else BadRequest  # the others may have room
+                raise error(f"a gateway's disk has no room for {size} more bytes; free some space on it")
+            self._lacked = 0
             self._reserved += size
 
     def _files(self) -> list[tuple[str, int, float]]:
@@ -304,6 +312,8 @@ class BlobStore:
 
     async def _tend(self, read: int) -> None:
         files = self._files()
+        if self._lacked and shutil.disk_usage(self._folder).free >= self._lacked + FREE_BYTES_MIN:
+            self._lacked = 0
         for digest in self._logged.keys() - {name for name, _, _ in files} if self._peers else ():
             with contextlib.suppress(SteeringError):
                 await self.hold(self._logged[digest])

@@ -23,7 +23,7 @@ class Confirmed:
     def added_to(self, seen: api.Seen) -> api.Seen:
         """A resumed run repeats steps that lacked some of them. It may be watched, as far as it has come."""
         log, run_state = self._log, self._run_state
-        index = log.saved
+        index = run_state.applied if log.is_unread else log.saved
         if run_state.published and (run_state.attempt != log.attempt or (log.attempt > 1 and index <= self._inherited)):
             index = min(index, run_state.applied)
         return seen if index <= seen.index else api.Seen(seen.attempt, seen.step, index)

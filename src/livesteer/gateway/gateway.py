@@ -45,7 +45,7 @@ class Gateway:
         self.counters: Counter[str] = Counter()
         self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}  # for callers, by request
         self._tasks: set[asyncio.Task[None]] = set()
-        self._settings = tree.Settings(0, None)
+        self._settings, self._log_unread = tree.Settings(0, None), log.is_unread
         self._histories = asyncio.Semaphore(2)  # each loads megabytes before its front can count them
 
     async def start(self) -> None:
@@ -164,6 +164,9 @@ class Gateway:
     def _log_changed(self) -> None:
         self.run_state.newest_attempt = self.log.attempt
         self._confirmed.log_changed()
+        if self._log_unread and not self.log.is_unread:  # only the log can say which receipts are lacking
+            self._log_unread = False
+            self.recorder.roster_changed()
         self._feed.log_changed()
         self.recorder.poke()
         settings = tree.Settings(self.log.attempt, self._budgets.chosen, self.log.budget_changes)

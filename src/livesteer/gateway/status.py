@@ -6,6 +6,7 @@ import asyncio
 from collections import Counter
 from typing import TYPE_CHECKING, Any, Protocol
 
+from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.grant.grant import KINDS, overdraft_s
@@ -43,6 +44,7 @@ class Source(Protocol):
     run_state: RunState
     children: Children
     recorder: Recorder
+    blobs: BlobStore
     counters: Counter[str]
 
     def budget(self) -> float: ...
@@ -66,6 +68,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     problems = [
         gateway.recorder.broken,
         log.problem,
+        gateway.blobs.problem,
         *log.store.ailments,
         *(f"ranks declare {it!r} differently" for it in run_state.disputed),
     ]

@@ -14,7 +14,7 @@ import asyncio
 import inspect
 import logging
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
@@ -113,20 +113,35 @@ class CommandLog:
         self._claims: dict[int, float] = {}  # writers that want a turn, and until when they are waited for
         self._lookups: set[asyncio.Task[None]] = set()  # for answers that the state has shed
         self._looking = asyncio.Semaphore(2)
+        self._vet: Callable[[], Awaitable[None]] | None = None  # until the store has been read
         self._worker: asyncio.Task[None] | None = None
         self._snapshotter: asyncio.Task[None] | None = None
 
     @classmethod
     async def open(cls, store: Store, run_id: str, writer: int = 0) -> CommandLog:
         """Reads the whole store. The log then owns it. `writer` tells gateways apart."""
+        log = await cls._read(store, run_id, writer)
+        store.watch(log._hear)
+        log._worker = asyncio.create_task(log._work())
+        return log
+
+    @classmethod
+    def open_later(
+        cls, store: Store, run_id: str, writer: int, why: str, vet: Callable[[], Awaitable[None]]
+    ) -> CommandLog:
+        """For a shared store that is down. It shows nothing and fails every request, until `vet` has passed."""
+        log = cls(store, State.empty(run_id), run_id, writer)
+        log.problem, log._vet, log._worker = why, vet, asyncio.create_task(log._work())
+        return log
+
+    @classmethod
+    async def _read(cls, store: Store, run_id: str, writer: int) -> CommandLog:
         log = cls(store, await _snapshot_state(store, run_id), run_id, writer)
         try:
             await log._catch_up()
         except BaseException:
             await cancel(log._snapshotter)
             raise
-        store.watch(log._hear)
-        log._worker = asyncio.create_task(log._work())
         return log
 
     @classmethod
@@ -144,6 +159,10 @@ class CommandLog:
         marker, self.marker = self.marker, None
         if marker:
             await marker.close()
+
+    @property
+    def is_unread(self) -> bool:
+        return self._vet is not None
 
     @property
     def position(self) -> int:
@@ -338,6 +357,9 @@ class CommandLog:
             if not self._queue and self._heard <= self.position:
                 await self._sleep(POLL_S if self.store.shared else None)
             try:
+                if self._vet:
+                    await self._vet()
+                    self._adopt(await self._read(self.store, self.run_id, self._writer))
                 if self._queue:
                     await self._commit()
                 else:
@@ -351,6 +373,12 @@ class CommandLog:
                 self.problem = str(error)
                 self._heard = 0
                 self._fail_queue(self.problem)
+
+    def _adopt(self, read: CommandLog) -> None:
+        self._state, self._history, self._written = read._state, read._history, read._written
+        self._snapshotter, self._vet = read._snapshotter, None
+        self.store.watch(self._hear)
+        _call(self.on_change)
 
     async def _sleep(self, timeout_s: float | None) -> None:
         self._wake.clear()

@@ -22,6 +22,9 @@ from livesteer.wire import blobs, packed
 
 ETCD_FILES = ("ca_file", "cert_file", "key_file")  # fields of LogPlace
 
+# How long a gateway waits for etcd before it serves queries without: in a run that has a log, and in a new one.
+_WAIT_S, _FIRST_WAIT_S = 2.0, 8.0
+
 logger = logging.getLogger(__name__)
 
 
@@ -55,7 +58,7 @@ async def open_for_gateway(cluster: Cluster, run_folder: Path, data: Path, index
     """A damaged log is left as it is. Its gateway still answers queries, and tells everybody else why it can't."""
     _unpack_arrays(log_path(cluster, data), data / blobs.FOLDER)
     try:
-        return await open_log(with_credentials_in(run_folder, cluster), data, index, run_folder)
+        return await open_log(with_credentials_in(run_folder, cluster), data, index, run_folder, waits=False)
     except Damaged as error:
         return CommandLog.refused(cluster.run_id, str(error))
 
@@ -76,9 +79,9 @@ def _unpack_arrays(log: Path, folder: Path) -> None:
 
 
 async def open_log(
-    cluster: Cluster, folder: str | Path, gateway_index: int = 0, run_folder: Path | None = None
+    cluster: Cluster, folder: str | Path, gateway_index: int = 0, run_folder: Path | None = None, waits: bool = True
 ) -> CommandLog:
-    """Waits for etcd for as long as it takes, since a run's processes start in any order."""
+    """A run's processes start in any order. If it `waits` for etcd, it does so for as long as that takes."""
     if len(cluster.gateways) > 1 and not cluster.log.endpoints:
         raise UsageError("several gateways need a log on etcd; name its endpoints under `log` in cluster.json")
     kept = [marks.mark_in(run_folder, cluster.run_id, gateway_index)] if run_folder else []
@@ -90,7 +93,7 @@ async def open_log(
         store, place = SqliteStore(path, cluster.run_id, marks=heeded), str(path)
         kept.insert(0, marks.mark_beside(path.resolve()))
     try:
-        log = await _open_when_there(store, cluster, gateway_index, heeded)
+        log = await _open_when_there(store, cluster, gateway_index, heeded, waits)
     except BaseException:
         await store.close()
         raise
@@ -98,14 +101,23 @@ async def open_log(
     return log
 
 
-async def _open_when_there(store: Store, cluster: Cluster, writer: int, heeded: Sequence[Path]) -> CommandLog:
+async def _open_when_there(
+    store: Store, cluster: Cluster, writer: int, heeded: Sequence[Path], waits: bool
+) -> CommandLog:
+    async def vet() -> None:
+        await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
+
+    clock = asyncio.get_running_loop().time
+    began = clock()
     while True:
         try:
             if store.shared:
-                await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
+                await vet()
             return await CommandLog.open(store, cluster.run_id, writer)
         except Unavailable as error:
             if isinstance(error, Damaged) or not store.shared:
                 raise
             logger.warning("waiting for the command log: %s", error)
+            if not waits and clock() > began + (_WAIT_S if marks.read_marks(heeded) else _FIRST_WAIT_S):
+                return CommandLog.open_later(store, cluster.run_id, writer, str(error), vet)
             await asyncio.sleep(0.1)
