@@ -498,3 +498,30 @@ def test_turns_are_found_in_a_scheme_that_writes_to_both_arrays(tmp_path):
 @pytest.mark.xfail(strict=True, reason="bug 68: it looks like a solver that has moved its state elsewhere")
 def test_a_constant_whose_variable_is_deleted_raises_no_alarm(tmp_path):
     assert "error" not in run(tmp_path, ["h = new()", "water['level'] = h", "del h"], ["pass"])
+
+
+@pytest.mark.parametrize("where", ["function", "module"])
+def test_a_deleted_variable_is_no_mistake_in_a_solver_that_fetches_the_array_later(tmp_path, where):
+    set_up, each_step = ["h = new()", "water['level'] = h", "del h"], ["if step == 9: water['level'].sum()"]
+    assert "error" not in run(tmp_path, set_up, each_step, where)
+
+
+@pytest.mark.parametrize("moved", ["state = {'level': h + 0}; del h", "h = h + 0; state = {'level': h}"])
+def test_it_is_one_if_the_state_has_moved_elsewhere(tmp_path, moved):
+    assert set(run(tmp_path, ["h = new()", "water['level'] = h", moved], ["state['level'][...] = step"])) == {"error"}
+
+
+ALIAS = ["state = Space(h=new())", "h = water['level'] = state.h"]
+
+
+@pytest.mark.parametrize("every", [2, 5, 15])
+def test_a_variable_that_holds_a_temporary_at_some_steps_is_doubted_only_at_the_first(tmp_path, every):
+    each_step = ["h = state.h", "h[...] = step", f"if step % {every} == 0: h = h.astype('f4')"]
+    told = run(tmp_path, ALIAS, each_step)
+    assert told[: every - 1] + told[every:] == ["right"] * (STEPS - 1)
+
+
+@pytest.mark.parametrize("copied", [False, True])
+def test_a_model_that_leaves_its_rest_shows_whether_it_copies_its_state_back(tmp_path, copied):
+    each_step = ["h = new() + step * (step > 14)", *["state.h[...] = h"] * copied]
+    assert set(run(tmp_path, ALIAS, each_step)[20:]) == {"right" if copied else "error"}

@@ -79,7 +79,7 @@ BOUNDED = """
 """
 
 
-@pytest.mark.parametrize("width", [9, bug("bug 283: a command ends bounds only on the ranks that it touches", 1)])
+@pytest.mark.parametrize("width", [9, 1])
 def test_any_command_ends_the_bounds_of_all_ranks(start_solver, width):
     views = [("water", "max", {"field": "level"}), ("water", "probe", {"field": "level", "at": (14, 1)})]
     with start_solver(BOUNDED, ranks=2).connect(timeout=60) as run:
@@ -106,7 +106,7 @@ FREE_SLOT = """
 
 @pytest.mark.parametrize(
     "level",
-    ["np.array", bug("bug 284: a static list with a free slot ends a run that shares an array", "steering.share")],
+    ["np.array", "steering.share"],
 )
 def test_a_static_list_may_have_a_free_slot(start_cluster, tmp_path, level):
     (program := tmp_path / "solver.py").write_text(HEAD + textwrap.dedent(FREE_SLOT.format(level=level)))
@@ -150,7 +150,7 @@ STRICT = """
 """
 
 
-@pytest.mark.parametrize("errors", ["ignore", bug("bug 286: the solver's np.seterr fails a stock scatter", "raise")])
+@pytest.mark.parametrize("errors", ["ignore", "raise"])
 def test_a_scatter_applies_whole_in_a_solver_that_raises_on_floating_point_errors(start_solver, errors):
     plume = np.tile(np.exp(-(np.arange(16.0) ** 2)), (8, 1))  # its tail is too small for float32
     with start_solver(STRICT.format(errors=errors), ranks=2).connect(timeout=60) as run:
@@ -194,7 +194,7 @@ IN_PLACE = "bug 287: an array that is only updated in place is taken for swapped
 @pytest.mark.parametrize(
     "body",
     [
-        *(OUTPUT.format(name="single"), bug(IN_PLACE, OUTPUT.format(name="u"))),
+        *(OUTPUT.format(name="single"), OUTPUT.format(name="u")),
         *(AT_REST.format(name="damped"), bug(IN_PLACE, AT_REST.format(name="u"))),
         *(COUPLED.format(phase=1), bug(IN_PLACE, COUPLED.format(phase=0))),
     ],

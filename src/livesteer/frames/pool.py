@@ -159,7 +159,7 @@ class Pool:
     def is_in_place(self, array: Any) -> bool:
         """Whether the solver has asked for this array, or a listed one, as one that it may write to at any step."""
         if not isinstance(array, np.ndarray):
-            return self.kept.in_place and any(map(self.is_in_place, array))
+            return self.kept.in_place and any([it is not None and self.is_in_place(it) for it in array])
         buffer = self.find(array)
         return buffer.in_place if buffer else id(array) in self.stand_ins or id(array.base) in self.stand_ins
 

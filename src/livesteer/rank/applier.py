@@ -240,6 +240,9 @@ class Applier:
     def _perform(self, command: Command, arrays: Arrays, undo: Undo | None = None) -> Result:
         with undo.recording(command) if undo else nullcontext():
             fate, pieces, error = self._handle(command, arrays)
+        for target in self.targets.values():  # also where it has passed by, since the solver may respond there
+            if isinstance(target, Fielded):
+                target.bounds = {}
         if not command.stock:
             self.doubt_bindings()
         if command.key in self._holders and self._rules == PRESENT_RULES:

@@ -21,8 +21,8 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.rank.places import Solver, is_in_a_variable, receivers, solver_is_in_python
 from livesteer.rank.steerable import Frames, Steerable
 from livesteer.rank.swaps import RHYTHM, Rhythm, Swaps
-from livesteer.rank.turns import contents, overlap
-from livesteer.rank.watch import UNHELD_COUNT, Watch, is_held, is_list_held
+from livesteer.rank.turns import overlap
+from livesteer.rank.watch import UNHELD_COUNT, Rival, Watch, digest_of, is_held, is_list_held, patches_of
 
 _DROPPED = (
     "is bound to an array that the solver has let go of, so it would never change. If the solver makes new arrays, "
@@ -51,13 +51,9 @@ def _is_same(array: Any, other: Any) -> bool:
     return lists and all(map(_is_same, array, other))
 
 
-def _patches(storage: Any) -> list[np.ndarray]:
-    return [storage] if isinstance(storage, np.ndarray) else [it for it in storage if isinstance(it, np.ndarray)]
-
-
 def _solver_shows(storage: Any) -> bool:
     """Whether a search of the solver's variables comes upon this memory."""
-    return any([Solver().find(partial(overlap, array=it), _VISITS) for it in _patches(storage)[:1]])
+    return any([Solver().find(partial(overlap, array=it), _VISITS) for it in patches_of(storage)[:1]])
 
 
 def _read_only(storage: Any) -> Any:
@@ -130,6 +126,8 @@ class Fielded(Steerable):
         self._replaced: dict[str, _Replaced] = {}  # by this handler
         self._fetched: set[str] = set()  # by the solver, since its first boundary
         self._offered: set[str] = set()  # handlers' new arrays, which the solver must fetch when it hears of them
+        self._rivals: dict[str, Rival] = {}  # of those that it is taken to fetch anyway
+        self._outrun: set[str] = set()  # fields whose rivals have won, which no fetch can mend
         self.lone_ndim = spec.dim if spec.kind == "mesh" else -1  # of one patch that is not in a stack
         publisher.enrol(self)
 
@@ -176,6 +174,7 @@ class Fielded(Steerable):
             before = self.arrays.get(field), self.functions.get(field), self.watches.get(field)
             self._replaced[field] = _Replaced(*before, self.table)
         self._offered.discard(field)
+        self._end_rivalry(field)
         self._before_write.pop(field, None)
         self._trusted.pop(field, None)
         if callable(array):
@@ -207,6 +206,7 @@ class Fielded(Steerable):
             known.pop(field, None)
         self._take_swaps(field)
         self._offered.discard(field)
+        self._end_rivalry(field)
         self.unchanged.discard(field)
         self._trust(field)
 
@@ -257,6 +257,8 @@ class Fielded(Steerable):
             self._count_holders()
             if self._orphans and readable:
                 self._seek_successors()
+        if self._rivals and readable:
+            self._follow_rivals()
         if self.rhythms:
             self._follow_rhythms(readable)
         if self._swaps_due or (readable and self._swaps_open):
@@ -275,6 +277,8 @@ class Fielded(Steerable):
             swaps.interrupt()
         for rhythm in self.rhythms.values():
             rhythm.turns.interrupt()
+        for rival in self._rivals.values():
+            rival.interrupt()
 
     def disown(self, field: str, problem: str) -> None:
         """Refuse to read or write the field's array, until it is bound again."""
@@ -403,7 +407,7 @@ class Fielded(Steerable):
             return self.swaps[field].cure()
         if field in self.rhythms and self.rhythms[field].turns.found and field not in self.rebound:
             return RHYTHM
-        return self._dropped.get(field, "")
+        return _NOT_THE_SOLVERS if field in self._outrun else self._dropped.get(field, "")
 
     def _count_holders(self) -> None:
         arrays = self.arrays
@@ -446,6 +450,18 @@ class Fielded(Steerable):
                 del self.rhythms[field]
                 self._set_up.add(field)
 
+    def _follow_rivals(self) -> None:
+        for field, rival in list(self._rivals.items()):
+            if (won := rival.has_won(self.arrays[field], _solver_shows)) is not None:
+                del self._rivals[field]
+            if won:
+                self._outrun.add(field)
+                self.disown(field, _NOT_THE_SOLVERS)
+
+    def _end_rivalry(self, field: str) -> None:
+        self._rivals.pop(field, None)
+        self._outrun.discard(field)
+
     def _may_lose(self, field: str) -> bool:
         """Whether an array that is assigned to it now may be meant for the solver, or would replace its function."""
         return field in self.functions or (self.handling and field in self.arrays and self.stored[field].writable)
@@ -469,11 +485,15 @@ class Fielded(Steerable):
         if self._has_solver_got(field, arguments):
             return True
         if not (before.function or self._was_lost(field)):
-            if field in self._fetched or before.table is not self.table or not _solver_shows(before.array):
+            if before.table is not self.table or not _solver_shows(before.array):
+                return True
+            if field in self._fetched or announced:
+                self._rivals[field] = Rival(before.array, self.arrays[field])
+                self._trusted.pop(field, None)
+            if field in self._fetched:
                 return True
             if announced:
                 self._offered.add(field)
-                self._trusted.pop(field, None)
                 return True
         if self.repeating:  # later commands went to that array too, but no reply should
             self.disown(field, _NOT_THE_SOLVERS)
@@ -496,7 +516,7 @@ class Fielded(Steerable):
     def _has_solver_got(self, field: str, arguments: Iterable[Any] | None) -> bool:
         """References show that best, unless some are a traceback's or the command's own."""
         uploads = [it for it in arguments or () if isinstance(it, np.ndarray)]
-        if arguments is None or any([overlap(it, patch) for it in uploads for patch in _patches(self.arrays[field])]):
+        if arguments is None or any([overlap(it, patch) for it in uploads for patch in patches_of(self.arrays[field])]):
             return _solver_shows(self.arrays[field])
         return self._is_held(field)
 
@@ -518,7 +538,7 @@ class Fielded(Steerable):
                 self._undone.append(field)
 
     def _digest(self, field: str) -> int:
-        return hash(tuple([contents(it, 0, True) for it in _patches(self.arrays[field])]))
+        return digest_of(self.arrays[field])
 
     def _is_throwaway(self, field: str) -> bool:
         """Whether its function, which has just been called, gives other memory at each call, and cells are in it."""
@@ -564,7 +584,7 @@ class Fielded(Steerable):
     def _is_shown_elsewhere(self, field: str, array: np.ndarray) -> bool:
         owners = self._publisher.owners.values()
         bound = [it for owner in owners for name, it in owner.arrays.items() if owner is not self or name != field]
-        return any([overlap(it, array) for one in bound for it in _patches(one)])
+        return any([overlap(it, array) for one in bound for it in patches_of(one)])
 
     def _excuse_unheld(self) -> None:
         """A solver that is still binding its fields may use one variable for each in turn."""

@@ -140,6 +140,18 @@ def receivers(frame: FrameType, value: Any) -> set[Key]:
     return {name for name, assigned in _statement(caller.f_code, caller.f_lasti) if assigned}
 
 
+def is_left_to_the_object(frame: FrameType, offset: int, names: Set[Key]) -> bool:
+    """Whether such a name was deleted after the `mesh["h"] = h` at this offset, and later code reads that item."""
+    instructions = [it for it in _instructions(frame.f_code) if it.opname != "EXTENDED_ARG"]
+    triples = zip(instructions, instructions[1:], instructions[2:], strict=False)
+    items = [(it, _names(owner)[-1], key.argval) for owner, key, it in triples]
+    bound = [item for it, *item in items if it.offset == offset and it.opname == "STORE_SUBSCR"]
+    read = [item for it, *item in items if it.offset > offset and (it.opname == "BINARY_SUBSCR" or it.argrepr == "[]")]
+    deleted = [it.argval for it in instructions if offset < it.offset < frame.f_lasti and "DELETE" in it.opname]
+    in_loop = any([head <= offset <= end for head, end in _loops(frame.f_code)])
+    return not in_loop and any([it in read for it in bound]) and any([it in names for it in deleted])
+
+
 def leads_straight_to_publish(code: CodeType, offset: int) -> bool:
     """Whether the call of `apply` at this offset is a statement, and the next only calls that object's `publish`.
 

@@ -52,7 +52,7 @@ class Steerable:
         commands = {name: it[0] for name, it in stock.items()}
         self.spec = as_decoded(replace(spec, views=stock_views(spec.kind), commands=commands))
         self.key = spec.key
-        self.handlers = {name: Handler(self._handling(it[1])) for name, it in stock.items()}
+        self.handlers = {name: Handler(self._handling(np.errstate(all="ignore")(it[1]))) for name, it in stock.items()}
         self.compared = False  # with the other ranks' declarations, since it last changed
         self._rank, self._publisher = rank, publisher
 

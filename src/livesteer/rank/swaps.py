@@ -4,6 +4,7 @@ Nothing is dropped by `h, h_new = h_new, h`, so this looks at the places that he
 named, or that are called what the field is, speak for the solver. If there are none, all of them do together. A place
 is *away* if it now holds a *twin*: other memory of the same shape. The field is then in error, and stays so
 unless the solver shows that it still uses the array, by fetching it or by writing to it while the place stays away.
+A place that comes back and lets its twin be freed has only held a temporary, since a ring keeps its arrays.
 
 With `u[step % 2]` no place changes, and a compiled solver's places can't be seen. `Turns` finds those by contents.
 
@@ -97,6 +98,8 @@ class Swaps:
         self._steady: list[tuple[Place, Callable[[Any], bool]]] = []  # and whether each still holds what it did
         self._away: dict[Place, int] = {}  # for how many boundaries
         self._digest_away: int | None = None
+        self._twins: dict[Place, ref[np.ndarray]] = {}  # the memory that each first held, if NumPy owns it
+        self._absence_wake = 0  # after the close watch: the step at which to read the array again
         self.problem, self._certain = "", False
 
     def rebind(self, bound: Any, row: int) -> None:
@@ -110,7 +113,7 @@ class Swaps:
     @property
     def due(self) -> bool:
         """Whether the next boundary must call `pass_boundary`."""
-        return not self._certain and bool(self._steps_left or self._turns)
+        return not self._certain and bool(self._steps_left or self._turns or (self._away and self._met))
 
     @property
     def is_closely_watched(self) -> bool:
@@ -167,7 +170,9 @@ class Swaps:
         if not readable or array is None:
             self.interrupt()
         elif not self._certain:
-            if self._away and (self._met or not self._in_step):
+            if self._away and not (self._steps_left or self._turns):
+                self._weigh_long_absences(array)
+            elif self._away and (self._met or not self._in_step):
                 self._weigh_absences(array)
             if self._in_step:
                 self._weigh_order(array, is_bound)
@@ -187,12 +192,15 @@ class Swaps:
         away = [it for it in speakers if it not in home and self._is_twin(it, read(it))]
         if away and not self._is_named(away[0]) and (home or self._fetches):
             away = []
+        self._forget([it for it in home if it in self._away and it in self._twins and self._twins[it]() is None])
+        home = [it for it in home if it in self._known]
         if any(it in self._away for it in home):
             self._certain = True
         elif self._fetched:
             self._forget([*away, *self._away])
         elif new := [it for it in away if it not in self._away]:
             self._away |= dict.fromkeys(new, 0)
+            self._twins |= {it: ref(root) for it in new if (root := _owner_of(read(it))) is not None}
             self._steps_left = _CLOSE_STEPS
             name = min(map(str, new), key=len)
             self.problem = f"is bound to the array that was in `{name}`, and the solver has swapped it for another"
@@ -239,6 +247,14 @@ class Swaps:
             before, self._digest_away = self._digest_away, self._digest(array)
             if before is not None and before != self._digest_away:
                 self._forget([place for place, steps in self._away.items() if steps >= 3])
+
+    def _weigh_long_absences(self, array: np.ndarray) -> None:
+        """A model that was at rest shows that it keeps its state in the array by copying its twins' new values in."""
+        if self._steps >= self._absence_wake:
+            before, self._digest_away = self._digest_away, contents(array, self._ghosts, self._stacked)
+            self._absence_wake = self._steps + self._steps // 4
+            if before not in (None, self._digest_away):
+                self._forget([it for it in self._away if _is_copy(self._solver.read(it), array)])
 
     def _is_settled_heir(self, place: Place) -> bool:
         """It was never seen with the bound array, and a step has not moved it, so it only shares a name."""
@@ -321,6 +337,7 @@ class Swaps:
             self._scratch.add(place)
             self._known.pop(place, None)
             self._away.pop(place, None)
+            self._twins.pop(place, None)
         if self._speakers:
             self._speakers = [it for it in self._speakers if it in self._known]
         if not self._away:
@@ -345,6 +362,16 @@ class Swaps:
 def _kind(value: Any) -> tuple[int, ...] | None:
     """Not its type, which a step may widen."""
     return value.shape if isinstance(value, np.ndarray) else None
+
+
+def _owner_of(array: np.ndarray) -> np.ndarray | None:
+    root = array if array.base is None else array.base
+    return root if isinstance(root, np.ndarray) and root.flags.owndata else None
+
+
+def _is_copy(value: Any, array: np.ndarray) -> bool:
+    alike = isinstance(value, np.ndarray) and (value.size, value.dtype) == (array.size, array.dtype)
+    return alike and np.asarray(value).tobytes() == np.asarray(array).tobytes()
 
 
 def _recognise(array: np.ndarray) -> Callable[[Any], bool]:

@@ -2,9 +2,9 @@
 
 An array that nothing else refers to may also be one that the solver never meant to keep: a constant, or one that it
 fetches from the object when it needs it. So an array counts as dropped only if the solver never fetches it, and either
-held it at a boundary, or let go of it after its last binding in a function that is still running. If that function
-has returned, the first step may have dropped the array. That shows in a *successor*: an array of its shape, under one
-of its names, which no field shows and which steps change.
+held it at a boundary, or let go of it after its last binding in a function that is still running. If that function has
+deleted its variable and is yet to fetch the array, or has returned, the first step may have dropped the array. That
+shows in a *successor*: an array of its shape, under one of its names, which no field shows and which steps change.
 """
 
 from __future__ import annotations
@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.rank.places import Key, Place, Solver
+from livesteer.rank.places import Key, Place, Solver, is_left_to_the_object
 from livesteer.rank.turns import address, contents
 
 _VISITS, _SUCCESSOR_STEPS = 3000, 10
@@ -43,6 +43,7 @@ class Watch:
         self._successors: dict[Place, tuple[int, int] | None] = {}  # the address and digest of what each last held
         self._steps = 0
         self._binder: tuple[int, Any] | None = (id(binder), binder.f_code)
+        self._offset = binder.f_lasti
         self.counts = (0, 0)  # of references to the array and to its base, when it was last found held
 
     @staticmethod
@@ -65,7 +66,7 @@ class Watch:
         frame: FrameType | None = sys._getframe()
         while frame and self._binder and (id(frame), frame.f_code) != self._binder:
             frame = frame.f_back
-        return frame is not None
+        return frame is not None and not (self._binder and is_left_to_the_object(frame, self._offset, self.names))
 
     def finds_successor(self, array: np.ndarray, is_bound: Callable[[np.ndarray], bool]) -> bool | None:
         """At a boundary, for an array that no boundary has seen held. None while it is too early to say."""
@@ -82,6 +83,37 @@ class Watch:
         if any([before[place] not in (None, now) for place, now in self._successors.items()]):
             return True
         return None if self._successors and self._steps < _SUCCESSOR_STEPS else False
+
+
+class Rival:
+    """An array that a handler has replaced while the solver still had it. If steps go on changing it, and not the new
+    one, the solver computes in it, and fetches the field only to look. They are read at steps that grow further apart.
+    """
+
+    def __init__(self, old: Any, new: Any) -> None:
+        self.old, self._steps = old, 0
+        self._digests: tuple[int, int] | None = digest_of(old), digest_of(new)
+
+    def interrupt(self) -> None:
+        self._digests = None
+
+    def has_won(self, new: Any, is_shown: Callable[[Any], bool]) -> bool | None:
+        """At a boundary. None while it is too early to say."""
+        self._steps += 1
+        if self._digests and self._steps & (self._steps - 1):
+            return None
+        if self._steps > 1 and not is_shown(self.old):
+            return False
+        before, self._digests = self._digests, (digest_of(self.old), digest_of(new))
+        return None if before is None or before == self._digests else before[1] == self._digests[1]
+
+
+def patches_of(storage: Any) -> list[np.ndarray]:
+    return [storage] if isinstance(storage, np.ndarray) else [it for it in storage if isinstance(it, np.ndarray)]
+
+
+def digest_of(storage: Any) -> int:
+    return hash(tuple([contents(it, 0, True) for it in patches_of(storage)]))
 
 
 def is_held(arrays: dict[str, Any], field: str, everyones: Iterable[dict[str, Any]]) -> bool:
