@@ -9,10 +9,10 @@ import pytest
 
 import livesteer
 from livesteer.log import read_script
-from tests.found.deployment_support import SOLVER, deployment, until, with_and_without
+from tests.found.deployment_support import SOLVER, deployment, until
 
 
-@pytest.mark.parametrize("option", with_and_without("--help", "--mistyped", "bug 305: it becomes the last run"))
+@pytest.mark.parametrize("option", ["--help", "--mistyped"])
 def test_a_start_that_never_steps_does_not_become_the_last_run(tmp_path, option):
     with deployment(tmp_path) as site:
         start = ("livesteer", "run", "--dir", site.folder, "--shm-dir", site.shm, "--", *SOLVER)
@@ -26,7 +26,7 @@ def test_a_start_that_never_steps_does_not_become_the_last_run(tmp_path, option)
         assert len(read_script(site.home / "commands.sqlite").entries) == 1
 
 
-@pytest.mark.parametrize("first", with_and_without("run", "copy", "bug 306: the revocation never reaches it"))
+@pytest.mark.parametrize("first", ["run", "copy"])
 def test_a_revocation_that_succeeds_holds_on_a_gateway_that_has_moved_to_its_own_folder(tmp_path, first):
     """The gateway's first start was from the operator's folder, or in the other case from its copy."""
     with deployment(tmp_path) as site:

@@ -10,7 +10,7 @@ import sys
 import pytest
 
 import livesteer
-from tests.found.deployment_support import SOLVER, deployment, until, with_and_without
+from tests.found.deployment_support import SOLVER, deployment, until
 
 # Makes its standard input the controlling terminal, as a login does.
 LOGIN = (
@@ -18,7 +18,7 @@ LOGIN = (
 )
 
 
-@pytest.mark.parametrize("prefix", with_and_without("env", "nohup", "bug 297: a closed terminal ends the solver"))
+@pytest.mark.parametrize("prefix", ["env", "nohup"])
 def test_a_closed_terminal_does_not_stop_the_solver(tmp_path, prefix):
     with deployment(tmp_path) as site:
         terminal, inside = pty.openpty()

@@ -100,12 +100,12 @@ def revoke(folder: Path, who: str) -> None:
 def _tell(folder: Path, cluster: Cluster, index: int) -> str | None:
     """Names the gateway if it can't be told, and may not be reading this folder."""
     from livesteer.front.revocations import swap
-    from livesteer.launch.process_list import FOLDER
+    from livesteer.launch.local import SAVED
 
     address = cluster.gateways[index].tree
     try:
         tokens.revoke_digests(folder, swap(cluster, index, tokens.revoked_digests(folder)))
     except OSError as error:
-        if not (folder / FOLDER / f"gateway{index}.process").exists():  # it has never run from this folder
+        if not (folder / "runs" / cluster.run_id / SAVED).exists():  # only a local run's gateways must read it
             return f"gateway{index} at {address} ({error or 'no answer'})"
     return None

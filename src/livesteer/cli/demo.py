@@ -44,12 +44,14 @@ class _Terminal:
     All output goes through it, since Ctrl-C also ends a `tee` behind us, and a terminal may be closed.
     """
 
-    def __init__(self, cluster: LocalCluster) -> None:
+    def __init__(self, cluster: LocalCluster, outlasts_hangup: bool) -> None:
         self.ending = False
         self.out, self.errors = Outlet(os.dup(sys.stdout.fileno())), Outlet(os.dup(sys.stderr.fileno()))
         self._cluster, self._caught = cluster, deque[int](maxlen=64)
         self._ended_at = self._remark_at = math.inf
         _on_signals((*END_SIGNALS, *WARNING_SIGNALS), lambda number, _: self._caught.append(number))
+        if outlasts_hangup:
+            _on_signals([signal.SIGHUP], lambda *_: None)
 
     def say(self, text: str, err: bool = False) -> None:
         (self.errors if err else self.out).write(os.fsencode(f"{text}\n"))
@@ -162,7 +164,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
         folder, settings={"shm_dir": str(shm_dir)} | given.pop("settings", {}), tentative=True, **given
     )
     click.echo("Starting the steering processes.")
-    with suppress(_Interrupted), _started(cluster) as terminal:
+    with suppress(_Interrupted), _started(cluster, outlasts_hangup=True) as terminal:
         _follow(cluster, command, terminal)
         terminal.say(f"The command log is {cluster.log_path}")
         failed = cluster.exit_code() not in (ENDED_AS_ASKED if terminal.ending else (0,))
@@ -184,20 +186,20 @@ def _follow(cluster: LocalCluster, command: tuple[str, ...], terminal: _Terminal
         code = cluster.exit_code()
         running = code is None
         with suppress(OSError):  # a full disk must not end the simulation
-            if not kept and ((code == 0 and not cluster.resume) or cluster.has_published()):
+            if not kept and (cluster.has_published() or (code == 0 and not cluster.resume and cluster.may_have_run())):
                 cluster.keep()
                 kept = True
 
 
 @contextmanager
-def _started(cluster: LocalCluster) -> Iterator[_Terminal]:
+def _started(cluster: LocalCluster, outlasts_hangup: bool = False) -> Iterator[_Terminal]:
     """A signal to end interrupts the start."""
     _on_signals(WARNING_SIGNALS, lambda *_: None)
     _on_signals(END_SIGNALS, _interrupt)
     terminal = None
     try:
         with cluster:
-            yield (terminal := _Terminal(cluster))
+            yield (terminal := _Terminal(cluster, outlasts_hangup))
     finally:
         _on_signals(END_SIGNALS, _interrupt)
         for outlet in (terminal.errors, terminal.out) if terminal else ():

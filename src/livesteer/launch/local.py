@@ -337,6 +337,15 @@ class LocalCluster:
             return run.status().step is not None
         return False
 
+    def may_have_run(self) -> bool:
+        """News of a step can be held up. False only if nothing has attached, or all ranks are heard and have none."""
+        if not any(any(self.cluster.node_dir(node).glob("rank-*")) for node in self.cluster.nodes):
+            return False
+        with suppress(SteeringError), self.connect(timeout=1.0) as run:
+            status = run.status()
+            return not (status.ranks_reachable == status.ranks > 0 and status.step is None)
+        return True
+
     def _wait_for_gateway(self, name: str, url: str, timeout_s: float) -> None:
         from livesteer.client import connect
 
