@@ -89,6 +89,21 @@ def test_a_change_of_one_cell_in_thousands_before_closing_is_noticed(tmp_path, m
     assert cells.sum() == step
 
 
+@pytest.mark.parametrize("more", [0, 1])
+@pytest.mark.parametrize("rest", [0, 20])
+@pytest.mark.parametrize("bind", [np.asarray, np.transpose, lambda it: [it], lambda it: lambda: it])
+def test_a_further_step_is_noticed_though_it_changes_one_cell_in_a_million(tmp_path, monkeypatch, bind, rest, more):
+    run, level = Run(tmp_path, monkeypatch, cells=1000), np.zeros((1000, 1000))
+    monkeypatch.setattr(last_step, "perf_counter", lambda: 0.01 * run.steering.step)
+    run.water["level"] = bind(level)
+    for step in range(1, 41):
+        level[700, 301] += step > rest
+        run.boundary(step)
+    level[700, 301] += more
+    step, cells = run.close()
+    assert np.sum(getattr(cells, "flat", cells)) == max(step - rest, 0) and (step == 40) == (not more)
+
+
 @pytest.mark.parametrize(("scale", "change", "shown"), [(1, 1e-16, True), (1, 1e-12, False), (1e-20, 1e-20, False)])
 def test_rounding_before_closing_is_no_new_step(tmp_path, monkeypatch, scale, change, shown):
     run, level = Run(tmp_path, monkeypatch), np.zeros((4, 4))

@@ -13,7 +13,6 @@ import livesteer
 from tests.embed.support import config, run
 from tests.found.bound_arrays_support import start_solver
 
-MOVED = pytest.mark.xfail(strict=False, reason="bug 216: close samples 64 cells of each field")
 RHYTHM = pytest.mark.xfail(strict=True, reason="bug 212: a field that is updated at every other step is refused")
 
 
@@ -68,7 +67,7 @@ def test_points_that_were_not_bound_before_close_are_not_shown_as_the_last_step(
     ("cells", "changed"),
     [
         pytest.param("[...]", "'uv'", id="control"),
-        pytest.param("[0, 300:303, 300:303]", "'uv'", id="small-flood", marks=MOVED),
+        pytest.param("[0, 300:303, 300:303]", "'uv'", id="small-flood"),
         pytest.param("[...]", "'u'", id="one-field"),
     ],
 )

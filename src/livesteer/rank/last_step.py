@@ -3,13 +3,15 @@
 A solver may have gone on since, or have put off binding while the library was not looking. Where the last boundary
 kept a frame, that settles it. Otherwise there are only the traces that each boundary leaves here: its tables, the
 solver's habit of binding, and checksums of a few cells, which move on until they are cells that steps change.
+If they come upon none, the fields are searched for one now and then.
 """
 
 from __future__ import annotations
 
 import math
 from collections import deque
-from collections.abc import Set
+from collections.abc import Iterator, Set
+from functools import partial
 from time import perf_counter
 from typing import Any, NamedTuple
 
@@ -19,6 +21,7 @@ from livesteer._native import checksum
 from livesteer.rank.comm import Communicator
 from livesteer.rank.objects import Fielded
 from livesteer.rank.turns import address
+from livesteer.rank.witness import Cell, find_witness
 
 _STEP_S_A_SAMPLE = 1e-3  # a boundary takes one sample, and one more for so much of its step
 _CALL_S, _CALL_SHARE = 1e-5, 0.01  # a function that keeps taking longer than both is left alone
@@ -26,6 +29,7 @@ _SLOW_CALLS_MAX = 3
 _SAMPLE_BYTES = 512
 _ROUNDING, _SCALE_MAX = 1e-14, 1e3  # a larger value may only mark cells as empty
 _HABIT_BOUNDARIES = 2
+_FIRST_SEARCH, _SEARCH_SHARE = 4, 0.002  # later ones come as the boundaries double, if they take so little of the time
 _NONE: Set[str] = frozenset()
 _TABLE = ""  # among the fields that a solver brings up to date
 _NO_TABLE = (
@@ -114,13 +118,26 @@ class _Spot:
         self.checksum: int | None = None
         self._seed = self._slow_calls = 0
         self._at_rest, self._cells = False, bytearray(_SAMPLE_BYTES)
+        self._aim: tuple[Cell, Any] | None = None  # one cell that is known to change, and the table that it is in
+        self.moves = False  # the cells changed in the last step
 
     def renew(self, step_s: float) -> bool:
         """Whether they may be cells that steps change. If not, others are taken next time."""
         self._seed += self._at_rest
         before, self.checksum = None if self._at_rest else self.checksum, self._sample(step_s)
         self._at_rest = self.checksum in (before, None)
+        self.moves = not self._at_rest and before is not None
+        if self._at_rest:
+            self._aim = None
         return not self._at_rest
+
+    def aim_at(self, cell: Cell) -> None:
+        self._aim, self.checksum, self._at_rest = (cell, self.trail.table), None, False
+
+    def storage(self, step_s: float) -> Any:
+        owner = self.trail.owner
+        array = self._call(step_s) if self._field in owner.functions else owner.arrays[self._field]
+        return array[None] if isinstance(array, np.ndarray) and array.ndim == owner.lone_ndim else array
 
     def has_changed(self) -> bool:
         """Since the last boundary, by more than the rounding with which a solver may tidy its state for output."""
@@ -138,16 +155,17 @@ class _Spot:
             return not np.allclose(np.frombuffer(self._cells), before, 0, _ROUNDING * min(scale, _SCALE_MAX), True)
 
     def _sample(self, step_s: float) -> int | None:
-        owner, field, seed, rows = self.trail.owner, self._field, self._seed, self.trail.rows
+        owner, seed, rows = self.trail.owner, self._seed, self.trail.rows
         if not rows:
             return None
         try:  # a solver's function may raise or return anything, which a query will report
-            array = self._call(step_s) if field in owner.functions else owner.arrays[field]
+            array = self.storage(step_s)
+            if self._aim and self._aim[1] is self.trail.table:
+                cell = self._aim[0]
+                return checksum(np.array([array[cell[0]][cell[1:]]]), bytes(8), 0, 0, self._cells)
             if not isinstance(array, np.ndarray):
                 places = memoryview(rows).cast("q")
                 array, rows = array[places[seed % len(places)]][None], bytes(8)
-            elif array.ndim == owner.lone_ndim:
-                array = array[None]
             return checksum(array, rows, owner.spec.ghosts, seed, self._cells)
         except Exception:
             return None
@@ -179,6 +197,8 @@ class Trails:
         self._sampled: list[_Spot] = []  # at the last boundary
         self._passed_at, self._passed = perf_counter(), 0
         self._step: int | None = None  # of the last boundary, unless the objects were not up to date there
+        self._search: Iterator[None] = iter(())
+        self._search_at, self._search_after_s, self._searching = _FIRST_SEARCH, 0.0, False
 
     def add(self, owner: Fielded) -> None:
         trail = self._trails[owner.spec.name] = _Trail(owner)
@@ -186,6 +206,7 @@ class Trails:
 
     def remove(self, name: str) -> None:
         if gone := self._trails.pop(name, None):
+            self._search, self._searching = iter(()), False  # its memory may be freed
             self._spots = deque([it for it in self._spots if it.trail is not gone])
             self._sampled = [it for it in self._sampled if it.trail is not gone]
 
@@ -206,6 +227,8 @@ class Trails:
             if not spots[0].renew(step_s):
                 spots.rotate(-1)
         else:
+            if self._searching or self._passed >= self._search_at:
+                self._go_on_searching(step_s)
             self._sampled = [spots.popleft() for _ in range(min(1 + int(step_s / _STEP_S_A_SAMPLE), len(spots)))]
             for spot in reversed(self._sampled):
                 (spots.appendleft if spot.renew(step_s) else spots.append)(spot)
@@ -220,3 +243,24 @@ class Trails:
         votes = np.array([kept, not new_cells, not new_tables], np.float64)
         comm.minimum(votes)
         return Findings(bool(votes[0]), not votes[1], not votes[2])
+
+    def _go_on_searching(self, step_s: float) -> None:
+        """A step waits for its slowest rank, so all search at the same boundaries."""
+        started = perf_counter()
+        if not self._searching:
+            self._search_at = 1 << self._passed.bit_length()
+            if started < self._search_after_s or any([it.moves for it in self._spots]):
+                return
+            self._search, self._search_after_s = self._seek_witness(step_s), started
+        try:  # as for a sample
+            self._searching = next(self._search, False) is None
+        except Exception:
+            self._searching = False
+        self._search_after_s += (perf_counter() - started) / _SEARCH_SHARE
+
+    def _seek_witness(self, step_s: float) -> Iterator[None]:
+        spots = [it for it in self._spots if it.checksum is not None]
+        found = yield from find_witness({it: (it.trail.owner, partial(it.storage, step_s)) for it in spots})
+        if found and found[0] in self._spots:
+            found[0].aim_at(found[1])
+            self._spots.rotate(-self._spots.index(found[0]))
