@@ -94,10 +94,9 @@ OPTIONAL = """
     steering.close()
     print(json.dumps({"step": step, **{name: it.max() for name, it in arrays.items()}}))
 """
-LACKING = "bug 323: a start that lacks a command or a field rejects a confirmed command for good"
 
 
-@pytest.mark.parametrize("lacking", ["water", bug(LACKING, "flood"), bug(LACKING, "salt")])
+@pytest.mark.parametrize("lacking", ["water", "flood", "salt"])
 def test_a_start_with_the_wrong_options_loses_no_confirmed_command(start_solver, tmp_path, lacking):
     cluster = start_solver(OPTIONAL)
     with cluster.connect(timeout=60) as run:

@@ -130,7 +130,7 @@ ONE_WRITER = """
 """
 
 
-@pytest.mark.parametrize("writer", [0, bug("bug 285: a rank's checkpoint omits the parameters that it lacks", 1)])
+@pytest.mark.parametrize("writer", [0, 1])
 def test_any_rank_may_write_the_checkpoint(start_solver, tmp_path, writer):
     cluster = start_solver(ONE_WRITER.format(writer=writer), ranks=2)
     with cluster.connect(timeout=60) as run:
@@ -227,7 +227,7 @@ CYCLES = """
 """
 
 
-@pytest.mark.parametrize("declared", [True, bug("bug 310: a resumed solver's first delete is ignored", False)])
+@pytest.mark.parametrize("declared", [True, False])
 def test_a_resume_at_the_start_of_a_cycle_has_that_cycles_parameters(start_solver, tmp_path, declared):
     cluster = start_solver(CYCLES.format(declared=declared))
     with cluster.connect(timeout=60) as run:
@@ -250,7 +250,7 @@ CLOCK = """
 """
 
 
-@pytest.mark.parametrize("kind", ["float64", bug("bug 313: only a float64 clock's rounding is allowed for", "float32")])
+@pytest.mark.parametrize("kind", ["float64", "float32"])
 def test_an_action_runs_at_the_step_that_reaches_its_time_but_for_rounding(start_solver, tmp_path, kind):
     with start_solver(CLOCK.format(kind=kind)).connect(timeout=60) as run:
         run.schedule("breach", "set", {"inflow": 1}, at_time=0.7).wait()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -9,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.found.deployment_support import ROOT, SOLVER, Deployment, deployment, until, with_and_without
+from tests.found.deployment_support import ROOT, SOLVER, Deployment, deployment, until
 
 MODEL = """
 import json, pathlib, sys, time
@@ -52,7 +53,7 @@ def running(site: Deployment, *words: object) -> tuple[object, ...]:
     return ("livesteer", "run", "--dir", site.folder, "--shm-dir", site.shm, *words)
 
 
-@pytest.mark.parametrize("size", with_and_without(100_000, 100, "bug 307: a failed command applies in the replay"))
+@pytest.mark.parametrize("size", [100_000, 100])
 def test_a_command_with_an_array_replays_as_it_ran(tmp_path: Path, release, size):
     """That release gave a handler a large array read-only, so the command failed and the run went on without it."""
     with deployment(tmp_path) as site:
@@ -73,16 +74,16 @@ def test_a_command_with_an_array_replays_as_it_ran(tmp_path: Path, release, size
         assert replay.wait(120) or site.summary("replay") == ran
 
 
-@pytest.mark.parametrize("tried", with_and_without("this", "that", "bug 308: it can't read the folder any more"))
-def test_an_export_is_enough_to_go_back(tmp_path: Path, release, tried):
-    """The changelog says: "export the log first if you may go back"."""
+@pytest.mark.parametrize("tried", ["this", "that"])
+def test_a_copy_of_the_runs_folder_is_enough_to_go_back(tmp_path: Path, release, tried):
+    """That release reads neither this one's log nor its cluster.json."""
     with deployment(tmp_path) as site:
         site.must(*running(site, "--", *SOLVER, "--last", 50, "--save", "checkpoint"), env=release)
-        site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite", env=release)
+        site.must("cp", "-a", site.folder, "backup")
         resume = running(site, "--resume", "--", *SOLVER, "--last", 300, "--resume", "checkpoint")
         site.must(*resume, env=release if tried == "that" else None)
 
-        (log,) = site.folder.glob("runs/*/gateway0/log-*.sqlite")
-        site.must("cp", "commands.sqlite", log)
+        shutil.rmtree(site.folder)
+        (site.home / "backup").rename(site.folder)
         code, said = site.call(*resume, env=release)
         assert code == 0, said

@@ -146,6 +146,39 @@ def test_a_command_that_moves_never_reaches_a_later_object_of_its_name(boot):
     assert [(it.status, it.revised) for it in saved(user)] == [("deleted", True)]
 
 
+@pytest.mark.parametrize("lacking", ["object", "command", "parameter"])
+def test_a_start_with_too_few_declarations_does_not_decide_a_command_that_moves(boot, lacking):
+    class Forgetting(Lingering):
+        def declare(self):
+            super().declare()
+            mistaken = lacking if len(self.job.world.jobs) == 2 else ""
+            if mistaken != "object":
+                self.dye = self.steering.parameters(
+                    "dye", **{"hue" if mistaken == "parameter" else "mass": livesteer.Param(0)}
+                )
+            if mistaken not in ("object", "command"):
+                self.dye.command(lambda target: None, name="stir")
+
+        def _advance(self):
+            try:
+                super()._advance()
+            except livesteer.UsageError as error:
+                self.job.refusal = str(error)
+                self.process.sleep(1e6)
+
+    world = boot(toy=Forgetting)
+    user = world.user("ann").ready()
+    _, before, _ = close_with(
+        world, lambda: user.call(lambda run: run["dye"].set(mass=5) if lacking != "command" else run["dye"].stir())
+    )
+    job = world.launch(before)
+    world.until(lambda: job.refusal, "the mistaken start has not been told")
+    world.run(1)
+    job.kill()
+    resume_to(world, before, before.step + 3)
+    assert "declare the same objects" in job.refusal and saved(user)[0].status == "applied"
+
+
 def test_only_what_closing_applied_may_move(boot):
     world = boot(toy=Lingering)
     user = world.user("ann").ready()
@@ -296,7 +329,7 @@ def test_a_cancelled_action_stays_cancelled_while_a_resume_catches_up_unless_tha
 
 
 @pytest.mark.parametrize("builds", [1, 2])
-def test_a_solver_that_deletes_as_it_starts_up_gets_its_commands_and_values_again(boot, builds):
+def test_a_solver_that_deletes_as_it_starts_up_gets_its_commands_again_and_hears_of_lost_values(boot, builds):
     class Rebuilding(Timed):
         def declare(self):
             super().declare()
@@ -313,7 +346,8 @@ def test_a_solver_that_deletes_as_it_starts_up_gets_its_commands_and_values_agai
     restart_ranks(world, checkpoint)
     run_to(world, step)
     assert {rank.dye["mass"] for rank in world.job.ranks} == {4}
-    assert builds > 1 or {rank.dye["hue"] for rank in world.job.ranks} == {2}
+    assert {rank.dye["hue"] for rank in world.job.ranks} == {0}
+    assert any("delete('dye') discards the checkpoint's values" in line for line in world.story)
 
 
 def test_a_command_to_stop_ends_only_the_attempt_that_it_was_sent_to(boot):

@@ -52,7 +52,7 @@ from livesteer.rank.opening import AttemptStart, Ending, LogSource
 from livesteer.rank.overruns import Stopwatch, runs_handler
 from livesteer.rank.payloads import Payloads
 from livesteer.rank.places import leads_straight_to_publish
-from livesteer.rank.repeats import FINAL, RAN, Repeats
+from livesteer.rank.repeats import FINAL, RAN, Repeats, is_declared
 from livesteer.rank.schedules import Moment, Pace, Schedules
 from livesteer.wire import codec
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
@@ -96,7 +96,7 @@ class Commands:
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self._times = ModelTimes(comm)
         self._repeats = Repeats(script, resumed.index)
-        self._repeated: list[tuple[Receipt, Outcome]] = []  # in this batch, with what the log has saved
+        self._repeated: list[tuple[Receipt, Outcome, Command]] = []  # in this batch, with what the log has saved
         self._step = self._step_before = resumed.step
         self._time = self._time_before = resumed.time  # the second is the last that was given
         self._to_retime: list[tuple[Receipt, float]] = []  # otherwise as saved, with the model time that was saved
@@ -434,7 +434,7 @@ class Commands:
         self._count += 1
         receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *result)
         receipt.closing = saved.closing if saved else self._closing
-        self._note(receipt, saved)
+        self._note(receipt, saved, command)
         if not command.key:
             self._run_actions(self._before if overdue else None)
         return None if saved else command
@@ -457,6 +457,9 @@ class Commands:
         command = self._for_present_objects(command, saved)
         if not saved:
             return self._applier.run(command, arrays, rules)
+        if saved.status == "failed" and rules < PRESENT_RULES:  # those releases gave large arrays read-only
+            for array in arrays:
+                array.flags.writeable = False
         if met_no_refusal(saved):
             return self._applier.repeat(command, arrays, rules)
         return self._applier.retry(command, arrays, rules, saved)
@@ -476,29 +479,28 @@ class Commands:
         name = name_in(command.key)
         return replace(command, key=f"{name}#{self.incarnations.get(name, 0)}")
 
-    def _note(self, receipt: Receipt, saved: Outcome | None) -> None:
+    def _note(self, receipt: Receipt, saved: Outcome | None, command: Command | None) -> None:
         lapped_at, self._lapped_at = self._lapped_at, perf_counter() - self._comm.blocked_s
         receipt.cost_s = max(self._lapped_at - lapped_at, 0.0)
         self._fates.note(receipt)
-        if saved:
-            self._repeated.append((receipt, saved))
+        if saved and command:
+            self._repeated.append((receipt, saved, command))
 
     def _revise(self) -> None:
         """Tell the log where this attempt has differed. It finds that out by itself for actions."""
         repeated, self._repeated = self._repeated, []
-        for receipt, saved in repeated:
+        for receipt, saved, command in repeated:
             if (receipt.fate, receipt.step) == (saved.status, saved.step) and not saved.is_provisional:
                 if self._skipped and not saved.action and saved.time is not None:
                     self._to_retime.append((receipt, saved.time))
                 continue
             what = f"the action of command {saved.index}" if saved.action else f"command {saved.index}"
             after_skip = any(index in self._skipped for index in self._new_skips)
-            on_time = receipt.step == saved.step or saved.closing  # or it has waited for its object
-            as_before = on_time and not (after_skip or saved.moved) and self._repeats.binds(saved)
-            if receipt.fate == "deleted" and saved.status in RAN and as_before:
+            had_run = saved.status in RAN and not after_skip and self._repeats.binds(saved)
+            if had_run and receipt.fate != saved.status and (lack := self._lack(receipt, saved, command)):
                 self._fates.unwritten.clear()
                 self._astray = (
-                    f"{what} was applied at step {saved.step}, and now no rank has its object; declare the same "
+                    f"{what} was applied at step {saved.step}, and now {lack}; declare the same "
                     f"objects in every attempt, or resume with skip=[{saved.index}], or the skip that removed it"
                 )
                 raise UsageError(self._astray)
@@ -507,6 +509,17 @@ class Commands:
             if not saved.action:
                 self._note_revision(receipt)
         self._revise_times()
+
+    def _lack(self, receipt: Receipt, saved: Outcome, command: Command) -> str:
+        """What this attempt has failed to declare, if that is why a command has ended otherwise. Collective."""
+        parts: Sequence[Command] = command.parts or (command,)
+        if receipt.fate == "deleted":
+            is_gone = any(it.key != f"{name_in(it.key)}#{self.incarnations.get(name_in(it.key), 0)}" for it in parts)
+            on_time = not saved.moved and (receipt.step == saved.step or saved.closing)  # or waited for its object
+            return "no rank has its object" if on_time or not is_gone else ""
+        parts = [self._for_present_objects(it, saved) for it in parts]
+        undeclared = any(it.key in self.targets and not is_declared(self.targets[it.key].spec, it) for it in parts)
+        return "its object lacks that command, field or parameter" if self._is_so_anywhere(undeclared) else ""
 
     def _revise_times(self) -> None:
         """A skip may have changed the model time of later steps. Collective, and it waits until that is given."""
@@ -579,14 +592,17 @@ class Commands:
             if schedule := self._schedules.remove(index):
                 self._count += 1
                 saved, rules = self._repeats.actions.get(index), self._rules_of(index, schedule)
+                action = schedule.parts[0]
                 if not saved or saved.status not in FINAL:
-                    self._note_action(index, self._run(schedule.parts[0], (), saved, rules), saved)
+                    self._note_action(index, self._run(action, (), saved, rules), saved, action)
                 elif saved.status != "cancelled":  # which its cancellation will say
-                    self._note_action(index, self._refuse_again(schedule.parts[0], saved, rules))
+                    self._note_action(index, self._refuse_again(action, saved, rules))
 
-    def _note_action(self, index: int, result: Result, saved: Outcome | None = None) -> None:
+    def _note_action(
+        self, index: int, result: Result, saved: Outcome | None = None, action: Command | None = None
+    ) -> None:
         self._actions += 1
-        self._note(Receipt(ACTIONS, self._actions, index, 0, int(self._step), self._time, *result), saved)
+        self._note(Receipt(ACTIONS, self._actions, index, 0, int(self._step), self._time, *result), saved, action)
 
     def _react(self, declared: Sequence[str]) -> str:
         error = ""

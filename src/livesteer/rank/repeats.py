@@ -9,11 +9,21 @@ from __future__ import annotations
 
 from collections import deque
 
-from livesteer.model.entries import Outcome, Script
+from livesteer.model.entries import Command, Outcome, Script
 from livesteer.model.errors import UsageError
+from livesteer.model.spec import ObjectSpec
 
 FINAL = ("rejected", "deleted", "cancelled")  # a client has been told that it never applies
 RAN = ("applied", "missed", "failed")
+
+
+def is_declared(spec: ObjectSpec, command: Command) -> bool:
+    """Whether the object has the command, and the parameters and the field that it names."""
+    if command.name not in spec.commands:
+        return False
+    if command.stock and spec.kind != "parameters" and command.args.get("field") not in spec.fields:
+        return False
+    return {*command.args, *[it.param for it in command.uploads]} <= spec.commands[command.name].params.keys()
 
 
 class Repeats:

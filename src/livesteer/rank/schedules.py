@@ -10,7 +10,12 @@ from livesteer.grant import constants
 from livesteer.grant.grant import overdraft_s
 from livesteer.model.entries import SCHEDULES_MAX, Command
 
-_ROUNDING, _OF_A_STEP = 1e-9, 1e-3
+_ROUNDING, _SINGLE_ROUNDING, _OF_A_STEP = 1e-9, 2**-21, 1e-3
+
+
+def _is_single(time: float) -> bool:
+    """Whether it may come from a float32 clock, whose significand has 24 bits."""
+    return (math.frexp(time)[0] * 2**24).is_integer()
 
 
 class Moment(NamedTuple):
@@ -25,7 +30,8 @@ class Moment(NamedTuple):
         """A clock that adds up its steps rounds, so that ten steps of 0.1 come to less than 1."""
         if time is None or before.time is None:
             return cls(step, time)
-        return cls(step, time, max(min(_ROUNDING * abs(time), _OF_A_STEP * (time - before.time)), 0.0))
+        rounding = _SINGLE_ROUNDING if _is_single(time) else _ROUNDING
+        return cls(step, time, max(min(rounding * abs(time), _OF_A_STEP * (time - before.time)), 0.0))
 
     def reaches(self, schedule: Command) -> bool:
         if "at_step" in schedule.args:

@@ -163,9 +163,11 @@ class Steering:
         """Delete an object. Call it on every rank, even those that never had the object."""
         if not isinstance(name, str):
             raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
+        dropped = [self._saved_values.pop(key) for key in list(self._saved_values) if name_in(key) == name]
         if not self._begun and name in self._commands.resumed.incarnations and not self._has_anywhere(name):
-            return  # a resumed solver is starting up as it first did, and the checkpoint has counted that
-        self._saved_values = {key: it for key, it in self._saved_values.items() if name_in(key) != name}
+            if dropped and self._comm.rank == 0:
+                logger.warning("delete(%r) discards the checkpoint's values; to keep them, only declare it", name)
+            return  # it may be starting up as it first did, so commands that wait for this name are still for it
         self._commands.values_elsewhere.pop(f"{name}#{self._incarnations.get(name, 0)}", None)
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
         with self._boundary.upkeep():
@@ -248,7 +250,10 @@ class Steering:
         self._boundary.publish(step, self._time)
 
     def checkpoint(self) -> bytes:
-        """What to store with the simulation's own checkpoint, taken after `apply`. It is the same on all ranks."""
+        """What to store with the simulation's own checkpoint, taken after `apply`.
+
+        It is the same on all ranks, but for values that the solver has itself given to parameters which some lack.
+        """
         if self._comm.rank == 0 and (lacking := self._objects.parameters_elsewhere()):
             raise UsageError(
                 f"rank 0 lacks the parameters {lacking[0]!r}, so it can't save them; declare them there too"
@@ -256,6 +261,8 @@ class Steering:
         values = self._saved_values | {
             it.key: it.saved() for it in self._objects.own.values() if isinstance(it, Parameters)
         }
+        for key, commanded in self._commands.values_elsewhere.items():
+            values[key] = values.get(key, {}) | commanded
         self._boundary.catch_up()
         return self._commands.checkpoint(values)
 
