@@ -139,6 +139,7 @@ def test_a_run_can_be_resumed_after_mistakes_and_later_runs(tmp_path):
     command(*brief, "--resume", "--", "--misspelt", status=1)
     command(*brief, "--", "--misspelt", status=1)
     assert command("run", "--resume", "true") == command(*brief, "--resume") == first
-    assert command("run", "true") != first
+    assert command("run", "true") == first
+    assert command(*brief, "--", *CHURN) != first
     shutil.copy(tmp_path / "run" / "runs" / first / "local.json", tmp_path / "run")
     assert command(*brief, "--resume") == first
