@@ -174,6 +174,13 @@ def test_a_second_charge_beyond_the_savings_is_a_debt_that_stops_queries(grant):
     assert grant.loan_us <= 1_000_000 and grant.queries_us < -900_000
 
 
+def test_a_slow_query_that_nodes_finish_in_different_periods_is_one_loan_but_a_later_one_is_a_debt(grant):
+    settle(grant, 2, agents_us=600_000)
+    assert grant.loan_us > 1_100_000 and grant.queries_us > 0
+    settle(grant, 1 + 600_000 // (STEPS * STEP_US))
+    assert settle(grant, agents_us=600_000).queries_us < -500_000
+
+
 def test_a_long_step_pays_for_the_agents_work_in_it_and_status_counts_its_time(grant):
     grant.settle(Usage(20_000_000, agents_us=400_000), 1, 1, 0)
     assert not grant.loan_us and grant.queries_us > 0 and sum(grant.shares) == pytest.approx(0.02, rel=0.1)

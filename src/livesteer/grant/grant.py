@@ -86,6 +86,7 @@ class Grant:
         self._stepless_us = 0  # periods in which the solver only tried steps belong to the next that it accepts
         self._loans_us = [0, 0, 0]
         self._spent_us = 0  # on queries
+        self._straggling_us = 0  # for so long, other nodes may yet finish the slow query that the loan is for
         self._overspent_us = 0  # the part of the frames' loan that is for fresh ones
         self._doubts = self._doubted_us = 0
         self._promised_us = 0  # to commands, in this period
@@ -161,7 +162,8 @@ class Grant:
         self._earn(elapsed_us, usage)
         # What seems a pause may have been a long step, so it pays for the agents' work in it, as far as it would earn.
         earned_us = int((usage.elapsed_us - elapsed_us) * self.budget * constants.EARNED_SHARE)
-        self._charge(usage.commands_us, usage.answers_us + max(usage.agents_us - earned_us, 0), usage.lasting_us)
+        agents_us = self._lend_to_stragglers(max(usage.agents_us - earned_us, 0), usage.elapsed_us)
+        self._charge(usage.commands_us, usage.answers_us + agents_us, usage.lasting_us)
         cheap = commands and 4 * usage.commands_us < self.full_us
         self.untimed_us = self.untimed_us // 3 if cheap else _UNTIMED_US
         # As soon as steps lengthen, none is left out. A pause that is over says nothing about those to come.
@@ -231,6 +233,17 @@ class Grant:
         repaid_us = min(most_us, self._loans_us[loan])
         self._loans_us[loan] -= repaid_us
         return repaid_us
+
+    def _lend_to_stragglers(self, agents_us: int, elapsed_us: int) -> int:
+        """Each node charges a slow query as it finishes, and all of that is one loan. Returns the rest."""
+        straggling, self._straggling_us = self._straggling_us > 0, max(self._straggling_us - elapsed_us, 0)
+        if not self._loans_us[_QUERIES]:
+            self._straggling_us = agents_us * (agents_us > self.full_us)
+        elif straggling and agents_us > self.full_us:
+            self._loans_us[_QUERIES] += agents_us
+            self._spent_us += agents_us
+            return 0
+        return agents_us
 
     def _charge(self, commands_us: int, queries_us: int, lasting_us: int) -> None:
         loans_us = self._loans_us
