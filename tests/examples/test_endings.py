@@ -92,6 +92,22 @@ def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkey
         assert first.wait().status == "applied"
 
 
+def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster):
+    steering = attach(cluster)
+    knobs = steering.parameters("knobs", gain=Param(1.0))
+    with connect(cluster, steering) as run:
+        run["knobs"].set(gain=2)
+        wait_until(lambda: step(steering) or steering.index)
+        cluster.signal("agent0", signal.SIGSTOP)
+        _, ticket = run["knobs"].set(gain=3), run["knobs"].set(gain=4)
+        cluster.signal("gateway0", signal.SIGSTOP)
+        steering.close()
+        for name in ("agent0", "gateway0"):
+            cluster.signal(name, signal.SIGCONT)
+        assert knobs["gain"] == 4
+        assert (ticket.wait().status, ticket.wait().step) == ("applied", steering.step)
+
+
 @pytest.mark.parametrize("arrays", [1, 12])
 def test_arrays_that_come_slowly_do_not_hold_closing_up(cluster, monkeypatch, arrays):
     def trickling(stream, part):

@@ -295,14 +295,16 @@ class Commands:
 
     def _commands_after_takeover(self) -> int:
         """How many the run is known to have, if another attempt has begun. Ranks may differ in this."""
-        box, takeover = None if self._closing else self._mailbox, self._source.takeover
-        return max(box.ints[STAGED] if box and box.superseded else 0, takeover.commands_since() if takeover else 0)
+        box, folder = None if self._closing else self._mailbox, self._source.run_folder
+        staged = box.ints[STAGED] if box and box.superseded else 0
+        return max(staged, folder.commands_after_takeover() if folder else 0)
 
     def _seal(self) -> None:
         """Afterwards all ranks hold the same entries. An attempt that has not caught up takes no more."""
         ledger, comm, saved, data = self.ledger, self._comm, len(self._repeats.steps), None
         if comm.rank == 0:
-            data = codec.encode(self._source.seal(self._attempt, int(self._step), None if saved else ledger.applied))
+            after = None if saved else ledger.applied
+            data = codec.encode(self._source.seal(self._attempt, int(self._step), after, ledger.applied_hash))
         ending: Ending = codec.decoder(Ending).decode(comm.broadcast(data, 0))
         self._sealed = True
         if ending.cut_short and not saved:

@@ -10,6 +10,7 @@ import socket
 import tempfile
 import weakref
 from collections.abc import Callable, Iterable
+from itertools import takewhile
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
@@ -20,11 +21,12 @@ from livesteer.model.cluster import Cluster, LogPlace, load_cluster
 from livesteer.model.entries import CHECKPOINT_FORMAT, Blob, Command, Entry, Outcome, Progress, Script, genesis
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.comm import Communicator, from_first
+from livesteer.rank.ledger import decode_command
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
     from livesteer.rank.log_client import LogClient
-    from livesteer.rank.takeover import Takeover
+    from livesteer.rank.run_folder import RunFolder
 
 logger = logging.getLogger(__name__)
 
@@ -89,7 +91,7 @@ class LogSource:
         self._spool: IO[bytes] | None = None  # a file with no name, for arrays that wait for their commands
         self._spooled: dict[str, tuple[int, int]] = {}  # by digest: where, and how long
         self._skipped: set[int] = set()
-        self.takeover: Takeover | None = None  # until this attempt has ended the run itself
+        self.run_folder: RunFolder | None = None  # until this attempt has ended the run itself
         self.abandoned = False  # the simulation has left its `with` block by an exception
 
     def describe(self) -> AttemptStart:
@@ -108,28 +110,31 @@ class LogSource:
         if not self._folder:
             return AttemptStart(Script(progress.run_id, attempt=progress.attempt) if progress else Script(""), progress)
         from livesteer.rank.log_client import LogClient
-        from livesteer.rank.takeover import Takeover
+        from livesteer.rank.run_folder import RunFolder
 
         cluster = load_cluster(self._folder)
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.run_id)
         attempt, script = self._client.begin(progress, skip, _abandoned_attempt(cluster.run_id, progress))
-        self.takeover = Takeover(Path(self._folder), cluster, attempt)
+        self.run_folder = RunFolder(Path(self._folder), cluster, attempt)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
         return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
 
-    def seal(self, attempt: int, step: int, after: int | None) -> Ending:
-        """Close the log, and get the entries that follow `after`, as far as they and their arrays can be had."""
+    def seal(self, attempt: int, step: int, after: int | None, digest: bytes = b"") -> Ending:
+        """Close the log, and get the entries that follow `after`, whose hash is `digest`, as far as they can be had."""
         assert self._client
         entries: list[Entry] = []
         last = None
         try:
-            last, self.takeover = self._client.seal(attempt, step), None
+            last, self.run_folder = self._client.seal(attempt, step), None
             for entry in self._client.entries(last if after is None else after, last):
                 self._fetch_blobs([] if entry.index in self._skipped else [entry])
                 entries.append(entry)
         except SteeringError as error:
             logger.warning("closing without the log: %s", error)
+            if self.run_folder and after is not None and isinstance(error, Unavailable):
+                logged = self.run_folder.acked_after(after, digest)  # whose large arrays only a gateway can give
+                entries = list(takewhile(lambda it: not decode_command(it.body).uploads, logged))
             return Ending(entries, cut_short=last is not None or isinstance(error, Unavailable))
         return Ending(entries)
 

@@ -1,0 +1,93 @@
+"""What rank 0 can learn from the run's folder, with no gateway. A folder that hangs is waited for only briefly.
+
+Each attempt leaves its number there, and the gateways leave their marks. So a job that was taken for dead finds out
+that the run has gone on, though its own agents and gateway were frozen too. One that closes finds a SQLite log.
+"""
+
+from __future__ import annotations
+
+import logging
+import os
+import sqlite3
+from collections.abc import Callable
+from contextlib import closing, suppress
+from pathlib import Path
+from threading import Thread
+from typing import TypeVar
+
+from livesteer.log import marks
+from livesteer.log.disk import sync_folder
+from livesteer.log.records import Damaged, decode_record
+from livesteer.log.sqlite_files import reading
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Entry, chain
+
+T = TypeVar("T")
+_GLANCE_S, _READ_S = 0.25, 1.0
+logger = logging.getLogger(__name__)
+
+
+def started_file(folder: Path, run_id: str) -> Path:
+    return folder / f"started-{run_id}"
+
+
+def note_attempt(folder: Path, run_id: str, attempt: int) -> None:
+    with open(os.open(started_file(folder, run_id), os.O_CREAT | os.O_WRONLY, 0o600), "w") as file:
+        file.write(str(attempt))
+    sync_folder(folder)
+
+
+class RunFolder:
+    def __init__(self, folder: Path, cluster: Cluster, attempt: int) -> None:
+        self._started, self._attempt = started_file(folder, cluster.run_id).absolute(), attempt
+        self._marks = [marks.mark_in(self._started.parent, cluster.run_id, it) for it in range(len(cluster.gateways))]
+        self._in_sqlite = not cluster.log.endpoints
+        self._looking: Thread | None = None
+
+    def commands_after_takeover(self) -> int:
+        """How many commands the run has, if a later attempt has begun. Otherwise 0."""
+
+        def count() -> int:
+            found = marks.read_marks(self._marks) if self._is_taken_over() else {}
+            return max([it.head for it in found.values()], default=0)
+
+        return self._within(_GLANCE_S, count) or 0
+
+    def acked_after(self, index: int, digest: bytes) -> list[Entry]:
+        """The entries that follow the one with this hash, as far as a mark shows them to be durable."""
+
+        def read() -> list[Entry]:
+            mark = marks.read_marks(self._marks).get(self._marks[0])
+            if not (self._in_sqlite and mark and mark.head > index) or self._is_taken_over():
+                return []
+            entries: list[Entry] = []
+            query = "SELECT position, record FROM records WHERE position <= ? ORDER BY position DESC"
+            with reading(Path(os.fsdecode(mark.place)), self._marks) as log, closing(log.cursor()) as rows:
+                for position, stored in rows.execute(query, (mark.position,)):
+                    record = decode_record(stored, position)
+                    entries[:0] = [it for it in record.entries() if it.index > index]
+                    if record.head <= index:
+                        break
+            return entries if entries and entries[0].hash == chain(digest, entries[0].body) else []
+
+        return self._within(_READ_S, read) or []
+
+    def _is_taken_over(self) -> bool:
+        with suppress(FileNotFoundError, ValueError):  # the first attempt leaves it empty
+            return int(self._started.read_bytes()) > self._attempt
+        return False
+
+    def _within(self, limit_s: float, work: Callable[[], T]) -> T | None:
+        found: list[T] = []
+
+        def look() -> None:
+            try:
+                found.append(work())
+            except (OSError, sqlite3.Error, Damaged) as error:
+                logger.debug("cannot read the run's folder or its log: %s", error)
+
+        if not (self._looking and self._looking.is_alive()):
+            self._looking = Thread(target=look, daemon=True)
+            self._looking.start()
+            self._looking.join(limit_s)
+        return found[0] if found else None
