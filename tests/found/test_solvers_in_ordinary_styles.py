@@ -9,6 +9,8 @@ import time
 import numpy as np
 import pytest
 
+from livesteer.launch.folder import LaunchError
+
 HEAD = """
 import itertools
 import json
@@ -234,7 +236,11 @@ def test_a_resume_at_the_start_of_a_cycle_has_that_cycles_parameters(start_solve
         assert run["cycle"].set(gain=5).wait().status == "applied"
     assert cluster.wait_simulation() == {"gain": 1}
     cluster.start_command(cluster.command, ranks=1)
-    assert cluster.wait_simulation() == {"gain": 1}
+    if declared:
+        assert cluster.wait_simulation() == {"gain": 1}
+    else:  # a start-up that clears the name makes the same calls, and must have the checkpoint's gain
+        with pytest.raises(LaunchError, match="declare 'cycle' before deleting it"):
+            cluster.wait_simulation()
 
 
 CLOCK = """

@@ -27,6 +27,7 @@ from livesteer.rank.objects import Mesh, Points, Steerable
 from livesteer.rank.opening import AttemptStart, LogSource, open_run
 from livesteer.rank.parameters import Parameters
 from livesteer.rank.publisher import Publisher
+from livesteer.wire import codec
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
@@ -58,6 +59,18 @@ def attach(
         raise
 
 
+def _refuse_unless_defaults(made: Parameters, saved: dict[str, Any]) -> None:
+    """A start-up that clears the name makes the same calls as a step that begins afresh, and they need other values."""
+    defaults, name = codec.encode(made.values), made.spec.name
+    made.restore(saved)
+    if codec.encode(made.values) != defaults:
+        raise UsageError(
+            f"this resumed run has deleted {name!r} before declaring it, so it is unclear whether it wants the "
+            f"checkpoint's values. To keep them, leave out that delete when steering.step >= 0; to start from the "
+            f"defaults, declare {name!r} before deleting it"
+        )
+
+
 class Steering:
     """`step` is the last boundary, and `index` the last command applied, or the one being applied."""
 
@@ -71,6 +84,7 @@ class Steering:
         self.step, self.attempt = progress.step, opening.attempt
         self._incarnations = self._commands.incarnations
         self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
+        self._doubted_values: dict[str, dict[str, Any]] = {}  # the same, if they were deleted before the first step
         self._time = 0.0
         self._begun = self._closed = False
         self._unsaved = opening.unsaved
@@ -156,6 +170,8 @@ class Steering:
         with declaring(f"the parameters {name!r}"), self._boundary.upkeep():
             made, steering = self._declare(Parameters, spec), ref(self)
             made.is_running = lambda: (it := steering()) is not None and it.step >= 0
+            if doubted := self._doubted_values.pop(made.key, None):
+                _refuse_unless_defaults(made, doubted)
             made.restore(self._saved_values.pop(made.key, {}) | self._commands.values_elsewhere.pop(made.key, {}))
         return made
 
@@ -163,10 +179,9 @@ class Steering:
         """Delete an object. Call it on every rank, even those that never had the object."""
         if not isinstance(name, str):
             raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
-        dropped = [self._saved_values.pop(key) for key in list(self._saved_values) if name_in(key) == name]
+        dropped = {key: self._saved_values.pop(key) for key in list(self._saved_values) if name_in(key) == name}
         if not self._begun and name in self._commands.resumed.incarnations and not self._has_anywhere(name):
-            if dropped and self._comm.rank == 0:
-                logger.warning("delete(%r) discards the checkpoint's values; to keep them, only declare it", name)
+            self._doubted_values |= dropped
             return  # it may be starting up as it first did, so commands that wait for this name are still for it
         self._commands.values_elsewhere.pop(f"{name}#{self._incarnations.get(name, 0)}", None)
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
