@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 import shutil
+import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from tests.found.deployment_support import ROOT, SOLVER, Deployment, deployment, until
+from tests.found.deployment_support import ROOT, SOLVER, Deployment, deployment, free_ports, until, with_and_without
 
 MODEL = """
 import json, pathlib, sys, time
@@ -87,3 +89,26 @@ def test_a_copy_of_the_runs_folder_is_enough_to_go_back(tmp_path: Path, release,
         (site.home / "backup").rename(site.folder)
         code, said = site.call(*resume, env=release)
         assert code == 0, said
+
+
+@pytest.mark.parametrize("ran_under", with_and_without("that", "this", "bug 342: its close() doesn't raise", False))
+def test_a_replay_that_lacks_an_applied_command_fails(tmp_path: Path, release, ran_under):
+    """The gateway ends before it has saved a command's step, as at the time limit of that release's Slurm jobs."""
+    env = release if ran_under == "that" else {}
+    with deployment(tmp_path) as site:
+        site.must("livesteer", "init", "--port", free_ports(20), "--shm-dir", site.shm, env=env)
+        gateway, *_ = [site.start(kind, "livesteer", kind, env=env) for kind in ("gateway", "station", "agent")]
+        solver = site.solver(**env)
+        until(lambda: "running" in site.call("livesteer", "status", env=env)[1], "the run to start")
+        solver.send_signal(signal.SIGSTOP)
+        site.must("livesteer", "command", "--timeout", 60, "--no-wait", "tally", "note", 1, env=env)
+        time.sleep(3)  # for it to reach the node
+        site.end(gateway)
+        solver.send_signal(signal.SIGCONT)
+        time.sleep(3)
+        site.end(solver)
+
+        ran = site.summary()
+        site.must("livesteer", "history", "--export", "commands.sqlite")
+        replay = site.start("replay", *SOLVER, "--replay", "commands.sqlite", "--last", ran["step"])
+        assert replay.wait(120) or site.summary("replay") == ran
