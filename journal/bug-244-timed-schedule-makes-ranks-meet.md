@@ -4,20 +4,30 @@ State: partly fixed
 
 Found by a model, testing the fix of bug 59, which caused it. Ranks with costly steps in turn took 70% longer, and status said 1%.
 
-**Cause.** The ranks reduced their model times at each boundary while such a schedule waited, and the wait isn't charged.
+**Cause.** The ranks reduced their model times at each boundary while such a schedule waited, and the wait wasn't charged.
 
-**Fix, for mpi4py.** Every rank still starts that reduction at each boundary. One whose own time is well short of the moment knows that the least is too, so it doesn't wait.
+**Fix.** Every rank still starts that reduction at each boundary. One whose own time is well short of the moment knows that the least is too, so it doesn't wait.
 The decision is the same as before, whoever waits, so actions run at the same steps, on resumes and replays too, even if the step length jumps.
 
 MPI works only inside its calls, so a rank that left could hold up one that waits. A rank therefore also waits if it is short by under 0.37 of its last step. That isn't a round
-number, so that clocks which round apart don't fall on either side of it. If they do, as clocks that really differ may, one rank waits until the other next calls MPI.
-A solver in which that other first waits for it by some other means would hang. This was reasoned, and not seen.
+number, so that clocks which round apart don't fall on either side of it. Clocks that really differ did, which was [bug 309](bug-309-clocks-apart-hang.md).
 
-**Still open.** The communicators of C and Fortran have one reduction under way at a time, which the ballot uses, and a solver's own may have none. Those ranks meet as before, and status doesn't count the wait.
+This needs several reductions under way, which at first only mpi4py had.
 
-**Rejected by thought.** Letting the ballot say when the moment is near makes the action late if the step length jumps, at a step that a replay wouldn't repeat.
+| Communicator | Now |
+|---|---|
+| MPI, from C or Fortran | Each reduction gets a copy of the communicator's data, and so a request of its own. That is a new call, `livesteer_attach_copying`, since a new member of the struct would be garbage in programs that are already built |
+| A solver's own, with `overlaps` | Its definition promises enough, so it is used |
+| Any other | The ranks meet, as before. The wait of the rank that waits least is now upkeep, so status shows it and requests get less |
 
-**Tests.** In `tests/found/test_agreement_between_ranks.py`, with real MPI: the slowdown, and clocks that round apart and jump to the moment while the ranks wait for each other's files.
-In `tests/races/test_drift.py` the ranks lost 10% without the fix and under 5% with it; its other case is the open part, and is expected to fail.
+The time that a boundary takes to find that no action is due is charged too.
 
-**Cost.** All ranks must give `apply` a time, or none of them, as in the release.
+**Still open.** The last row. A rank must know the others' times to be sure of running an action at the same step, and such a communicator can only tell it by blocking.
+
+**Rejected by thought.** Letting the ballot say when the moment is near makes the action late if the step length jumps, at a step that a replay wouldn't repeat. Letting ranks whose clocks have been equal
+skip the reduction would mismatch their collectives on the day that the clocks part.
+
+**Tests.** With real MPI, `tests/found/test_agreement_between_ranks.py` for Python, and `tests/embed/test_apart.py`, in which a C rank and a Fortran rank never got through a boundary before the other without the fix.
+In `tests/races/test_drift.py` the ranks lost 10% without it and under 5% with it. Where they must meet, status is within 1.5 points of the loss, and the 5% is expected to fail.
+
+**Cost.** All ranks must give `apply` a time, or none of them, as in the release. A C or Fortran program must be built again to gain.

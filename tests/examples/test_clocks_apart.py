@@ -2,6 +2,8 @@
 
 import sys
 
+import pytest
+
 from tests.support import wait_until
 
 SOLVER = """
@@ -13,9 +15,12 @@ import livesteer
 
 folder, rank, size = pathlib.Path(sys.argv[1]), MPI.COMM_WORLD.rank, MPI.COMM_WORLD.size
 steering = livesteer.attach(MPI.COMM_WORLD)
-clock = steering.parameters("clock", gate=livesteer.Param(0.0))
+clock = steering.parameters("clock", gate=livesteer.Param(0.0), leap=livesteer.Param(0))
+leapt = float("inf")
 for step in itertools.count(1):
+    leapt = min(leapt, step + 30) if clock["leap"] else leapt
     now = step - 0.5 * (rank == 0)
+    now = now if step < leapt else 1e6 + clock["leap"] * (now - leapt - 5)
     steering.apply(step)
     time.sleep(0.02 * (rank != 0))  # so rank 0 would have left MPI before the others come
     steering.publish(step, now)
@@ -29,12 +34,18 @@ steering.close()
 """
 
 
-def test_they_reach_the_action_though_they_wait_for_each_other_outside_mpi(start_cluster, tmp_path):
+SURPRISE = pytest.mark.xfail(reason="bug 309: if steps grow much longer, a rank may leave MPI while others wait for it")
+
+
+@pytest.mark.parametrize("dt", [0, 1, pytest.param(10**5, marks=SURPRISE)], ids=["steady", "leaping", "quickening"])
+def test_they_reach_the_action_though_they_wait_for_each_other_outside_mpi(start_cluster, tmp_path, dt):
+    """With `dt`, the clocks leap to five such steps before the moment."""
     (folder := tmp_path / "marks").mkdir()
     (program := tmp_path / "solver.py").write_text(SOLVER)
     command = [sys.executable, "-m", "mpi4py", program, folder]
     with start_cluster(command=command, nodes=1, ranks=4, mpi=True).connect(timeout=60) as run:
-        moment = int(run["clock"].values().time) + 200
+        moment = 10**6 if dt else int(run["clock"].values().time) + 200
         assert run.schedule("clock", "set", {"gate": 1.0}, at_time=moment).wait().status == "applied"
-        wait_until(lambda: len([it for it in folder.glob("closed*") if it.read_text()]) == 4)
-    assert [float(it.read_text()) - moment for it in sorted(folder.glob("closed*"))] == [0.5, 1, 1, 1]
+        run["clock"].set(leap=dt)
+        wait_until(lambda: len([it for it in folder.glob("closed*") if it.read_text()]) == 4, 20 if dt > 1 else 60)
+    assert [(float(it.read_text()) - moment) / (dt or 1) for it in sorted(folder.glob("closed*"))] == [0.5, 1, 1, 1]

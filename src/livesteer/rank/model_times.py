@@ -39,14 +39,14 @@ class ModelTimes:
         """
         if not self._start:
             return self.least(own)
-        self._under_way.append(self._start(votes := _votes(own)))
-        self._unmet -= 1
-        if self._unmet >= 0 and _is_well_short(own, moment):
+        waits, self._unmet = self._unmet <= 0 or not _is_well_short(own, moment), self._unmet - 1
+        self._under_way.append(self._start(votes := _votes(own, waits)))
+        if not waits:
             while self._under_way and self._under_way[0].Test():
                 self._under_way.popleft()
             return own
         self.finish()
-        if self._unmet < 0:
+        if votes[4]:
             self._unmet = _safe_to_part(float(votes[1]), -float(votes[2]), -float(votes[3]), moment)
         time = _time(votes[1])  # whether one has been given must stay as on the ranks that don't wait
         return _time(votes[0]), math.nan if time is None and own[1] is not None else time
@@ -56,10 +56,10 @@ class ModelTimes:
             self._under_way.popleft().Wait()
 
 
-def _votes(times: Times) -> np.ndarray:
-    """For the least of each, the greatest of the second, and the longest step."""
+def _votes(times: Times, waits: bool = True) -> np.ndarray:
+    """For the least of each, the greatest of the second, the longest step, and whether all ranks wait."""
     before, time = [math.nan if it is None else it for it in times]
-    return np.array([it if it == it else -math.inf for it in (before, time, -time, before - time)])
+    return np.array([it if it == it else -math.inf for it in (before, time, -time, before - time, waits)], float)
 
 
 def _safe_to_part(least: float, most: float, step: float, moment: float) -> int:

@@ -1,0 +1,86 @@
+"""What a solver's own calls cost and are charged, by counts and by a clock that the test moves."""
+
+import sys
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer.rank import boundary
+from livesteer.rank.last_step import Trails
+from tests.core.test_quiet import run  # noqa: F401
+
+
+def calls_in(work):
+    """Of Python functions."""
+    calls = []
+    sys.setprofile(lambda frame, event, _: event == "call" and calls.append(frame.f_code.co_name))
+    try:
+        work()
+    finally:
+        sys.setprofile(None)
+    return calls
+
+
+def add_points(steering, name):
+    points, values = steering.points(name, domain=(0, 0, 1, 1), fields={"spin": "1/s"}), np.zeros(1)
+    points.set_rows([0], [(0.5, 0.5)])
+    points["spin"] = values
+    return values
+
+
+def test_idle_boundaries_are_not_charged_the_checks_of_one_that_looks(run, monkeypatch):  # noqa: F811
+    pass_boundary, looks = Trails.pass_boundary, []
+
+    def passing(trails, step, readable, steered):
+        looks.append(readable)
+        run.cpu_s += 0.002 * readable
+        pass_boundary(trails, step, readable, steered)
+
+    def upkeep():
+        for _ in range(5000):
+            run.advance()
+        return run.steering._boundary._grant.shares[0]
+
+    monkeypatch.setattr(boundary, "perf_counter", lambda: run.cpu_s)
+    before = upkeep()
+    monkeypatch.setattr(Trails, "pass_boundary", passing)
+    assert upkeep() - before == pytest.approx(np.mean(looks) * 0.002 / 0.004, rel=0.2) and np.mean(looks) > 0
+
+
+def test_arrays_that_no_boundary_may_read_are_soon_left_alone(run):  # noqa: F811
+    steering, held = run.steering, add_points(run.steering, "gauges")
+    trails = steering._objects.trails
+    for step in range(20):
+        trails.pass_boundary(step, False, True)
+    assert "_look" not in calls_in(lambda: trails.pass_boundary(20, False, True))
+    assert "_look" in calls_in(lambda: trails.pass_boundary(21, True, True)) and held.size
+
+
+def test_binding_a_list_runs_no_python_for_each_patch():
+    steering = livesteer.attach()
+    mesh = steering.mesh("sea", domain=(0, 0, 1, 1), cells=(1000, 1), fields={"level": "m"})
+    lo = np.stack([np.arange(1000), np.zeros(1000, int)], 1)
+    mesh.set_layout(np.zeros(1000, int), lo, lo + 1)
+    patches = [np.zeros((1, 1)) for _ in lo]
+    for _ in range(8):  # the first few look for swaps
+        mesh["level"] = patches
+        steering.apply(steering.step + 1)
+        steering.publish(steering.step, 0.0)
+    assert len(calls_in(lambda: mesh.__setitem__("level", patches))) < 100
+    for odd, why in ((np.zeros((1, 1), "f4"), "holds float32"), (np.ma.zeros((1, 1)), "masked"), (1.0, "NumPy")):
+        with pytest.raises(livesteer.UsageError, match=why):
+            mesh["level"] = [*patches, None, odd]
+
+
+def test_replacing_an_object_runs_no_python_for_each_of_the_others(run):  # noqa: F811
+    def replace():
+        run.steering.delete("eddy0")
+        held.append(add_points(run.steering, "eddy0"))
+
+    held = [add_points(run.steering, f"eddy{number}") for number in range(100)]
+    for _ in range(20):
+        run.advance()
+    assert calls_in(replace).count("_excuse_unheld") < 3
+    run.advance()
+    assert calls_in(run.advance).count("pass_boundary") < 10
