@@ -19,7 +19,7 @@ from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
 from livesteer.agent.slow_views import SlowViews
 from livesteer.agent.staging import Stager
-from livesteer.frames import board, control
+from livesteer.frames import board, control, life
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
@@ -70,6 +70,11 @@ class Agent:
         self._uplink = Uplink(cluster, self.node, self._parents, self._opened, self._receive)
         self._loop.add_reader(self.folder.doorbell, self._rung)
         self._listener = Listener(self.folder.path, self._follow_boundary, self._take_file)
+        self.frames.scan()
+        if not self.frames.readers:  # ranks that hang can't hand their files over
+            with contextlib.suppress(OSError):
+                for name, fd in life.removed_files(self.folder.path):
+                    self.frames.take(name, fd)
         self._timer = self._loop.call_soon(self._tick)
 
     async def close(self) -> None:

@@ -15,7 +15,7 @@ from livesteer.frames.fence import fence
 from livesteer.frames.head import Ref
 from livesteer.frames.reader import FrameLost, RankFrame, RankReader, Reads, words_of
 from livesteer.model import bits, cover
-from livesteer.model.catalogue import query_key
+from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.outlines import is_nested
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import codec, tree
@@ -171,6 +171,10 @@ class NodeFrames:
         if attempt > self.attempt:
             self.attempt, self.readers, self.ranks, self._words, self._last = attempt, [], b"", words_of([]), None
             self._frames, self._latest, self._routing, self._inventory = {}, {}, {}, Inventory([])
+
+    def declared(self) -> Catalogue:
+        """The objects of the last frame that was read, for when the ranks' lists are gone. Any list overrides it."""
+        return Catalogue(0, tuple(dict.fromkeys([spec for it in self._inventory.contents for spec in it.catalogue])))
 
     def least(self, word: int) -> int:
         return min(self._words[word].tolist() or (0,))

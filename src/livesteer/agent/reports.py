@@ -59,7 +59,7 @@ class Reporter:
         if placed != (frames.attempt, frames.ranks):  # reading a frame found ranks that the figures leave out
             return False
         self.reported, first, before = newest, frames.readers[0], self._vitals
-        catalogue = self._ranks.catalogue()
+        catalogue = self._ranks.catalogue() if self._ranks.board else frames.declared()
         if (roster := (placed, self.stall, self._problem, catalogue)) != self._roster:
             self._roster = roster
             member = tree.Member(self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem)

@@ -10,10 +10,12 @@ from __future__ import annotations
 import fcntl
 import os
 import struct
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 _LOCK = struct.Struct("hhqqi4x")  # its type, whence, start, length and holder
+_REMOVED = " (deleted)"
 _WHOLE_FILE = _LOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0)
 
 
@@ -30,6 +32,24 @@ def holder_of(path: Path) -> int | None:
     with suppress(OSError), path.open("rb", buffering=0) as file:
         return holder(file.fileno())
     return None
+
+
+def removed_files(folder: Path) -> Iterator[tuple[str, int]]:
+    """The name and a descriptor, until the next, of each file that a rank in sight holds though it has been removed."""
+    device, pids = folder.stat().st_dev, set()
+    on_device, prefix = f"{os.major(device):02x}:{os.minor(device):02x}:", f"{folder.resolve()}/"
+    for line in Path("/proc/locks").read_text().splitlines():
+        *_, pid, file, _, _ = line.split()
+        if " POSIX " in line and file.startswith(on_device):
+            pids.add(pid)
+    for pid in pids - {str(os.getpid())}:
+        with suppress(OSError):
+            for link in Path(f"/proc/{pid}/fd").iterdir():
+                with suppress(OSError):
+                    if (path := os.readlink(link)).startswith(f"{prefix}rank-") and path.endswith(_REMOVED):
+                        with link.open("rb", buffering=0) as held:
+                            if os.readlink(f"/proc/self/fd/{held.fileno()}") == path:
+                                yield path.removeprefix(prefix).removesuffix(_REMOVED), held.fileno()
 
 
 def holder(fd: int) -> int | None:
