@@ -3,7 +3,7 @@
 Without the lines marked `steering` it is the original code, and gives the same numbers. Two of them are optional: with
 --in-place they let agents read the plate while the next step is being worked out, so that replies needn't wait for it.
 
-    livesteer run --ranks 2 -- python examples/stencil.py [STEPS] [--size N] [--in-place]
+    livesteer run --ranks 2 -- python -m mpi4py examples/stencil.py [STEPS] [--size N] [--in-place]
 """
 
 import argparse

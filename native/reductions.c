@@ -3,6 +3,7 @@
  * Selected cells are copied out in chunks, derived by the simulation's own function if need be, and summarised tile
  * by tile. Summaries of whole tiles are kept for the step's other questions, which therefore share one scan. If the
  * solver gave bounds, an extreme reads the likeliest patches first, and then only those that could still win.
+ * If one that it reads exceeds its bound, it starts again and reads all.
  */
 #include "kernels.h"
 
@@ -10,12 +11,14 @@
 #define CHUNK_JOBS 256
 #define LIKELIEST_FIRST 2 /* patches that the first pass of an extreme reads; each later one reads four times more */
 #define LIKELIEST_MAX 32
+#define BOUND_ROUNDING 1e-6 /* a solver may work its bounds out in another way, or in single precision */
 
 typedef struct {
     Mesh *mesh;
     const Question *question;
     Field *field; /* NULL for an area */
     int sign;
+    bool searching, disproved; /* among patches with bounds, and one of those is not true */
     Tally tally;
     uint8_t *known; /* whether each tile has a summary; NULL if none are kept */
     Summary *summaries;
@@ -58,6 +61,9 @@ static void fold(Scan *scan, const Job *job, const Summary *summary) {
     }
     if (!summary->count) return;
     tally->count += summary->count;
+    double bound;
+    if (scan->searching && !field_bound(scan->field, job->patch, scan->sign, &bound))
+        scan->disproved |= summary->value.value > bound + BOUND_ROUNDING * fabs(bound);
     if (!scan->sign) {
         const double *spacing = scan->selection.grid->level[job->patch->level].spacing;
         double area = spacing[0] * spacing[1] * spacing[2];
@@ -239,7 +245,8 @@ static size_t rank_candidates(const Scan *scan, Candidate *candidates, size_t co
 }
 
 static int search(Scan *scan, Candidate *candidates, size_t count) {
-    for (size_t likeliest = LIKELIEST_FIRST; count; likeliest *= 4) {
+    scan->searching = true;
+    for (size_t likeliest = LIKELIEST_FIRST; count && !scan->disproved; likeliest *= 4) {
         bool last = likeliest > LIKELIEST_MAX;
         count = rank_candidates(scan, candidates, count, last ? 0 : likeliest);
         size_t chosen = last ? count : (size_t)least(count, likeliest);
@@ -256,7 +263,7 @@ static int search(Scan *scan, Candidate *candidates, size_t count) {
 static int scan_start(Scan *scan, Mesh *mesh, Question *question) {
     const QuestionBody *body = &question->body;
     memset(scan, 0, offsetof(Scan, selection));
-    scan->mesh = mesh, scan->question = question, scan->sign = body->sign, scan->tally = tally_blank();
+    scan->mesh = mesh, scan->question = question, scan->sign = body->sign;
     selection_start(&scan->selection, mesh->table, question);
     if (!body->name_size) return body->sign ? malformed() : 0;
     if (!(scan->field = field_named(mesh, question->names, body->name_size))) return -1;
@@ -268,6 +275,29 @@ static int scan_start(Scan *scan, Mesh *mesh, Question *question) {
     return 0;
 }
 
+/* With no room for `candidates`, it uses no bounds. */
+static int scan_all(Scan *scan, Mesh *mesh, Question *question, Candidate *candidates) {
+    const Table *table = mesh->table;
+    const Box *reach = &question->body.reach;
+    size_t count = 0, unbounded = 0;
+    scan->tally = tally_blank(), scan->searching = scan->disproved = false;
+    /* A bound says nothing of the NaNs in a condition's field, and those are counted too. */
+    bool bounded = candidates && scan->sign && !question->body.conditions;
+    FOR_PATCHES(patch, table, reach) {
+        Box within = clipped(&patch->box, reach);
+        scan->tally.area += volume(&within), scan->tally.print += fingerprint(&within);
+        double bound = INFINITY;
+        if (bounded && field_bound(scan->field, patch, scan->sign, &bound)) return -1;
+        if (bound < INFINITY) {
+            candidates[count++] = (Candidate){bound, patch};
+            continue;
+        }
+        if (!unbounded++) recall_best(scan);
+        if (selection_visit(&scan->selection, patch, enqueue, scan)) return -1;
+    }
+    return flush(scan) || search(scan, candidates, count) ? -1 : 0;
+}
+
 int answer_reduction(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     const Table *table = mesh->table;
     const Box *reach = &question->body.reach;
@@ -276,22 +306,8 @@ int answer_reduction(Mesh *mesh, Question *question, Output *out, uint64_t *area
     if (question->body.flags & ONLY_OUTLINE) return 0;
     Scan *scan = scratch_take(&question->scratch, 1, sizeof *scan);
     Candidate *candidates = scan ? scratch_take(&question->scratch, table->count, sizeof *candidates) : NULL;
-    size_t count = 0, unbounded = 0;
-    if (!candidates || scan_start(scan, mesh, question)) return -1;
-    FOR_PATCHES(patch, table, reach) {
-        Box within = clipped(&patch->box, reach);
-        scan->tally.area += volume(&within), scan->tally.print += fingerprint(&within);
-        double bound = INFINITY;
-        /* A bound says nothing of the NaNs in a condition's field, and those are counted too. */
-        if (scan->sign && !question->body.conditions && field_bound(scan->field, patch, scan->sign, &bound)) return -1;
-        if (bound < INFINITY) {
-            candidates[count++] = (Candidate){bound, patch};
-            continue;
-        }
-        if (!unbounded++) recall_best(scan);
-        if (selection_visit(&scan->selection, patch, enqueue, scan)) return -1;
-    }
-    if (flush(scan) || search(scan, candidates, count)) return -1;
+    if (!candidates || scan_start(scan, mesh, question) || scan_all(scan, mesh, question, candidates)) return -1;
+    if (scan->disproved && scan_all(scan, mesh, question, NULL)) return -1;
     *area = scan->tally.area;
     return output_add(out, &scan->tally, sizeof scan->tally);
 }

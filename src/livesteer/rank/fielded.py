@@ -477,7 +477,7 @@ class Fielded(Steerable):
         if before.function:
             with suppress(Exception):
                 self._bind(field, before.function())
-                if _is_same(new, self.arrays[field]):
+                if _is_same(new, self.arrays[field]) or self._has_solver_values(field, new, before.array):
                     self[field] = before.function
                     return True
             self.arrays[field] = new
@@ -507,6 +507,10 @@ class Fielded(Steerable):
             self.watches[field] = before.watch
             self._trusted.pop(field, None)
         return False
+
+    def _has_solver_values(self, field: str, new: Any, old: Any) -> bool:
+        """Whether its function, which has just been called, gives copies of what the handler has changed elsewhere."""
+        return not _is_same(old, self.arrays[field]) and digest_of(new) == self._digest(field)
 
     def _was_lost(self, field: str) -> bool:
         """Whether this command has failed for it before. Each attempt has seen other fetches, so that must stand."""

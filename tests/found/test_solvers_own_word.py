@@ -1,0 +1,92 @@
+"""What the library takes on the solver's word: bounds, ids, and copies of a device's memory."""
+
+from __future__ import annotations
+
+import pytest
+
+from tests.found.bound_arrays_support import look, start_solver
+
+UNREAD = pytest.mark.xfail(strict=True, reason="bug 338: a bound that is too low keeps its own patch from being read")
+RENUMBERED = pytest.mark.xfail(strict=True, reason="bug 339: renumbered points look like points that have moved")
+HELD = pytest.mark.xfail(strict=True, reason="bug 340: a solver that keeps its host copy seems to compute in that")
+BOUNDED = """
+    water = steering.mesh("water", domain=(0, 0, 64, 8), cells=(64, 8), fields={{"h": ""}})
+    water.set_layout([0] * 8, [(8 * at, 0) for at in range(8)], [(8 * at + 8, 8) for at in range(8)])
+    h = water["h"] = np.zeros((8, 8, 8))
+    rates = np.arange(8.0)[:, None, None] + 1
+
+    def advance():
+        before = h.max((1, 2))
+        h[...] += rates
+        h[2, 3, 3] = h[7].max() + 1000 * (len(steps) % 2)
+        steps.append(1)
+        water.set_bounds("h", high={high})
+
+    steps = []
+    run(advance, h.max)
+"""
+
+
+@pytest.mark.parametrize(
+    "high",
+    [
+        pytest.param("h.max((1, 2))", id="true"),
+        pytest.param("np.where(np.arange(8) == 2, 0, before)", id="a_step_old"),
+        pytest.param("np.sort(h.max((1, 2)))", id="other_order", marks=UNREAD),
+        pytest.param("np.where(np.arange(8) == 2, 0, h.max((1, 2)))", id="one_too_low", marks=UNREAD),
+    ],
+)
+@pytest.mark.parametrize("lane", ["", "boundary"])
+def test_bounds_that_are_not_true_spoil_no_maximum(start_cluster, tmp_path, monkeypatch, high, lane):
+    monkeypatch.setenv("LIVESTEER_LANE", lane)
+    with start_solver(start_cluster, tmp_path, BOUNDED.format(high=high)).connect(timeout=60) as run:
+        while (seen := look(run, "h", 0))[0] % 2:
+            pass
+        assert seen[1] == seen[2]
+
+
+@pytest.mark.parametrize("ids", ["state.names", pytest.param("range(3)", marks=RENUMBERED)])
+def test_a_command_by_id_reaches_the_point_that_was_shown_with_it(start_cluster, tmp_path, ids):
+    """The solver sorts its points afresh at every step."""
+    body = f"""
+    dust = steering.points("dust", domain=(0, 0, 8, 8), fields={{"name": "", "mass": ""}})
+    state.names, state.mass = np.arange(3), np.zeros(3)
+
+    def advance():
+        state.names, state.mass = np.roll(state.names, 1), np.roll(state.mass, 1)
+        dust.set_rows({ids}, np.random.uniform(0, 8, (3, 2)))
+        dust["name"], dust["mass"] = state.names * 1.0, state.mass
+
+    run(advance, lambda: 0)
+    """
+    with start_solver(start_cluster, tmp_path, body).connect(timeout=60) as run:
+        assert run["dust"].set("mass", 5.0, ids=[1]).wait().status == "applied"
+        steps = set()
+        while len(steps) < 3:
+            steps.add((reply := run["dust"].values("mass", ids=[1])).step % 3)
+            assert reply.value.tolist() == [5]
+
+
+@pytest.mark.parametrize("binding", ["lambda: to_host()", "to_host()", pytest.param("state.host = to_host()", marks=HELD)])
+def test_a_handler_may_change_a_device_and_bind_a_new_copy(start_cluster, tmp_path, binding):
+    body = f"""
+    water, device = mesh("h"), [0.0]
+
+    def to_host():
+        return np.full((1, 8, 8), device[0])
+
+    @water.command
+    def lift(target):
+        device[0] += 1000
+        target["h"] = to_host()
+
+    def advance():
+        device[0] += 1
+        water["h"] = {binding}
+
+    run(advance, lambda: device[0])
+    """
+    with start_solver(start_cluster, tmp_path, body).connect(timeout=60) as run:
+        outcome = run["water"].command("lift").wait()
+        step, top, own = look(run, "h", outcome.step)
+        assert (outcome.status, top, own) == ("applied", step + 1000, step + 1000)
