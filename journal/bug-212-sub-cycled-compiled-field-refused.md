@@ -13,6 +13,7 @@ half of its commands.
 | Searching the process for a pointer that alternates | `u[step % 2]` has none, and an optimiser may keep it anywhere |
 | Writing a marker, or protecting pages, to see whether the step reads the array | Steering may not touch a solver's memory unasked |
 | Serving only the steps at which the array has just changed | It is right for both, but commands would be rejected at random, and every step would read the field |
+| Having the kernel [mark written pages](bug-69-unannounced-writes-found-late.md) | Both write the bound array at the same steps. The other array could be anywhere, and a right solver's scratch array is written at the steps between too |
 | Undoing the fix | Wrong replies and lost commands are worse than an error that names a one-line cure |
 
 So the refusal stays, with an upgrade step: bind such a field at every step. The manual no longer calls every array that is updated in place sure.

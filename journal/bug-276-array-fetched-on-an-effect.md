@@ -16,7 +16,8 @@ Putting the fetches in the checkpoint was the other way, but a checkpoint is ran
 the fix, the replay of a command with no effects still ended 1000 above its run.
 
 **What is left.** If the command declares no effect and the solver fetches only on `"applied"`, the first in each attempt still fails, and its replay agrees.
-The test of that is marked as expected to fail. From reading, not run: an outcome that only a checkpoint holds has no error, and is judged afresh.
+The test of that is marked as expected to fail. Until it has been given `"applied"` once, that solver has done all that one which never fetches has done. So accepting its command would lose the other's, and a failure that changes nothing is the lesser harm.
+Reading its bytecode for a later fetch can't say under what condition that runs. From reading, not run: an outcome that only a checkpoint holds has no error, and is judged afresh.
 
 **Cost.** A little of bug 213 is back. If the command has an effect and the solver never fetches, it is `applied` though the solver lacks the array.
 The field then gives errors, not wrong replies.

@@ -17,9 +17,11 @@ offered when the layout has changed.
 `tests/examples/test_last_step.py` tries four ways of going on, on two ranks and in both lanes, and fails on the old code.
 `tests/core/test_last_step.py` adds closing commands. The tester's script passes.
 
-**What is left.** To vouch for every cell, each boundary would have to read every cell, which is the cost that these runs can't
-pay. So a change is missed if it lies only in cells outside the sample, which a test marked as expected to fail shows. There is
-also no sample at a boundary at which the solver was told that nothing is looking, or of a function that keeps taking over 0.1 ms.
+A rank whose samples find no such cell [searches for one](bug-216-close-samples-too-little.md), so a further step is noticed however little it changes.
+
+**What is left.** A change that is not a step, to cells outside the sample, is missed, which a test marked as expected to fail shows. Any boundary may be the last, so to know of it each would have to read every cell, which is the cost that these runs
+can't pay. The kernel's [marks on pages](bug-69-unannounced-writes-found-late.md) would cost a fault for each page at each step, which is more. Refusing whenever we can't vouch would take the last step from every large run that ends properly.
+There is also no sample at a boundary at which the solver was told that nothing is looking, or of a function that keeps taking over 0.1 ms.
 
 [Bug 219](bug-219-function-called-at-every-step.md) has since changed how many samples are taken, and the times below.
 

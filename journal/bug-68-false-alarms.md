@@ -6,12 +6,11 @@ Found by a model, testing with solvers of its own. There were three.
 
 - **Dimensional splitting** writes `u` and `v` in turns. A twin that another field shows no longer counts.
 - **A loop in a function**, inside the `with` block, drops its arrays before `close()`. References are now counted at every boundary, and not again at closing.
-- **A constant whose variable is deleted** after the last binding still gets the error.
+- **A constant whose variable is deleted** after the last binding is excused if the same function later reads `water["bed"]`. A fetch has always vouched for an array, and this only takes it in advance.
 
-`test_two_fields_that_are_written_in_turns_raise_no_alarm` in `tests/core/test_swaps.py` and the last test of
-`tests/examples/test_last_step.py` fail on the old code, and those two scripts pass.
+`test_two_fields_that_are_written_in_turns_raise_no_alarm` and `test_a_deleted_variable_is_no_mistake_in_a_solver_that_fetches_the_array_later` in `tests/core/test_swaps.py`, and the last test of
+`tests/examples/test_last_step.py`, fail on the old code. All three scripts pass.
 
-We worked out a rule for the third: excuse a deleted variable if no other array of that shape is within reach. But `u =
-to_device(u0); del u0` leaves exactly the same objects and bytes, and would then show its first state at every step. No rule can
-tell them apart, and a refusal is better than that wrong answer. The error says to declare the constant as static. A test marked
+**What is left** is a deleted constant that the solver never fetches there. We worked out a rule: excuse it if no other array of that shape is within reach. But `solver = Device(u0); del u0`
+leaves the same objects and bytes, and would then show its first state at every step. A refusal is better than that wrong answer, and the error says to declare the constant as static. A test marked
 as expected to fail shows it. Likewise, a split solver that binds only one of its two components looks just like `u[step % 2]`.

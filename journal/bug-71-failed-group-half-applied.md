@@ -5,8 +5,8 @@ State: partly fixed
 The project's records admitted it, and a model testing commands repeated it: a handler raised on one rank, and the rest of its group still ran.
 
 **Fixed.** Stock commands, and groups of them, [apply wholly or not at all](commands-agreeing.md). After each of the solver's own handlers or reactions in a group, the ranks compare, and a failure on any ends the group on all.
-And if the group's first own command fails, the stock commands before it are taken back on every rank, and their effects come again. To the solver that is as if more stock commands had put the values back.
-The ranks first agree that nothing rests on them: that the handler has edited no field, that no layout has changed, and that the cells and parameters are as the stock commands left them. Otherwise they stay, on all ranks. The error says which.
+And if the group's first own command fails, the stock commands before it are taken back on every rank. To the solver that is as if more stock commands had put the values back.
+The ranks first agree that nothing rests on them: that no reaction has run, that the handler has edited no field, that no layout has changed, and that the cells and parameters are as the stock commands left them. Otherwise they stay, on all ranks. The error says which.
 
 `test_a_group_ends_on_all_ranks_at_a_handler_that_raises_on_one` and `tests/races/test_failed_groups.py` show these.
 

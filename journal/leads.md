@@ -7,7 +7,6 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 - A job that has been taken over runs on unsteered, and can overwrite the live job's checkpoints.
 - A member of an existing etcd that restarts on an old disk loses commands. The log's marks may now catch that.
 - A plain copy of a live or crashed log lacks what is in its `-wal` file.
-- Nothing checks that points' ids last, or that `set_bounds` is true.
 - A gateway on an old disk lists schedules wrongly until the nodes show it up.
 - Acks can wait over 30 s at long steps. A large scatter holds up everybody's commands. A great overload delays acks. Full shared memory stops all commands.
 - Saltmarsh's own links between machines aren't encrypted.
@@ -44,7 +43,6 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 ## Solvers
 
-- A handler that changes a device's memory and then binds a new host copy may be `failed`, though its write took effect.
 - Ranks whose clocks differ by part of a step, and that wait for each other outside MPI, might hang while a timed schedule waits.
 
 ## Launchers and clients

@@ -67,7 +67,9 @@ def test_a_command_by_id_reaches_the_point_that_was_shown_with_it(start_cluster,
             assert reply.value.tolist() == [5]
 
 
-@pytest.mark.parametrize("binding", ["lambda: to_host()", "to_host()", pytest.param("state.host = to_host()", marks=HELD)])
+@pytest.mark.parametrize(
+    "binding", ["lambda: to_host()", "to_host()", pytest.param("state.host = to_host()", marks=HELD)]
+)
 def test_a_handler_may_change_a_device_and_bind_a_new_copy(start_cluster, tmp_path, binding):
     body = f"""
     water, device = mesh("h"), [0.0]

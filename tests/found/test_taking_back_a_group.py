@@ -13,10 +13,9 @@ level = water["level"] = np.zeros((2, 8, 4))
 steering.react("settle", lambda: {reaction})
 water.command(lambda target: 1 / 0, name="divide")
 """
-BUILT_ON = pytest.mark.xfail(strict=True, reason="bug 337: writes that a reaction has built on are half taken back")
 
 
-@pytest.mark.parametrize("reaction", ["None", pytest.param("level.fill(level.mean())", marks=BUILT_ON)])
+@pytest.mark.parametrize("reaction", ["None", "level.fill(level.mean())"])
 def test_its_stock_commands_are_taken_back_whole_or_not_at_all(start_cluster, tmp_path, reaction):
     pour = ("water", "add", {"field": "level", "value": 2, "region": (0, 0, 4, 8)})
     with start_solver(start_cluster, tmp_path, LEVELLING.format(reaction=reaction)).connect(timeout=60) as run:

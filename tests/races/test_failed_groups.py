@@ -21,10 +21,9 @@ STOCK = [
 class Site(Toy):
     def declare(self):
         super().declare()
-        steering, self.flows = self.steering, []
+        steering = self.steering
         others = {"gaps": Param(type="array"), "at": Param((1, 1), type="point"), "area": Param(BOX, type="region")}
         self.dike = steering.parameters("dike", effects=("flow",), inflow=Param(5.0), **others)
-        steering.react("flow", lambda: self.flows.append(self.dike["inflow"]), per_step=9)
         dust = steering.points("dust", domain=BOX, fields={"mass": "kg"})
         dust.set_rows([self.rank], [(self.rank, 0.5)])
         dust["mass"] = self.mass = np.ones(1)
@@ -58,7 +57,6 @@ def test_the_stock_commands_before_a_handler_that_raises_are_taken_back(boot, fa
     ended = group(user, *STOCK, ("dike", "heighten", {"failing": failing}))
     assert ended.status == "failed" and "no stone here; those before it were taken back" in ended.error
     assert states(world) == [(5.0, None, 1, 4)] * 4 and repr(world.job.ranks[2].dike.values) == before
-    assert [it.flows for it in world.job.ranks] == [[9, 11, 5]] * 4
     assert user.call(lambda run: run["mud"].max("depth")).value == 1
 
 
@@ -68,6 +66,18 @@ def test_they_stay_on_all_ranks_if_the_handler_has_built_on_them_on_one(boot, fi
     ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 0, "first": first}))
     assert ended.status == "failed" and "taken back" not in ended.error
     assert [(it[0] >= 11, it[2]) for it in states(world)] == [(True, 2)] * 3 + [(True, 1)]
+
+
+def test_they_stay_if_a_reaction_has_run(boot):
+    class Reacting(Site):
+        def declare(self):
+            super().declare()
+            self.steering.react("flow", lambda: setattr(self, "flow", self.dike["inflow"]), per_step=9)
+
+    world = boot(toy=Reacting)
+    ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": -1}))
+    assert ended.status == "failed" and "taken back" not in ended.error
+    assert [(it.flow, it.dike["inflow"]) for it in world.job.ranks] == [(11, 11)] * 4
 
 
 def test_they_stay_if_it_succeeds(boot):

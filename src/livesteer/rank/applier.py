@@ -63,6 +63,7 @@ class Applier:
         self._writable: set[tuple[str, str]] = set()  # fields that all ranks have found fit for a stock write
         self._watched: set[str] = set()  # keys that some rank has been seen to give an `on_edit`, which may raise
         self._rules = PRESENT_RULES
+        self._reacted = False  # since the last group began; the same on all ranks
 
     def run(self, command: Command, arrays: Arrays, rules: int = PRESENT_RULES) -> Result:
         """Collective."""
@@ -104,6 +105,16 @@ class Applier:
     def doubt_bindings(self) -> None:
         """Call it on all ranks when the solver has had control."""
         self._writable.clear()
+
+    def note_reaction(self) -> None:
+        self._reacted = True
+        self.doubt_bindings()
+
+    def end_bounds(self) -> None:
+        """Also on a rank that a command has passed by, since the solver may respond to it there."""
+        for target in self.targets.values():
+            if isinstance(target, Fielded):
+                target.bounds = {}
 
     def vet(self, parts: Sequence[Command], objection: Callable[[int], str]) -> Result | None:
         """Why none of these may run: a rank that has a target objects to its place, or no rank has it. Collective."""
@@ -169,7 +180,7 @@ class Applier:
             return refusal
         results: list[Result] = []
         first_own = next((place for place, it in enumerate(parts) if not it.stock), 0) * stops
-        undo = Undo(self.targets) if first_own else None
+        undo, self._reacted = Undo(self.targets) if first_own else None, False
         for place, part in enumerate(parts):
             refusal = self._admit(part, arrays[place], checking=False) if place else None  # a handler may rebind
             if refusal and refusal.fate == "rejected":
@@ -189,7 +200,9 @@ class Applier:
         return result
 
     def _take_back(self, undo: Undo) -> bool:
-        """Collective. The commands' effects come again, so that the solver follows."""
+        """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on."""
+        if self._reacted:
+            return False
         self._comm.minimum(votes := np.array([float(self._failures.held is None and undo.is_possible())]))
         if not votes[0]:
             return False
@@ -202,7 +215,6 @@ class Applier:
         for part in undo.parts:
             if part.key in self._holders:
                 self._share_values(part)
-        self._on_effects([effect for part in undo.parts for effect in part.effects])
         return bool(votes[0])
 
     def _sum_up(self, parts: Sequence[Command], results: list[Result]) -> Result:
@@ -240,9 +252,7 @@ class Applier:
     def _perform(self, command: Command, arrays: Arrays, undo: Undo | None = None) -> Result:
         with undo.recording(command) if undo else nullcontext():
             fate, pieces, error = self._handle(command, arrays)
-        for target in self.targets.values():  # also where it has passed by, since the solver may respond there
-            if isinstance(target, Fielded):
-                target.bounds = {}
+        self.end_bounds()
         if not command.stock:
             self.doubt_bindings()
         if command.key in self._holders and self._rules == PRESENT_RULES:

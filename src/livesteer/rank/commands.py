@@ -200,6 +200,7 @@ class Commands:
         if not self._effects:
             return NOTHING
         effects, self._effects = frozenset(self._effects), set()
+        self._applier.end_bounds()  # these effects may be those of an earlier boundary
         return effects
 
     def publish(self, time: float, aftermath_s: float = 0.0) -> bool:
@@ -620,7 +621,7 @@ class Commands:
                 except BaseException as failure:
                     self.failures.hold(failure)
                     error = error or f"the reaction to {effect!r} raised {describe(failure)}"
-                self._applier.doubt_bindings()
+                self._applier.note_reaction()
                 self._reacted[effect] = self._reacted.get(effect, 0) + 1
                 self._batch_full |= self._reacted[effect] >= per_step
         return error

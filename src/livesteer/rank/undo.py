@@ -1,7 +1,8 @@
 """Takes back a group's stock commands, if the solver's own command that follows them fails.
 
 To the solver that is as if further stock commands had put the values back. It is right only if nothing has been built
-on them since, so the ranks first agree that the handler has edited no field, and that what was written is still there.
+on them since, so no reaction may have run. The ranks also agree that the handler has edited no field, and that what was
+written is still there.
 """
 
 from __future__ import annotations
