@@ -7,18 +7,14 @@ added first. If the solver declared an object there, the replay raised `UsageErr
 
 **Cause.** They were repeated inside `apply`, so that the solver would hear of their effects in time.
 
-**Fix.** Closing marks them `late` if the last `apply` returned an effect that has no reaction, or an object has been declared or deleted since. The
-replay of a run that ended there leaves them to `close()`. Where the run went on, they run in `apply`, or at the end of `publish` if their object is
-yet to be declared. Saltmarsh's hook now sees the last step again after such commands, which the fault trials' oracle needs.
+**Fix.** A replay of a run that ended there leaves them all to `close()`, which is exact. Where the run went on, they run in `apply`, or at the end of `publish` if their object is
+yet to be declared.
 
-**What is left.** The run gave the solver two turns at that step, after `apply` and after `close()`, and an attempt that passes through it has one.
-So if the solver's work and closing's commands don't commute, one of the two must be wrong. The library keeps
-the effects on time, since an effect usually means that something is to be worked out again. A function given to `react` has no such trouble.
+**What is left can't be fixed, and is no longer silent.** [Closing is recorded](closing-is-recorded.md) has the proof and the failed attempts. A resume that passes a closing logs a warning, and the
+history marks the commands `early`. A replay warns. One that goes past the run's end applies them a step later than 8e7a9b2 did, exactly as a resume from before `close()` does.
 
-A replay that goes past the end of its log applies `late` commands at the next boundary, a step later than 8e7a9b2 did. It is right once the log has a later attempt.
+**A slip on the way.** Once any closing command could wait for its object, a mistaken start that never published saved it as `deleted` a step later. An existing test showed that, and it now raises.
 
-**Taken back.** At first, commands with no declared effects also waited for `publish`. That lost writes: see [bug 267](bug-267-closing-repeated-inside-publish.md).
-
-**Test.** The first and third of `tests/found/test_closings_resumes_and_replays.py`. Their finder saw them fail, and they pass now. The second, and the last of
-`tests/found/test_passing_a_closing_again.py`, are marked as expected to fail.
-`test_an_attempt_that_passes_a_closing_gives_the_solver_both_of_its_turns`, in `tests/races/test_resumes.py`, shows what is left.
+**Test.** The first and third of `tests/found/test_closings_resumes_and_replays.py`, and `test_the_history_says_which_closings_a_resume_has_passed` in `tests/races/test_resumes.py`, which failed before.
+Three are marked as expected to fail: the second of that first file, `test_a_replay_past_the_end_of_its_log_gives_what_a_resume_then_does` and
+`test_an_attempt_that_passes_a_closing_gives_the_solver_both_of_its_turns`.

@@ -11,6 +11,6 @@ the old one, and its replay none.
 that first step with the new one, and matches only a replay that doesn't. The two make the same calls, so the library can't tell them apart, and it gets
 no control between a resumed solver's declarations and its first step. The choice that earlier releases made is kept. Holding back was not tried.
 
-**The way out** is to call `close()` again after the block, which returns the effects. The manual now says so.
+**The way out** is to call `close()` again after the block, which returns the effects. The manual says so, and such a replay warns that it has passed a closing.
 
 **Test.** `test_a_replay_gives_the_effects_of_a_with_blocks_closing_when_the_run_did`, in `tests/found/test_closings_resumes_and_replays.py`, is marked as expected to fail.

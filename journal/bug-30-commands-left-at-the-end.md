@@ -18,8 +18,12 @@ the fix and pass with it.
 job that gets SIGTERM while it catches up would move every later command, change the steps that clients were told, and spoil every later
 checkpoint.
 
-**What is left.** A command that has reached no node, while no gateway answers for 8 s, is known only to the log, so no closing can apply
-it. It is reported as `not_applied`, and a resume applies it. `test_a_command_that_only_an_absent_gateway_knows_applies_at_the_end` shows
-that.
+**A second fix.** I had thought that a command which has reached no node is out of closing's reach. But the default log is a file, usually in the run's folder. So rank 0 now reads a private
+copy for 1 s at most, and applies the entries that a mark shows to be durable, unless another attempt has begun. `test_closing_applies_what_only_a_frozen_gateways_log_file_has`, in
+`tests/examples/test_endings.py`, failed before and passes.
+
+**What is left.** The log may be on etcd or on a disk that rank 0 can't see, or the command may have a large array. Reading etcd from rank 0 was not tried. If the log can't be reached
+at all, no fix is possible: closing must end, and nothing near the ranks has the command. It is reported as `not_applied`, and a resume applies it.
+`test_a_command_that_only_an_absent_gateway_knows_applies_at_the_end` shows that.
 
 A model that did not write the fix confirmed that the second half of the finder's script rejects a right fix.

@@ -18,6 +18,9 @@ with it. The finder's scripts still fail for (a) and (c), as do two tests in tha
 at `attach` no object exists. So either that checkpoint is refused, which is the only one left if a job is killed just after `close()`, or
 closing applies nothing, or the commands move.
 
-**Why (c) is left.** Only holding back every reply until its commands' steps are saved would cure it. Queries would then stop whenever the
-log can't be written, and they are promised to go on. That was not tried. No outcome that a client was told is affected, and `reply.attempt`
-tells the two apart.
+**More of (c) is fixed.** A gateway could hold the receipts, and still let the next attempt fence them off, as when a full disk got room just then. It now saves them first, and waits up to 1 s for any that
+the nodes have reported. `test_a_resume_begins_only_once_the_steps_that_the_gateway_has_heard_of_are_saved` gave step 21 for 28 before, and passes.
+
+**Why the rest of (c) can't be.** In the finder's script the log can't be written, a reply shows the command, and then the ranks, agent and gateway all die. Nothing that survives knows the step, and a reply gives only
+a bound on it. So the only cure is never to send that reply. Queries would then stop whenever the log can't be written, and they are promised to go on. The reply was true of its attempt, no outcome that a
+client was told changes, and `reply.attempt` tells the two apart.

@@ -13,4 +13,4 @@ keeps clocks that count from 1970 right. Schedules logged by earlier releases ar
 the fix and passes with it, and so does the finder's script on real processes.
 
 A clock in single precision rounds by more than that. A millionth would cover it, but would run about one action in a thousand early for a
-solver with uneven steps.
+solver with uneven steps. [Bug 313](bug-313-float32-clock-runs-actions-late.md) allows more only for such clocks.

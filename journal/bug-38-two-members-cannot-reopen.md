@@ -26,6 +26,9 @@ If the third is absent and both others have stopped, the log still waits. Take t
 survive. The disks of 0 and 1 are the same bytes in both, so any rule that opens the first loses acks in the second. The same holds if the
 second member dies before the first has been removed. `test_two_sound_members_reopen_the_log_after_all_have_stopped` is the expected failure.
 
+The [marks](log-marks.md) don't break the tie. They can prove that a log is short, but not that it is whole: no ack waits for a mark that hangs, and the absent machine may have the only new one.
+Making acks wait for them would put the run's folder, one disk, in the path of a log that is replicated in order to do without it.
+
 The way out is the operator's: start the third with an empty folder.
 
 ## The repair with two disks gone

@@ -7,21 +7,32 @@ Their outcomes now say `closing`.
 |---|---|
 | After `close()` | Are in the checkpoint |
 | Just before it | Move to the next boundary, ahead of its actions |
-| An earlier step, or a replay | Apply last at that step, after the actions that its time made due |
+| An earlier step | Apply last in that step's `apply`, after the actions that its time made due |
 
-## Where a replay applies them
+## Where another attempt applies them
 
-Three places were weighed, and one was tried and taken back.
+The run did: `apply`, the solver's work, `publish`, more work, `close()` with its commands, and then a checkpoint. The commands fall after all work of that step and
+before the next step's. The library has control there only in `close()`.
 
-- **At the end of `publish`** is nearest to the truth, but their effects would come a step late, and a solver need not publish at a step that
-  is no longer its last.
-- **In the replay's own `close()`,** if no attempt followed, was landed first. The fault trials then failed, since their oracle looks at the last
-  boundary, as any released program may. A replay that runs further also got them a step late.
-- **In `apply`** is what earlier releases did. It is kept, unless the outcome is `late`: the solver had moved on, had declared or deleted an
-  object, or had been given an effect to act on, since its last `apply` began.
+**No rule is exact for every attempt.** Take two solvers that are one program with two last steps. Both read a field after `publish`. One closes at the step, and must
+read it without the commands. The other goes on, and its next step must have them. Their calls are the same until `publish` has returned, and the next call comes
+after the read in one and after the step in the other. So whatever the library has done by then is wrong for one of them. Comparing states would not
+help to report it: the solver's own arrays are unseen, and many solvers don't repeat to the bit.
 
-A `late` command waits for `close()` if no attempt followed, which is exact. Otherwise it runs in `apply`, or at the end of `publish` if
-its object is yet to be declared. [Bug 223](bug-223-closing-overtakes-the-solver.md) says what is left.
+**So an attempt does what the run did.** If the run ended there, the commands wait for `close()`. If it went on, they are the last that `apply` runs. That makes the
+replay of a run's only attempt exact for any solver. Every other case is known to the library when it happens, and it says so: a warning, and for a resume the
+mark `early` in the history. The log sets that mark when the resume begins, so it needs no receipts, and invalidates no checkpoint.
+
+| Tried | Why not |
+|---|---|
+| Always in `apply`, as 8e7a9b2 did | The plain replay of a finished run is silently wrong for a solver that works or reads after `apply` |
+| At the end of `publish` | Solvers read parameters, and take fields back, after `apply`, so writes were lost (bug 267). It is kept for an object that is declared only then |
+| In `close()` only if the solver was seen to work after `apply` (the mark `late`) | Reading leaves no trace (bug 268), and an effect that changed nothing counted as work |
+| Marking `early` by revisions from the ranks | Weighed only. Revisions count as forks, which refuse older checkpoints, and thousands would overrun the receipts' ring |
+
+**Cost.** A replay that goes past the run's end gets them a step later than 8e7a9b2 gave them. The present rule was once taken back for that. It won this time because
+such a replay has no run to match, says what it did, and equals a resume from before `close()`. And the other continuation can still be had, by closing the replay and going on from its
+checkpoint, whereas the old rule left no way to the run's own result.
 
 ## Effects
 
@@ -31,5 +42,5 @@ out at its start. So a checkpoint carries only those that no call has returned.
 
 ## Time
 
-One allowance of 8 s covers sealing, fetching, lost arrays and saving. If the log can't be had, the ranks apply what any node has staged. Only committed
+One allowance of 8 s covers sealing, fetching, lost arrays and saving. If no gateway answers, the ranks apply what any node has staged, or rank 0 can read from a SQLite log. Only committed
 entries are staged, and the ranks compare hashes first. If the log refuses, because another attempt has begun, they apply nothing.

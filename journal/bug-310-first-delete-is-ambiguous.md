@@ -1,0 +1,18 @@
+# Bug 310: a resumed solver's first `delete` was ignored, so new parameters got the old ones' values
+
+State: fixed
+
+Found by a model, testing solvers. The solver deletes and declares its parameters at the start of each cycle, and resumed between two. The fix of bug 4 had caused it.
+
+**Cause.** That fix takes such a `delete` for a start-up that clears the name, and keeps the checkpoint's values.
+
+**Tried.** I dropped the values, as 8e7a9b2 does, with a warning. Within minutes the same model showed a start-up that then lost a confirmed `set` ([bug 341](bug-341-start-up-delete-loses-values.md)).
+
+**No rule gives both their values.** In the two tests the solvers delete, declare, step, save, and on resuming delete and declare. One must get the saved values and the other the defaults. Where in the source the call is, or whether the name has
+been deleted in mid-run, are only hints: one function may serve the start-up and every cycle.
+
+**Fix.** The declaration raises `UsageError` if the saved values differ from the defaults, and gives the one-line change for each meaning. It comes before the first step, and the log and checkpoint are unharmed.
+
+**Cost.** The cyclic solver worked with 8e7a9b2, and now needs that line.
+
+**Test.** `test_a_resume_at_the_start_of_a_cycle_has_that_cycles_parameters`, in `tests/found/test_solvers_in_ordinary_styles.py`. It now expects the refusal, and its other case is the way out.
