@@ -29,7 +29,7 @@ from faults.record import Sent
 
 Json = dict[str, Any]
 Inboxes = dict[int, asyncio.Queue[Json | None]]  # by the request's id; None ends one
-TRY_S, PAUSE_S, SERVED_S = 1.0, 0.05, 10.0
+TRY_S, PAUSE_S = 1.0, 0.05
 REPEATED_SHARE = 0.2  # of commands, which are sent again after their answer
 _LINK_ERRORS = (aiohttp.ClientError, ConnectionError, TimeoutError)
 
@@ -129,7 +129,6 @@ class _ByJson:
     def __init__(self, random: Random) -> None:
         self._random, self._client, self._seqs = random, secrets.token_hex(8), count(1)
         self._place, self._seen = random.randrange(1 << 20), (0, -1, 0)
-        self._acked = 0, 0.0  # its newest command that was, and when
 
     async def open(self, connection: Path) -> None:
         known = json.loads(connection.read_text())
@@ -205,18 +204,11 @@ class _ByJson:
         deadline, gives_up, void = time.monotonic() + PATIENT_S, self._random.random() < WITHDRAWN_SHARE, False
         while time.monotonic() < deadline:
             answer = await self._try(self._submit(seq, call, void), TRY_S)
-            if answer["type"] == "Ack" and seq > self._acked[0]:
-                self._acked = seq, time.monotonic()
             if answer["type"] == "Ack" or answer.get("final"):
                 return answer
-            gives_up = gives_up or (answer["code"] == "overloaded" and self._falls_behind(deadline))
             sent.doubted, void = True, gives_up
             await asyncio.sleep(PAUSE_S)
         raise Refusal("unknown", answer["message"])
-
-    def _falls_behind(self, deadline: float) -> bool:
-        """Whether it is being served, though more slowly than it sends. One that is starved withdraws nothing."""
-        return deadline - 2 * PATIENT_S / 3 < time.monotonic() < self._acked[1] + SERVED_S
 
     async def _outcome(self, sent: Sent, index: int) -> Json:
         deadline = time.monotonic() + PATIENT_S

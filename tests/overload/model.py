@@ -8,6 +8,8 @@ from random import Random
 from types import SimpleNamespace
 from typing import Any
 
+from msgspec.structs import replace
+
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.memory import Allowance, Memory
 from livesteer.gateway.queries import Queries
@@ -51,6 +53,7 @@ class Model:
         self.waits: dict[Caller, list[float]] = defaultdict(list)
         self.refusals: dict[Caller, list[float]] = defaultdict(list)  # how long each took
         self.spent_s = self.trip_s = self.free_at = 0.0
+        self.upkeep = 0.0  # a share of the time
         self.charged = 1.0  # what the ranks are charged for each second that queries are seen to take
         self.unlucky: set[Caller] = set()  # a batch with one of their first tries finds its frame gone
         self.counters: dict[str, int] = defaultdict(int)
@@ -131,7 +134,9 @@ class Model:
     def _end_step(self) -> None:
         run_state, self._step = self.run_state, self._step + 1
         if self.lane != "spare" and self._step % 3 == 1:
-            self.grant.settle(Usage(int(3e6 * STEP_S), answers_us=int(1e6 * self._unsettled_s)), 3, 3, 0)
+            upkeep_us, answers_us = int(3e6 * STEP_S * self.upkeep), int(1e6 * self._unsettled_s)
+            self.grant.settle(Usage(int(3e6 * STEP_S), upkeep_us, answers_us=answers_us), 3, 3, 0)
+            run_state.vitals = replace(run_state.vitals, shares=self.grant.shares)
             run_state.funds, self._unsettled_s = Funds(*self.grant.funds()), 0.0
         run_state.mark = run_state.lasting = tree.Mark(self._step, self._step, 0.0, 0)
         run_state.step, run_state.stepped_at, run_state.answered_at = self._step, self.now, self.now

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from itertools import pairwise
+
 import pytest
 
 from tests.overload.model import PATH, SHARE, STEP_S, TICK_S, Model, callers, of
@@ -201,6 +203,34 @@ def test_a_crowd_that_presses_leaves_savings_for_a_newcomers_few_queries(lane):
         while not model.waits[newcomer]:
             assert not model.refusals[newcomer] and model.now < began + 2
             model.run(TICK_S, load)
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_where_upkeep_leaves_little_a_burst_that_was_underpriced_stops_nobody_for_long(lane):
+    model, crowd = Model(lane), callers(12)
+    model.upkeep = SHARE
+    model.run(5)
+    model.charged = 2.0
+    served = []
+    for _ in range(12):
+        model.run(2, (crowd, 400, 5e-4))
+        served.append(len(of(model.waits, crowd)))
+    assert min(map(sum, pairwise(served))) > 3
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_a_caller_that_presses_is_not_starved_by_patient_ones_that_take_all_the_income(lane):
+    model, (presser, *patient) = Model(lane), callers(13)
+    served, asking = dict.fromkeys([presser, *patient], 0), set()
+    for tick in range(round(20 / TICK_S)):
+        for caller in [it for it in patient if it not in asking]:
+            model.ask(caller, 1e-3)
+            asking.add(caller)
+        model.run(TICK_S, ([presser], 100, 1e-3))
+        asking -= {*model.waits, *model.refusals}
+        for caller, waits in model.waits.items():
+            served[caller] += len(waits) * (tick * TICK_S > 10)
+    assert served[presser] > 0.4 * sum(served.values()) / 13 > 5
 
 
 @pytest.mark.parametrize("lane", PAID)

@@ -91,7 +91,7 @@ class Queries:
 
     def run_state_changed(self) -> None:
         run_state = self._run_state
-        self._spending.hear(run_state.funds, self._loop.time())
+        self._spending.hear(run_state.funds, self._loop.time(), run_state.vitals.shares)
         gap_s = pacing.frame_gap_s(run_state.vitals.step_s, run_state.vitals.shared, run_state.price, self._nodes, 0.0)
         self._is_prompt = not gap_s and self._spending.is_ample(0.0)
         over = run_state.dead or run_state.vitals.ended
@@ -263,7 +263,7 @@ class Queries:
             in_vain = not from_frame and flight.deadline - now < cpu_s < flight.deadline - flight.arrived_at
             if in_vain or (untimed and not self._may_try(flight, untimed, from_frame)):
                 return Turn.SKIP
-            turn = self._turn(flight, cost_s, part, from_frame, account.is_pressing(now), now)
+            turn = self._turn(flight, cost_s, part, from_frame, self._queue.is_pressing(account, now), now)
             if turn is not Turn.GO:
                 return turn
         if not flight.caller.memory.reserve(reply_bytes, True):

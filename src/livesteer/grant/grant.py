@@ -14,6 +14,7 @@ Where steps are long, commands may also overdraw their balance by a fixed amount
 from __future__ import annotations
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -69,6 +70,12 @@ def overdraft_s(income: float, step_s: float) -> float:
     """How far below 0 the commands' balance may go. journal/commands-overdraft.md has the reasons."""
     beyond_s = max(step_s - constants.OVERDRAFT_FROM_S, 0.0)
     return income * min(constants.OVERDRAFT_STEPS * beyond_s, constants.OVERDRAFT_S_MAX)
+
+
+def left_after_upkeep(income: float, shares: Sequence[float]) -> float:
+    """The income that reaches requests, if the KINDS of work have lately taken these shares of the time."""
+    taken = sum([share for kind, share in zip(KINDS, shares, strict=False) if kind in ("upkeep", "frames")])
+    return max(income - taken, income * (1 - constants.UPKEEP_SHARE - constants.LEAST_FRAMES_SHARE))
 
 
 class Grant:
@@ -260,6 +267,10 @@ class Grant:
             loans_us[_QUERIES] = queries_us
         else:
             self.queries_us -= queries_us
+        # Where upkeep leaves little, even a small debt would stop all queries for many seconds.
+        left_us = 1e6 * left_after_upkeep(self.budget * constants.EARNED_SHARE, self.shares)
+        if self.queries_us < -left_us * constants.SAVED_S and not loans_us[_QUERIES]:
+            loans_us[_QUERIES], self.queries_us = -self.queries_us, 0
 
     def _plan_ballots(self, ballot_us: int, step_us: int) -> None:
         self._ballot_us = _follow(self._ballot_us, min(ballot_us, 2 * self._ballot_us + 50), 4)

@@ -7,9 +7,10 @@ ranks' cores, and further as the savings run down: an overload first makes repli
 from __future__ import annotations
 
 import math
+from collections.abc import Sequence
 
 from livesteer.grant.constants import COSTLY_SHARE, SAVING_SHARE
-from livesteer.grant.grant import Funds
+from livesteer.grant.grant import Funds, left_after_upkeep
 from livesteer.grant.prices import Prices
 from livesteer.model.view import Plan
 
@@ -38,7 +39,7 @@ class Spending:
         self._landed_s = 0.0  # since the last report, which can't have counted it
         self._gateways, self._scale = gateways, gateways * max(1 / nodes, _SCALE_FIRST)
         self._funds, self._heard_at = Funds(), 0.0
-        self._charged_s = self._estimated_s = 0.0
+        self._charged_s = self._estimated_s = self._income = 0.0
         self._times, self._sizes = Prices(), Prices()
         self._unbilled = 0  # reports to come, until one has counted the last costly query
         self._debtors: set[object] = set()  # the users whose queries the loan may be for
@@ -47,8 +48,9 @@ class Spending:
         self._stalled, self._watched_at = False, 0.0
         self._stalled_s = self._repaid_s = 0.0  # earned in a stall since the last report, for the balance and the loan
 
-    def hear(self, funds: Funds, now: float) -> None:
+    def hear(self, funds: Funds, now: float, shares: Sequence[float] = ()) -> None:
         if funds.ballot != self._funds.ballot:
+            self._income = left_after_upkeep(funds.income, shares)
             # A charge and its answers may come a period apart, so both are summed over several.
             self._charged_s = _KEPT * self._charged_s + max(funds.spent_s - self._funds.spent_s, 0.0)
             self._estimated_s = _KEPT * self._estimated_s + self._landed_s
@@ -66,7 +68,7 @@ class Spending:
         if not funds.ballot:
             return math.inf
         # A step that is under way has earned, though no ballot has said so yet.
-        return min(funds.queries_s + funds.income * min(now - self._heard_at, 1.0 + step_s) / 2, funds.full_s)
+        return min(funds.queries_s + self._income * min(now - self._heard_at, 1.0 + step_s) / 2, funds.full_s)
 
     def watch(self, stalled: bool, now: float) -> None:
         """No report comes during a step that goes on and on, so the gateway works out what that earns."""
@@ -112,7 +114,7 @@ class Spending:
         self._saving_since = math.inf if now is None else min(self._saving_since, now)
 
     def put_by_s(self, now: float) -> float:
-        return min(max(now - self._saving_since, 0.0) * SAVING_SHARE * self._funds.income, self._funds.full_s)
+        return min(max(now - self._saving_since, 0.0) * SAVING_SHARE * self._income, self._funds.full_s)
 
     def note_pressing(self, now: float) -> None:
         if now > self._pressed_at + _PRESSED_S:
@@ -123,7 +125,7 @@ class Spending:
         """It grows slowly to half of the savings, since all of the crowd would have to wait for a sudden rise."""
         if now > self._pressed_at + _PRESSED_S:
             return 0.0
-        return min((now - self._pressed_since) * _LEAVING_SHARE * self._funds.income, self._funds.full_s / 2)
+        return min((now - self._pressed_since) * _LEAVING_SHARE * self._income, self._funds.full_s / 2)
 
     def needs_second_loan(self, cost_s: float) -> bool:
         return self.may_be_lent(cost_s) and self._has_loan()
@@ -149,7 +151,7 @@ class Spending:
     def retry_s(self, saved_s: float) -> float:
         funds = self._funds
         owed_s = max(funds.full_s / 2 - saved_s, 0.0) + funds.loan_s
-        return min(max(owed_s / funds.income if funds.ballot else 0.0, 0.1), 30.0)
+        return min(max(owed_s / self._income if funds.ballot else 0.0, 0.1), 30.0)
 
     def knows(self, kind: object, plan: Plan) -> bool:
         return self._times.price(kind, plan.cost_s) is not None

@@ -23,6 +23,7 @@ from livesteer.grant.fading import Fading
 QUEUED_MAX, CALLER_QUEUED_MAX = 8192, 1024
 _CROWD = 64  # callers; fewer, with one query each, wait for as long as they have said that they would
 _HEAVY_S_MIN = 2e-3  # of recent work: a few queries make nobody heavy, even on a run that nobody else is watching
+_EVEN_PARTS = 3  # a caller that presses leaves nothing until it has had one such part of an even share
 _GROWTH_MIN = 3  # queries
 _TREND_S = constants.BACKLOG_S / 2  # growth is judged over this long, and it is the wait in an overload that lasts
 _MANY = 8  # queries that are shed at once; fewer cost too little to limit their callers for
@@ -47,10 +48,6 @@ class Account(Generic[_Item]):
         self.used, self.epoch = 0.0, 0
         self.served = Fading(_RATE_S)  # from the queue
         self.turned_at = self.cut_at = self.lost_at = self.shed_at = -math.inf
-
-    def is_pressing(self, now: float) -> bool:
-        """Whether it has lately asked for more than it could be given."""
-        return now < self.shed_at + constants.QUEUED_S
 
     def is_of_crowd(self, now: float) -> bool:
         """Whether it has no backlog of its own."""
@@ -110,6 +107,14 @@ class FairQueue(Generic[_Item]):
         """Beside other users it is its user's work that counts, since each query may come on a new connection."""
         used = self._users.get(account.user, 0.0) if len(self._users) > 1 else self._used(account)
         return used > _HEAVY_S_MIN and used > constants.HEAVY_SHARE * self._total
+
+    def is_pressing(self, account: Account[_Item], now: float) -> bool:
+        """Whether it has lately asked for more than it could be given, though it has had part of an even share."""
+        if now > account.shed_at + constants.QUEUED_S:
+            return False
+        if len(self._users) > 1:
+            return _EVEN_PARTS * len(self._users) * self._users.get(account.user, 0.0) > self._total
+        return _EVEN_PARTS * self.callers * self._used(account) > self._total
 
     def choose_saver(self, costly: Callable[[_Item], bool]) -> None:
         """Of the costly items that are next for callers who aren't heavy: the oldest of the user who has had least."""
