@@ -522,6 +522,7 @@ def test_a_variable_that_holds_a_temporary_at_some_steps_is_doubted_only_at_the_
 
 
 @pytest.mark.parametrize("copied", [False, True])
-def test_a_model_that_leaves_its_rest_shows_whether_it_copies_its_state_back(tmp_path, copied):
-    each_step = ["h = new() + step * (step > 14)", *["state.h[...] = h"] * copied]
-    assert set(run(tmp_path, ALIAS, each_step)[20:]) == {"right" if copied else "error"}
+def test_a_model_that_leaves_its_rest_shows_whether_it_copies_its_state_back(tmp_path, monkeypatch, copied):
+    monkeypatch.setitem(globals(), "STEPS", 140)
+    each_step = ["h = new() + step * (step > 100)", *["state.h[...] = h"] * copied]
+    assert set(run(tmp_path, ALIAS, each_step)[130:]) == {"right" if copied else "error"}
