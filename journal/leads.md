@@ -4,27 +4,9 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 ## Admitted before, and not yet tried
 
-- A job that has been taken over runs on unsteered, and can overwrite the live job's checkpoints.
-- A member of an existing etcd that restarts on an old disk loses commands. The log's marks may now catch that.
-- A plain copy of a live or crashed log lacks what is in its `-wal` file.
-- A gateway on an old disk lists schedules wrongly until the nodes show it up.
 - Acks can wait over 30 s at long steps. A large scatter holds up everybody's commands. A great overload delays acks. Full shared memory stops all commands.
 - Saltmarsh's own links between machines aren't encrypted.
 - Solvers with no reduction are overcharged.
-
-## The log, closing and resumes
-
-- Without shared locks, a gateway that pauses in the last system calls of its own close can delete the next owner's `-wal` file. The marks then refuse the log.
-- With three gateways, only the one that is shown a checkpoint from beyond the log distrusts it.
-- At a quota lowered to 20 MB, members won back space only once, until all were restarted.
-- Several slow downloads of arrays at closing can exceed its 8 s. A full run folder at closing may drop commands that the ranks hold.
-- A harmful action that has run can't be skipped or cancelled once a checkpoint holds its schedule.
-- `finally: close()` after a wrong start may save an action as `deleted`. So may deleting an absent object in a resume's first step, to a waiting command.
-- A gateway that is killed just as a job gets SIGTERM isn't started again, so the last steps aren't saved. Seen once.
-- A skipped command keeps its old step, so saved steps need not be sorted. `Repeats.count_at` and `_read_past` seem to assume that they are. So does `faults/checks.py`, which
-  therefore raised 39 false alarms in `resumes-stormy --seed 770103`.
-- A backlog of large scatters (bug 280) may outlast closing's 8 s.
-- Nobody has tried to break the placeholder voter of bug 243.
 
 ## The budget
 
@@ -57,4 +39,4 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 ## Never run
 
-etcd 3.5 and 3.6, real NFS, Slurm on several machines, Firefox and Safari. The simulator has no damaged disks, and no log of five members.
+etcd 3.5 and 3.6, real NFS, Slurm on several machines, Firefox and Safari. The simulator has no etcd, so only `python -m faults` has its members.
