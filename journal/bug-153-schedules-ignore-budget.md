@@ -1,6 +1,6 @@
 # Bug 153: schedules added 41 to 74%, and their debt blocked `cancel`
 
-State: partly fixed
+State: shown to be impossible
 
 Found by a model, testing the budget. 600 scheduled `add`s at consecutive steps were all accepted. While they ran nobody could
 cancel them, and all commands were refused for minutes afterwards.
@@ -24,4 +24,10 @@ solver's own work, and `cancel` took 0.02 s.
 **Cost.** Some dense series that used to run are rejected: more than about 20 at once of a handler that has not been timed, or
 than two a second.
 
-**Left.** An accepted action always runs. So a series of a handler that has never been timed, and takes far over 10 ms, can still exceed the budget. A test of that is expected to fail.
+**Left, and no fix is possible.** A series of a handler that has never run, and takes far over 10 ms, can still exceed the budget. Two tests schedule one
+such handler once a second. In `test_light_or_sparse_schedules_are_all_kept` it takes 15 ms, and all must run. In
+`test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget`, which is expected to fail, it takes 200 ms. Nothing tells them apart before the first
+action runs, and by then all have been confirmed. So one of three things must give: series of new handlers, which the release accepts; a confirmed action; or the 5%.
+We chose the last, which loses only time. The debt is repaid by stopping other commands, and one call of the handler beforehand avoids it.
+
+Schedules also [escaped the check as an attempt began](bug-326-first-steps-skip-overload.md), which is fixed.

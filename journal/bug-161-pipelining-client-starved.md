@@ -11,6 +11,15 @@ got over 200.
 
 **Test.** `tests/races/test_dear_commands.py`: it gets about as many as each of the others. The tester's five were acked in 4.4 s.
 
-**Left.** The two fault trials that had been given a lifted budget are back at the default. `timers --seed 4` passed. `abacus-timers --seed 4` failed, after 19 minutes. In 6 or more of its 17 timings, replies
-were too far apart, 1.4 s at the median. And 11,092 of a WebSocket client's 11,125 commands were never settled. From reading, that client repeats each command by itself, so they arrive out of order,
-and one that the log turns back has used up the caller's turn. Such commands should need no turn; that was not tried. The test has this case, marked as expected to fail.
+**A second cause.** In `abacus-timers --seed 4`, 11,092 of a WebSocket client's 11,125 commands were never settled. It repeats each command by
+itself, so they arrive out of order, and one that the log turned back had used up its caller's turn. Commands now wait in the order of their
+numbers, such a turn is given back, and a repeat that the log has answered needs none. The test's disorderly case failed before, and passes.
+
+**Left: that trial still doesn't pass at the default budget.** It was stopped twice, after 10 and 14 minutes, on a busy machine. Its four ranks share
+two cores, have steps of 12 ms and no `agree`, and rebuild every layout when they bind. Upkeep and the agents' reports took 4.5 to 6.3%,
+which can't be refused ([157](bug-157-binding-and-copies-free.md)). That leaves queries and commands 0.3% each: about two commands a second, of the 40 that
+its clients send and never give up. Their repeats then took all of the gateway's core. Its timing client needs a reply every 0.27 s, as one of 300
+connections of one user, and got none in 20 s.
+
+**Tried for the trial.** [Savings for a newcomer](bug-327-crowd-refuses-newcomer.md) and [pacing by what upkeep leaves](bug-167-late-service-after-faults.md) were kept,
+and didn't suffice. Having its clients withdraw commands after 30 s was taken back, since the trial didn't end with that either. The trial is unchanged.
