@@ -21,7 +21,7 @@ Each row has a case in `tests/core/test_swaps.py` that fails on the old code, an
 
 **What is left.** A stale array and a field at rest hold the same bytes, so there is no complete cure. Replies are stale for the
 three to five steps that the evidence takes. A scheme that writes to both of its arrays at every step, and picks one by index,
-looks like a solver with a scratch array; a test marked as expected to fail shows it. The manual now says that only a function, or
+looks like a solver with a scratch array; a test marked as expected to fail shows it. The kernel's [marks on written pages](bug-69-unannounced-writes-found-late.md) would add nothing, since both kinds of solver write to the same pages at the same steps. The manual now says that only a function, or
 an array that is updated in place, is sure, and the tutorial and examples use nothing else.
 
 **Cost.** A field at rest that has twins is read about four times each time the step count doubles.

@@ -23,5 +23,6 @@ Any cure must either not run rank 0's handler or undo it.
 **The hang** is the same. A rank that raises before its handler's own collective leaves the others inside a call that the library never sees, on a communicator that isn't its own. MPI can't cancel a collective, and
 the library can't join one whose kind and size it doesn't know. We weighed ending the job after 60 s, as for a reaction. But the others may only be slow, as in a handler that writes a checkpoint, and a run that would have gone on would be lost. A hung run
 can still be inspected, and the traceback is logged. A `check` avoids both.
+Only a handler's `steering.agree` could be rescued, by ending every own command with a reduction of the same shape. That would hold the ranks in step at each one, and was not built.
 
 **Cost.** Each own command of a group but the last costs a reduction. Stock commands before a group's first own one copy their rows twice.
