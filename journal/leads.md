@@ -23,10 +23,6 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 - A node that always lags by over 2 s is named as missing when the ranks answer. Links with a round trip of over about 470 ms may never open.
 - Gateways log tracebacks from uvloop's TLS on delayed links, with no harm seen.
 
-## Solvers
-
-- Ranks whose clocks differ by part of a step, and that wait for each other outside MPI, might hang while a timed schedule waits.
-
 ## Launchers and clients
 
 - After Ctrl-C, the next stage of a script with no trap starts, and runs on if it handles no signal.
