@@ -21,10 +21,13 @@ ON_THIS_MACHINE = {"HYDRA_LAUNCHER": "fork", "HYDRA_RMK": "user"}
 
 # mpiexec merges its ranks' statuses, and may abort all ranks at the first that isn't 0. So a rank that ends with 143
 # when it was asked to must report 0: it would hide another's failure, or cut another's last checkpoint short.
+# If a rank crashes or is killed, its shell dies in the same way, or MPICH may leave the other ranks waiting for ever.
 _RANK = """export LIVESTEER_NODE="$1"; shift
 trap asked=1 TERM; trap : USR1 USR2 XCPU ALRM
 "$@"; code=$?
-[ "$code,$asked" = 143,1 ] || exit $code"""
+[ "$code,$asked" != 143,1 ] || exit 0
+case $code in 132|13[4-79]|143) trap - TERM; ulimit -c 0; kill -$((code - 128)) $$;; esac
+exit $code"""
 
 _OPEN_MPI_LIBRARY = re.compile(r"^\s*libmpi\.so\.[2-9]0 => (/.*) \(", re.MULTILINE)
 _OPEN_MPI_VERSION = re.compile("Open MPI|OpenRTE")
