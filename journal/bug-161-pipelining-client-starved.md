@@ -23,3 +23,6 @@ connections of one user, and got none in 20 s.
 
 **Tried for the trial.** [Savings for a newcomer](bug-327-crowd-refuses-newcomer.md) and [pacing by what upkeep leaves](bug-167-late-service-after-faults.md) were kept,
 and didn't suffice. Having its clients withdraw commands after 30 s was taken back, since the trial didn't end with that either. The trial is unchanged.
+
+**`timers --seed 4` is marginal too.** Side by side on two busy cores each, it had 2 of its 17 timings too far apart both before and after these changes, with
+medians of 0.21 and 0.18 s. Beside other work it had 6. No other check failed. Its load is beyond the budget, and the timing counts waits in the queue.

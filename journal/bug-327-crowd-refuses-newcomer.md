@@ -15,3 +15,5 @@ With half, two tests of waits failed, and with an eighth it got too little.
 **Test.** Two in `tests/overload/test_admission.py`: `test_a_crowd_that_presses_leaves_savings_for_a_newcomers_few_queries` failed before the fix, and the one for the patient callers with the third version.
 
 **Limit.** A crowd of one user's short connections still can't be told from that user's newcomer.
+
+**Cost.** Not resolved. In one pair of `timers` trials, 136 queries a second were served in the overload, against 152 before. An overloaded benchmark on two ranks served 105 and 211, against 175.
