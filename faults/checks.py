@@ -139,7 +139,9 @@ def never_backwards(trial: Trial) -> Iterator[str]:
 
 
 def is_held_up(trial: Trial, read: Read) -> bool:
-    """Whether the ranks may have been waiting to close, or one had a fault and the run has not been whole since."""
+    """Whether the ranks had stalled, or may have been waiting to close, or one has a fault that is not yet mended."""
+    if any(since < read.done and read.sent < until + TOLD_S for since, until in trial.stalls):
+        return True
     closing = read.done > trial.attempts[read.attempt - 1].stopped + 1.0
     return closing or _is_unmended(trial, [it for it in trial.faults if it.role == "rank"], read.sent, read.done)
 

@@ -73,6 +73,7 @@ class Trial(Struct):
     skipped: list[int] = []
     stride: int = 1  # from one boundary's step to the next
     well_at: list[float] = []  # when every gateway said that the run was whole
+    stalls: list[tuple[float, float]] = []  # from a second after a step, by rank 0's own clock, until the next
     violations: list[str] = []  # seen by the scenario itself
     spans: list[tuple[str, float, float]] = []  # (what, begin, end), over which waits are summed up
     timings: dict[str, list[float]] = {}  # seconds, measured by the scenario itself

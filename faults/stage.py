@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -19,6 +20,7 @@ import msgspec
 
 import livesteer
 from bench.record import Logged
+from bench.waits import Steps
 from bench.workload import Grid
 from faults.clients import PATIENT_S, Crowd
 from faults.network import Network
@@ -238,6 +240,11 @@ class Stage:
                 out.unlink()
 
 
+def stalls(stepped_at: list[float]) -> list[tuple[float, float]]:
+    """The manual calls a run stalled after a second with no step, whatever holds it up."""
+    return [(one + 1.0, other) for one, other in pairwise(stepped_at) if other > one + 1.0]
+
+
 def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None], kind: type[Stage] = Stage) -> Trial:
     """Play a scenario under load. Every trial then recovers, and ends with commands in flight."""
     with ExitStack() as stack:
@@ -268,5 +275,6 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None], k
             time.sleep(0.5)
         stage.trial.history = stage.history()
         stage.end_attempt()
+    stage.trial.stalls = stalls(Steps.read(folder / "steps").time.tolist())
     (folder / "trial.msgpack").write_bytes(msgspec.msgpack.encode(stage.trial))
     return stage.trial

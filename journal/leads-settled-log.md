@@ -20,3 +20,8 @@ From seed 1,000 on, one seed in four now restarts the gateways on a record that 
 Earlier seeds are as they were. Seeds 200 to 599 and 1,000 to 1,299 showed nothing.
 
 The simulator has no etcd, and a made-up one would only test itself, so five *members* are not there. Their one decision without I/O, who restarts the log, is now checked for every mix of old, empty, unreadable and absent disks, in `tests/log/test_founding.py`.
+
+## A false alarm of replies that go backwards
+
+`abacus-resumes --seed 770203`, with seven ranks on four busy cores, gave 38 violations. All were queries with `last_kept` that got step 458 after 461. Rank 0's own record shows 1.9 s between steps 461 and 462,
+so the run had stalled, and the manual then allows that answer. The checker allowed it only after a fault of a rank. It now also does during a gap of over a second in that record, and for no other query.

@@ -1,8 +1,9 @@
-"""How many commands the checker expects a reply to show, where some are skipped."""
+"""What the checker expects of a reply where commands are skipped, or the run stalls."""
 
 import pytest
 
 from faults.checks import counted_steps
+from faults.stage import stalls
 from livesteer.model.entries import Script
 
 
@@ -17,3 +18,7 @@ from livesteer.model.entries import Script
 )
 def test_only_a_skipped_command_that_is_out_of_order_is_counted_at_another_step(saved, skipped, counted):
     assert counted_steps(Script("run", steps=saved, skipped=skipped)) == counted
+
+
+def test_only_a_second_with_no_step_is_a_stall():
+    assert stalls([0.0, 0.5, 1.5, 3.5, 3.75]) == [(2.5, 3.5)]
