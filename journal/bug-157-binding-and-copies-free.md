@@ -14,9 +14,20 @@ become a loan, and no fresh ones are kept until that is repaid.
 **Test.** `tests/races/test_accounts.py` and `tests/grant/test_grant.py`. The tester's cases added 0.3 ± 1.2% (a schedule), 4.6 ±
 1.1% (a subscription), and 0.0 and 0.3% (static fields), outside the solver's own work.
 
-**Left.** Nothing can be refused when the solver itself declares or binds. With 200 objects, one replaced at every fourth step,
-16.9 ± 1.4% was added; status now says so (14.5% of the longer step). And while a schedule for a field waits, `looking` stays
-true, since `agree` can't know the next step's number or time. Guessing would sometimes run the action late, or on stale arrays.
-That test is marked as expected to fail.
+**Left.** Nothing can be refused when the solver itself declares or binds. With 200 objects, one replaced at every fourth step of 25 ms, 14.5 ± 2.5% was added outside the solver's work, and status said 12.4% of the longer step.
+Three loops over all objects were then taken out of deleting, comparing and a first binding, and objects that nothing has renewed now skip their trails. Together that gave 12.9 ± 0.6%, with 11.0 in status. They were not measured one by one. What remains, in µs a step:
 
-Those figures are from when binding also counted towards the choice of lane, which it [no longer does](bug-281-tuned-case-loses-its-frames.md).
+| Part | Time |
+|---|---|
+| Visiting 200 objects at the boundary, with cold caches | 1,000 |
+| Writing the whole list of objects, at 5.7 kB each | 420 |
+| Searching the solver's variables for each new array, and watching it | 360 |
+| Declaring, deleting and comparing | 270 |
+| Samples for `close` | 110 |
+
+The first would go if objects told the boundary when they had changed, with all reference counts in one flat list. We did not try it: a change that went untold would leave stale bounds or arrays, and the rest would still be over 5%.
+So 200 objects that merely exist cost about 4% of such a step.
+
+While a schedule for a field waits, `looking` stays true, which is [bug 265](bug-265-distant-schedule-keeps-looking.md). The solver's own binding is an expected failure in `tests/races/test_beyond_the_budget.py`, and `tests/core/test_upkeep.py` counts the calls that were taken out.
+
+The testers' figures above are from when binding also counted towards the choice of lane, which it [no longer does](bug-281-tuned-case-loses-its-frames.md).

@@ -26,5 +26,7 @@ A ballot that is under way when steps grow longer still takes all its steps.
 **Test.** `tests/races/test_drift.py`. The table is from `python -m experiments.speed.confirm_drift`.
 
 **Left.** Where short ballots would cost over 3%, as in the last row, they stay long, and commands can outwait their timeout. A
-rank that may be W steps ahead must know the decision W steps early, so no rule gives both. That test is marked as expected to
-fail.
+rank that may be W steps ahead must know the decision W steps early, so no rule gives both. Ranks whose ballots block, with steps of 40 to 400 ms, lose 6.4% even at 65 steps, or 14 s. That test is marked as expected to
+fail. It takes a communicator with no `start_minimum`, or drift that costs over 3% within 2.5 s. MPI has that call in Python, C and Fortran.
+
+A short second ballot, for the entries that the first found on some ranks only, might take a stream's worst wait from two long ballots to one. It was not tried, since one is still over the timeout.

@@ -7,9 +7,26 @@ Found by a model, in the benchmarks. With steps of 25 µs and no client, steerin
 **Cause.** `agree`, `apply` and `publish` take microseconds even when they skip the ballot. No request causes that, so none can be
 delayed or refused. Only calling them at fewer steps helps.
 
-**Where the boundary lies.** On one rank with steps of 24 µs, an idle boundary now takes 6.5 µs, or 27.3 ± 1.6%. That is more than
-before, since each boundary also samples the objects so that `close` can tell whether the solver has moved on. By that cost the
-calls alone pass 5% below about 0.13 ms a step, and more objects raise that. Status said 17.5% of the longer step, against a true
-21%, and now advises fewer calls.
+**Where the boundary lies.** One idle rank with one field that changes timed its own calls, ballots included. The two versions ran by turns on a busy machine, whose speed varied twofold.
+
+| µs a boundary | Release 8e7a9b2 | Now | Charged now |
+|---|---|---|---|
+| Steps of 25 to 40 µs, three runs | 1.8 to 2.8 | 6.1 to 7.8 | 6.4 to 8.1 |
+| 0.15 ms, one run | 4.4 | 11.5 | 9.7 |
+| 0.3 ms, two runs | 6.0 and 6.4 | 10.4 and 19.7 | 9.8 and 12.0 |
+
+So **the calls alone pass 5% below about 0.25 ms a step,** against 0.06 ms in the release. A longer step leaves the caches colder, which is why the 0.13 ms that we gave before, from the first row alone, was too low.
+More objects raise it, by about 0.1 ms each. A waiting schedule adds 5 to 7 µs, which is now charged.
+
+**Why it is more than the release.** Nearly all of it is in `publish`, which went from 0.5 to 3.5 µs. Any boundary may be the last, so each samples the arrays for `close`. With warm caches, in µs:
+
+| Part | Time |
+|---|---|
+| The checksum of 64 cells | 0.72, and 0.60 with no division and no call of `memcpy` |
+| The Python around it | 0.7 |
+| Counting references, to notice a dropped array | 0.3 |
+| The digest of published steps | 0.16 |
+
+The charge for binding, which was also suspected, costs nothing here. That 0.12 µs is all that was gained. Each part is a check against a wrong answer, so none was dropped or made less frequent.
 
 **Test.** `tests/races/test_beyond_the_budget.py`, marked as expected to fail.

@@ -9,8 +9,19 @@ Found by a model, in the benchmarks. At 4,000 queries a second the tuned case ad
 where 6.8% was lost; before, it read 0.05%. Requests then get only what upkeep leaves. Binding for the sake of queries is [charged
 too](bug-157-binding-and-copies-free.md).
 
-**Left.** Those waits can't be refused. And what queries do to the solver's caches has only a fixed price. Learning it from the
-step time was not tried: on this machine a 24 s measurement of added time was good to 7 to 12 points, so the high rates were not
-measured again either.
+Ballots were also cut off at 65 steps, however short those were. Where that costs over 3% they may now have up to 256, within 1.5 s. Two ranks with steps of 8 ms that lag in turn lost 7.1%, and lose 3.9%.
+A bound of 3.3 s took 20 ms steps from 7.6 to 3.5% too, but queries then waited longer than `tests/races/test_boundary_lane.py` allows, so it was dropped.
 
-**Test.** `tests/races/test_drift.py`, and two expected failures in `tests/races/test_beyond_the_budget.py`.
+**High rates, measured again** as for [bug 165](bug-165-traffic-not-charged.md). The excess is refused, and the charge stays within the income.
+
+| Asked a second | Served with steering always on | Charged then, % | Served in turns | Added in turns, % |
+|---|---|---|---|---|
+| Ordinary, 1,600 | 18% | 4.1 | 22% | 3.8 ± 3.6 |
+| Tuned, 4,000 | 18% | 3.7 | 48% | 7.0 ± 3.8 |
+
+The second row's turns served 2.6 times as much as a real run would, since a bare turn earns income too. So that figure overstates, but neither interval lies under 5%.
+
+**Left.** Those waits can't be refused. And what queries do to the solver's caches has only a fixed price. Learning it from the
+step time was not tried, since two minutes of turns on this machine are good to only 2 to 5 points.
+
+**Tests.** `tests/races/test_drift.py`. In `tests/races/test_beyond_the_budget.py`, the case with short steps, and two expected failures.

@@ -1,17 +1,35 @@
 # Bug 282: at steps of 2 ms, upkeep leaves commands too little of the budget
 
-State: not reached
+State: partly fixed
 
 Found by a model, tracing why the benchmark's own test failed now and then. Saltmarsh ran on two ranks with steps of 2 ms, under 60 queries and about 20 commands a second.
 
 | Eight runs each, side by side | Upkeep charged | Ack p99 |
 |---|---|---|
 | Release 8e7a9b2 | 0.9 to 1.2% | Under 12 ms in five, and 0.8 to 2.9 s in three |
-| Now | 2.6 to 4.0% | 87 ms in one, and 2.5 to 9.1 s in six. One run gave no result |
+| When it was found | 2.6 to 4.0% | 87 ms in one, and 2.5 to 9.1 s in six. One run gave no result |
 
-**Cause.** Not traced. Binding and the checks for stale arrays are now charged as upkeep, and a quiet boundary costs more, which is the likely reason.
+**Cause.** We logged each line that adds to upkeep, in both versions. Ballots and skipped boundaries were charged about the same, 0.9%, and binding nothing. The rest was the checks for stale arrays and for the last step, which the release didn't time.
+
+| Change | Its gain, in the log of one run each |
+|---|---|
+| A boundary with a ballot stood for the ten skipped after it, though it samples arrays and they don't. The first skipped one is now timed | Those checks fell from 1.4% to 0.8 |
+| Objects that nothing has renewed skip their trails | From 0.8% to 0.5 |
+| A watch for swaps stayed busy until the array was next read, which in an unwatched run may be long | 120 µs a step for as long as that lasted: the first 186 steps here |
+
+**Left.** Later runs, on another commit and with the machine slower, had the checks at 1.1% again, though a skipped boundary then made only three Python calls for them. We did not find why. Whole runs on four busy cores:
+
+| | Upkeep, % | Ack p99, s |
+|---|---|---|
+| Release: 1 s of load; 12 s | 1.1; 1.0 | 0.005; 16 |
+| Now | 2.4; 1.9 | 11; over 26 |
+
+So users still see it. A lone command costs 1 to 1.8 ms in both versions, and a model that went through admission found no other cause there: the wait is just what upkeep leaves.
+The first two boundaries also take 16 ms to search the solver's variables, which a short run still shows.
+
+**To try next.** A skipped boundary's fixed price, 8 µs here, was fitted when it covered the visit to each object, which is now timed as well. It may count that twice. It wants measuring against bare steps before it is lowered.
 
 **The benchmark** had relied on one command applying within 50 ms, to set its turns. It now waits for that command before it fixes the start. One run in eight had failed, and then none of 21.
 The test's assertions and load are as they were.
 
-**Test.** `test_short_steps_leave_most_of_the_budget_to_requests`, in `tests/bench/test_commands.py`, is expected to fail. It can pass on a busy machine, where steps are longer.
+**Tests.** `tests/core/test_upkeep.py` has one for each change, and each failed before. `test_short_steps_leave_most_of_the_budget_to_requests`, in `tests/bench/test_commands.py`, is still expected to fail.

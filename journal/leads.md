@@ -6,11 +6,10 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 - A great overload delays acks.
 - Saltmarsh's own links between machines aren't encrypted.
-- Solvers with no reduction are overcharged.
+- Solvers with no reduction are overcharged for an agent on their cores, since their slack [can't be read](agent-placement.md).
 
 ## The budget
 
-- With jittering ranks and no `agree`, upkeep is 2.8%, where it was 0.3%.
 - The table of recovery times hasn't been measured again.
 
 ## Agents and links
@@ -29,7 +28,6 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 - A `withdraw()` that times out says both "not known" and "will never apply".
 - `ca.pem` doesn't cover a gateway's full name if `init` was given the short one.
 - `watch` neither reported a dead rank nor ended, once. `query --out` replaces files unasked. `skipped` may be wrong where step numbers jump.
-- Each own command on parameters that some rank lacks sends it all of their values.
 
 ## Never run
 
