@@ -27,7 +27,9 @@ Found by a model, tracing why the benchmark's own test failed now and then. Salt
 So users still see it. A lone command costs 1 to 1.8 ms in both versions, and a model that went through admission found no other cause there: the wait is just what upkeep leaves.
 The first two boundaries also take 16 ms to search the solver's variables, which a short run still shows.
 
-**To try next.** A skipped boundary's fixed price, 8 µs here, was fitted when it covered the visit to each object, which is now timed as well. It may count that twice. It wants measuring against bare steps before it is lowered.
+**A wrong guess.** A skipped boundary's fixed price, 9 µs here, was fitted when it covered the visit to each object, so we thought that this was now counted twice. Timing the calls in Saltmarsh showed the opposite.
+Besides those checks and the reduction, they took 16 to 33 µs, with some for the timers. The checks took 5 to 16, and both varied twofold within one run. So the cost is real, the release's 1.1% was probably too low, and the price may still be.
+It was left alone. What would help is fewer Python calls at such a boundary, since each is cold.
 
 **The benchmark** had relied on one command applying within 50 ms, to set its turns. It now waits for that command before it fixes the start. One run in eight had failed, and then none of 21.
 The test's assertions and load are as they were.
