@@ -105,6 +105,7 @@ class Model:
     def owe(self, debt_s: float) -> None:
         """The grant will have nothing for queries until about this long from now."""
         self.grant.queries_us = int(-1e6 * SHARE * debt_s)
+        self.grant._loans_us[0] -= self.grant.queries_us // 4  # or the debt would become the queries' loan
 
     def _take(self, batch: tree.Batch) -> None:
         if batch.serial == tree.BOUNDARY:

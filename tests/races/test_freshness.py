@@ -66,7 +66,9 @@ def test_an_answer_that_was_held_up_stands_while_queries_are_in_debt(boot):
     user, gateway = world.user("ann").ready(), world.roles["gateway0"]
     heal, asked = held_up(world, user)
     for rank in world.job.ranks:
-        rank.steering._boundary._grant.queries_us -= 100_000
+        grant = rank.steering._boundary._grant
+        grant.queries_us -= 100_000
+        grant._loans_us[0] += 100_000  # or the debt would become the queries' loan
     world.until(lambda: gateway.run_state.funds.queries_s < 0, "the gateway has not heard of the debt")
     heal()
     assert answered(world, asked).reply.complete
