@@ -11,7 +11,8 @@ import numpy as np
 import pytest
 
 from livesteer import BadRequest
-from tests.found.deployment_support import with_and_without
+from livesteer.client import meanings
+from livesteer.model import params
 from tests.found.still_solver_support import shell, start_solver
 
 JOB = """
@@ -22,7 +23,7 @@ job = steering.parameters(
 SEEDS = [2**63 + 1, 2**62 + 1]
 
 
-@pytest.mark.parametrize("form", with_and_without(list, lambda it: np.array(it, "u8"), "bug 298: rounded to float64"))
+@pytest.mark.parametrize("form", [list, lambda it: np.array(it, "u8")])
 def test_a_list_of_64_bit_numbers_is_not_rounded(start_cluster, tmp_path, form):
     declarations = JOB + 'mesh("land", (0, 0, 2, 1), (2, 1), {"key": Field(dtype="uint64")})'
     with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
@@ -31,7 +32,7 @@ def test_a_list_of_64_bit_numbers_is_not_rounded(start_cluster, tmp_path, form):
         assert run["land"].probe("key", (1.5, 0.5)).value in (0, SEEDS[1])
 
 
-@pytest.mark.parametrize("seeds", with_and_without(SEEDS, [2**62 + 3, 2**62 + 1], "bug 298: rounded to float64"))
+@pytest.mark.parametrize("seeds", [SEEDS, [2**62 + 3, 2**62 + 1]])
 def test_the_gateway_does_not_round_a_list_of_64_bit_numbers(start_cluster, tmp_path, seeds):
     cluster = start_solver(start_cluster, tmp_path, JOB)
     url, headers = f"{cluster.urls[0]}/api/objects/job/commands/set", {"Authorization": f"Bearer {cluster.token}"}
@@ -42,7 +43,7 @@ def test_the_gateway_does_not_round_a_list_of_64_bit_numbers(start_cluster, tmp_
         assert run["job"].values().value["seeds"].tolist() == seeds
 
 
-@pytest.mark.parametrize("name", with_and_without("darg", "drag", "bug 299: a misspelt name becomes a value"))
+@pytest.mark.parametrize("name", ["darg", "drag"])
 def test_the_shell_refuses_a_misspelt_parameter(start_cluster, tmp_path, name):
     """`set NAME VALUE` is how parameters are set. With a wrong NAME, both words go to the first two parameters."""
     cluster = start_solver(start_cluster, tmp_path, JOB)
@@ -52,7 +53,7 @@ def test_the_shell_refuses_a_misspelt_parameter(start_cluster, tmp_path, name):
     assert (values["label"], values["dt"]) == ("base", 1.0)
 
 
-@pytest.mark.parametrize("unit", with_and_without("km", "m", "bug 300: the unit of a box is dropped"))
+@pytest.mark.parametrize("unit", ["km", "m"])
 def test_a_box_in_another_unit_is_not_taken_for_metres(start_cluster, tmp_path, unit):
     unyt = pytest.importorskip("unyt")
     declarations = 'mesh("water", (0, 0, 8000, 8000), (8, 8), {"h": "m"}, unit="m")["h"][...] = 1'
@@ -62,7 +63,7 @@ def test_a_box_in_another_unit_is_not_taken_for_metres(start_cluster, tmp_path, 
         assert run["water"].sum("h", region=half).value == 4000 * 8000
 
 
-@pytest.mark.parametrize("unit", with_and_without("km", "m", "bug 300: the unit of a point is dropped"))
+@pytest.mark.parametrize("unit", ["km", "m"])
 def test_a_point_in_another_unit_is_not_taken_for_metres(start_cluster, tmp_path, unit):
     unyt = pytest.importorskip("unyt")
     declarations = 'mesh("water", (0, 0, 8000, 8000), (8, 8), {"h": "m"}, unit="m")["h"][0, 4, 4] = 7'
@@ -71,7 +72,7 @@ def test_a_point_in_another_unit_is_not_taken_for_metres(start_cluster, tmp_path
         assert run["water"].probe("h", unyt.unyt_array([4500.0, 4500.0], "m").to(unit)).value == 7
 
 
-@pytest.mark.parametrize("names", with_and_without((None, None), ("y", "x"), "bug 301: its labels are ignored"))
+@pytest.mark.parametrize("names", [(None, None), ("y", "x")])
 def test_a_table_labelled_with_positions_is_written_there_or_refused(start_cluster, tmp_path, names):
     """A north-up survey of one corner, as `read_csv(index_col=0)` or the constructor leaves it."""
     pandas = pytest.importorskip("pandas")
@@ -83,7 +84,7 @@ def test_a_table_labelled_with_positions_is_written_there_or_refused(start_clust
         assert [run["water"].probe("bed", at).value for at in ((0.5, 0.5), (7.5, 7.5))] == [3, 0]
 
 
-@pytest.mark.parametrize("cells", with_and_without(100, 127, "bug 302: rounding chooses the column"))
+@pytest.mark.parametrize("cells", [100, 127])
 def test_a_scatter_from_the_cells_corners_takes_each_column_once(start_cluster, tmp_path, cells):
     """Each centre is on the edge between two of the array's columns. With 128 columns, nothing is rounded."""
     xarray = pytest.importorskip("xarray")
@@ -95,7 +96,7 @@ def test_a_scatter_from_the_cells_corners_takes_each_column_once(start_cluster, 
         assert set(np.diff(run["water"].gather("bed").value.ravel())) == {1}
 
 
-@pytest.mark.parametrize("fill", with_and_without(None, -9999.0, "bug 334: 9.97e36 is written"))
+@pytest.mark.parametrize("fill", [None, -9999.0])
 def test_a_scatter_never_writes_the_gaps_of_a_netcdf_file(start_cluster, tmp_path, fill):
     """With no `_FillValue`, NetCDF marks gaps by its default, as ncdump, netCDF4 and GDAL know. xarray leaves those."""
     netcdf, xarray = pytest.importorskip("netCDF4"), pytest.importorskip("xarray")
@@ -108,3 +109,23 @@ def test_a_scatter_never_writes_the_gaps_of_a_netcdf_file(start_cluster, tmp_pat
         with contextlib.suppress(BadRequest):
             run["water"].scatter("bed", survey["bed"]).wait()
         assert run["water"].max("bed").value <= 4
+
+
+@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5, "add_offset": 1.0}])
+def test_the_default_fill_of_whole_numbers_is_a_gap_too(tmp_path, packing):
+    netcdf, xarray = pytest.importorskip("netCDF4"), pytest.importorskip("xarray")
+    with netcdf.Dataset(tmp_path / "survey.nc", "w") as file:
+        bed = file.createVariable("bed", "i2", [file.createDimension("x", 3)])
+        bed.setncatts(packing)
+        bed[:2] = [1, 2]
+    with xarray.open_dataset(tmp_path / "survey.nc") as survey:
+        meanings.check("values", survey["bed"][:2], "")
+        with pytest.raises(BadRequest, match="1 gaps"):
+            meanings.check("values", survey["bed"], "")
+
+
+def test_a_list_that_no_type_holds_is_refused():
+    for mixed in ([2**63 + 1, -1], [2**62 + 1, 0.5]):
+        with pytest.raises(BadRequest, match="would be rounded"):
+            params.unrounded("values", mixed, np.array(mixed))
+    assert params.unrounded("values", [10**18, 0.5], np.array([10**18, 0.5])).tolist() == [1e18, 0.5]

@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.console.conftest import browser, page  # noqa: F401
-from tests.found.deployment_support import until, with_and_without
+from tests.found.deployment_support import until
 
 SOLVER = """
 import itertools, pathlib, sys, time
@@ -32,7 +32,7 @@ for step in itertools.count(2 if saved.exists() else 1):
 """
 
 
-@pytest.mark.parametrize("tab", with_and_without("left open", "reloaded", "bug 336: it keeps the old outcome", False))
+@pytest.mark.parametrize("tab", ["left open", "reloaded"])
 def test_history_shows_an_action_that_a_resume_has_revised(start_cluster, tmp_path, page, tab):  # noqa: F811
     (tmp_path / "solver.py").write_text(SOLVER)
     command = [sys.executable, tmp_path / "solver.py", tmp_path / "checkpoint"]

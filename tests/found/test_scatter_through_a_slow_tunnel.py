@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import livesteer
-from tests.found.deployment_support import with_and_without
+from livesteer.wire import blobs
 from tests.found.still_solver_support import start_solver
 
 PIECE_BYTES, WINDOW_BYTES = 16 << 10, 2 << 20
@@ -61,7 +61,7 @@ def tunnel(url: str, up_bytes_per_s: float) -> Iterator[str]:
             it.close()
 
 
-@pytest.mark.parametrize("rate", with_and_without(200e3, 2e6, "bug 333: the upload starts over, without end"))
+@pytest.mark.parametrize("rate", [200e3, 2e6])
 def test_a_scatter_arrives_if_its_timeout_allows_for_the_link(start_cluster, tmp_path, rate):
     """The array takes 16 s to send at the lower rate."""
     cluster = start_solver(start_cluster, tmp_path, 'mesh("water", (0, 0, 8, 8), (8, 8), {"bed": "m"})')
@@ -71,3 +71,11 @@ def test_a_scatter_arrives_if_its_timeout_allows_for_the_link(start_cluster, tmp
         except livesteer.Unavailable as error:
             status = str(error)
     assert status == "applied"
+
+
+def test_a_scatter_that_fills_every_buffer_on_the_way_is_not_taken_for_stuck(start_cluster, tmp_path, monkeypatch):
+    """The client's patience is cut from 10 s, and the link's rate raised to match. Its socket blocks for longer."""
+    monkeypatch.setattr(blobs, "PATIENCE_S", 1.5)
+    cluster = start_solver(start_cluster, tmp_path, 'mesh("water", (0, 0, 8, 8), (8, 8), {"bed": "m"})')
+    with tunnel(cluster.urls[0], 500e3) as url, livesteer.connect(url, token=cluster.token, timeout=60) as run:
+        assert run["water"].scatter("bed", np.ones((1200, 1000)), timeout=90).wait().status == "applied"

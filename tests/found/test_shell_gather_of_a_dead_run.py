@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from tests.found.deployment_support import until, with_and_without
+from tests.found.deployment_support import until
 from tests.found.still_solver_support import shell, start_solver
 
 LARGE = """
@@ -17,7 +17,7 @@ steering.parameters("job", pid=Param(os.getpid()), drag=Param(1.0))
 """
 
 
-@pytest.mark.parametrize("verb", with_and_without("gather", "query", "bug 335: it has no --last-kept"))
+@pytest.mark.parametrize("verb", ["gather", "query"])
 def test_the_shell_reads_a_last_kept_step_that_lacks_a_command(start_cluster, tmp_path, verb):
     """The field is too large to be copied at every step."""
     cluster = start_solver(start_cluster, tmp_path, LARGE, budget=0.05)

@@ -7,11 +7,10 @@ import asyncio
 import aiohttp
 import pytest
 
-from tests.found.deployment_support import with_and_without
 from tests.found.still_solver_support import start_solver
 
 
-@pytest.mark.parametrize("name", with_and_without("level.nc", "level.tif", "bug 303: the old .aux.xml stays"))
+@pytest.mark.parametrize("name", ["level.nc", "level.tif"])
 def test_a_replaced_file_has_the_new_steps_statistics(start_cluster, tmp_path, name):
     """A GIS saves a layer's statistics beside it when it first draws it, and takes its colour scale from them."""
     rasterio = pytest.importorskip("rasterio")
@@ -36,7 +35,7 @@ def advance(step, effects):
 """
 
 
-@pytest.mark.parametrize("unit", with_and_without("ft", "m", "bug 304: it goes on with the other object"))
+@pytest.mark.parametrize("unit", ["ft", "m"])
 def test_a_websocket_subscription_ends_when_its_object_is_declared_in_another_way(start_cluster, tmp_path, unit):
     cluster = start_solver(start_cluster, tmp_path, NEST.format(unit=unit))
 

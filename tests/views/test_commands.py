@@ -20,6 +20,8 @@ from tests.views.meshes import Cloud, Mesh, carried
 
 
 class Target(dict):
+    old_rules = False
+
     def __init__(self, spec, part):
         self.spec, self._part, self.edited = spec, part, []
 

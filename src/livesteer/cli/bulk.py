@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from livesteer.cli.client_options import connected
+from livesteer.cli.client_options import connected, last_kept_option
 from livesteer.cli.client_words import parse_arguments
 from livesteer.model.spec import Param
 
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 @click.option("--overwrite", is_flag=True, help="Replace an earlier gather of the same name.")
 @click.option("--streams", type=int, help="How many connections to read at once. [default: by the cluster's size]")
 @click.option("--progress/--no-progress", default=None, help="Show a progress bar. [default: on a terminal]")
+@last_kept_option
 @connected
 def gather(
     run: Run,

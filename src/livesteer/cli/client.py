@@ -11,7 +11,7 @@ import click
 
 from livesteer.cli import client_schedules
 from livesteer.cli.client_commands import command_arguments, follow, wait_option
-from livesteer.cli.client_options import connected, connection_options, open_run, split_line
+from livesteer.cli.client_options import connected, connection_options, last_kept_option, open_run, split_line
 from livesteer.cli.client_tokens import token
 from livesteer.cli.client_words import FreeCommand, as_call, parse_arguments
 from livesteer.model.errors import BadRequest, Incomplete, UsageError
@@ -26,9 +26,6 @@ def _call(what: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
 
 
 _partial = click.option("--allow-partial", is_flag=True, help="Print what arrived, even if some nodes did not answer.")
-_last_kept = click.option(
-    "--last-kept", is_flag=True, help="If the run has hung or died, answer from its last kept step."
-)
 
 
 @click.command()
@@ -56,7 +53,7 @@ def objects(run: Run, as_json: bool, names: tuple[str, ...]) -> None:
 @click.command(cls=FreeCommand)
 @_call("view")
 @_partial
-@_last_kept
+@last_kept_option
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Also save it, as .npz, .nc or .tif.")
 @connected
 def query(run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], out: Path | None, **how: bool) -> None:
@@ -84,7 +81,7 @@ def query(run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...],
 @click.command("query-all")
 @click.argument("lines", metavar="'OBJECT VIEW [ARGUMENT]...'...", nargs=-1, required=True)
 @_partial
-@_last_kept
+@last_kept_option
 @connected
 def query_all(run: Run, as_json: bool, lines: tuple[str, ...], allow_partial: bool, last_kept: bool) -> None:
     """Look at several views, all from one step. Put each in quotes.

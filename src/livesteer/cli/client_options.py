@@ -22,6 +22,9 @@ TIMEOUT_S = 10.0
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, as the HTTP interface gives it.")
+last_kept_option = click.option(
+    "--last-kept", is_flag=True, help="If the run has hung or died, answer from its last kept step."
+)
 _OPTIONS = (
     click.option(
         "--dir",

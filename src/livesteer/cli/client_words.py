@@ -83,6 +83,15 @@ def parse_arguments(words: Iterable[str], params: Mapping[str, Param], pairs: bo
     free = [name for name in params if name not in texts]
     if len(unnamed) > len(free):
         raise BadRequest(f"{unnamed[len(free)]!r} is one value too many; write a list with commas, as in at=10,20")
+    for name, word in zip(free, unnamed[:-1] if pairs else (), strict=False):
+        if (
+            _NAME.fullmatch(word.replace("-", "_"))
+            and params[name].type in ("str", "region")
+            and word not in params[name].choices
+        ):
+            raise BadRequest(
+                f"there is no parameter {word!r}; they are {', '.join(params)}. If it is a value, write {name}={word}"
+            )
     texts |= zip(free, unnamed, strict=False)
     for option in own:
         _check_unshared(option, {name: param for name, param in params.items() if name not in texts})

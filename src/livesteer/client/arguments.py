@@ -10,11 +10,12 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from livesteer.client import meanings, scatters
+from livesteer.client import axes, meanings, scatters
 from livesteer.client.declared import Declared
 from livesteer.model.errors import BadRequest
+from livesteer.model.params import unrounded
 from livesteer.model.region import Region
-from livesteer.model.spec import Param
+from livesteer.model.spec import ObjectSpec, Param
 from livesteer.wire import codec
 
 ARGS_BYTES_MAX = 4 << 20
@@ -24,13 +25,18 @@ _PLAIN = _SCALARS | {tuple, str}
 
 
 def named(
-    owner: str, name: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any], timeout: Any
+    spec: ObjectSpec,
+    name: str,
+    params: Mapping[str, Param],
+    positional: tuple[Any, ...],
+    given: dict[str, Any],
+    timeout: Any,
 ) -> dict[str, Any]:
     """All arguments by name, as plain values and arrays. Positional ones follow the order of the declaration.
 
     `timeout` is the client's own option, which a caller may have meant for the simulation.
     """
-    return _sendable(params, _by_name(owner, name, params, positional, given, timeout))
+    return _sendable(spec, params, _by_name(spec.name, name, params, positional, given, timeout))
 
 
 def for_command(
@@ -40,20 +46,21 @@ def for_command(
     spec, params = target.spec, target.command_params(name)
     args = _by_name(spec.name, name, params, positional, given, timeout)
     if not spec.commands[name].stock:
-        return _sendable(params, args)
+        return _sendable(spec, params, args)
     if spec.kind == "parameters":
         if args.keys() == {"field", "value"} and "field" not in params and str(args["field"]) in params:
             args = {str(args["field"]): args["value"]}
-        return _sendable(params, args)
+        return _sendable(spec, params, args)
     key, field = "values" if name == "scatter" else "value", spec.fields.get(str(args.get("field")))
     meanings.check(key, args.get(key), field.unit if field else "")
     if "values" in args:
         args["values"] = scatters.as_labelled(args["values"])
     if spec.kind == "points":
-        return scatters.in_order(_sendable(params, scatters.by_id(args)))
+        return scatters.in_order(_sendable(spec, params, scatters.by_id(args)))
+    scatters.check_unplaced(args.get("values"))
     if hasattr(args.get("values"), "coords"):
-        args = scatters.on_mesh(spec, args | {"region": region(args.get("region"))})
-    return _sendable(params, args)
+        args = scatters.on_mesh(spec, args | {"region": region(spec, args.get("region"))})
+    return _sendable(spec, params, args)
 
 
 def _by_name(
@@ -73,21 +80,24 @@ def _by_name(
     return args
 
 
-def _sendable(params: Mapping[str, Param], args: dict[str, Any]) -> dict[str, Any]:
+def _sendable(spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any]) -> dict[str, Any]:
     for name, value in args.items():
         kind = params[name].type if name in params else None
         if type(value) in _SCALARS:
             continue
         if kind == "region":
-            args[name] = region(value)
+            args[name] = region(spec, value)
         elif type(value) is not str:
+            if kind == "point":
+                axes.check_position(spec, name, value)
             meanings.check(name, value, params[name].unit if name in params else "")
             args[name] = _plain(name, value, kind == "array")
     return args
 
 
-def region(value: Any) -> Any:
+def region(spec: ObjectSpec, value: Any) -> Any:
     """The wire form of a box, a name, a Region, GeoJSON, a Shapely geometry or the path of a GeoJSON file."""
+    axes.check_position(spec, "the region", value)
     if isinstance(value, os.PathLike) or (isinstance(value, str) and value.lower().endswith(REGION_SUFFIXES)):
         return Region.load(Path(value).expanduser()).to_wire()
     if type(value) in _PLAIN:
@@ -142,6 +152,8 @@ def _plain(name: str, value: Any, is_array: bool) -> Any:
         raise BadRequest(f"{name} is not an array of numbers: {error}") from None
     if np.ma.is_masked(array) or any(np.ma.isMaskedArray(it) and np.ma.is_masked(it) for it in meanings.members(value)):
         raise BadRequest(f"{name} has masked values; fill them first, with .filled(...)")
+    if isinstance(value, list | tuple):
+        array = unrounded(name, value, array)
     if array.dtype.kind in "mM":
         raise BadRequest(f"{name} is a date or duration; give it as a number, in the simulation's unit")
     return np.asarray(array) if is_array and not isinstance(value, np.generic) else array.tolist()

@@ -161,7 +161,21 @@ def _system(attrs: dict[str, Any]) -> str:
     return next((str(attrs[key]) for key in _SYSTEM_KEYS if key in attrs and str(attrs[key] or "")), "")
 
 
+def check_position(spec: ObjectSpec, name: str, value: Any) -> None:
+    """A box or point that says its unit must be in that of the object's x and y."""
+    for member in meanings.members(value):
+        if meanings.units_of(member):
+            meanings.check_unit(name, member, *_unit_spellings(spec)[0])
+
+
 def _check_units(spec: ObjectSpec, found: list[Axis]) -> None:
+    for it, spellings in zip(found, _unit_spellings(spec), strict=False):
+        if it.centres is not None:
+            meanings.check_unit(f"the {it.centres.name} of values", it.centres, *spellings)
+
+
+def _unit_spellings(spec: ObjectSpec) -> tuple[list[str], ...]:
+    """For x, y and z."""
     flat = upright = [spec.unit]
     if spec.crs:
         system = crs.system(spec.crs)
@@ -170,6 +184,4 @@ def _check_units(spec: ObjectSpec, found: list[Axis]) -> None:
         flat += ["m"] * (base == "m" and axis.unit_conversion_factor == 1)
         flat += ["degrees", "degrees_east", "degrees_north"] * (crs.turn(spec.crs) == 360)
         upright = [""] if system.is_geographic else upright
-    for it, spellings in zip(found, (flat, flat, upright), strict=False):
-        if it.centres is not None:
-            meanings.check_unit(f"the {it.centres.name} of values", it.centres, *spellings)
+    return flat, flat, upright

@@ -16,6 +16,8 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 
 _MARKERS = ("_FillValue", "missing_value", "nodata", "nodatavals")
+_FLOAT_FILL = 9.969209968386869e36
+_WHOLE_FILLS = {"i2": 1 - 2**15, "i4": 1 - 2**31, "i8": 2 - 2**63, "u2": 2**16 - 1, "u4": 2**32 - 1, "u8": 2**64 - 2}
 _PLAIN = (float, int, bool, str)
 _UNSAID = ("", "unknown", "None")
 _PURE = ("-", "dimensionless", "none", "unitless")  # spellings of 1 that UDUNITS lacks
@@ -32,7 +34,7 @@ def check(name: str, value: Any, unit: str) -> None:
     gaps = getattr(value, "coords", {}).get("missing")  # a float's gaps are NaN, unless they have been filled since
     if gaps is not None and gaps.dtype == bool and value.dtype.kind != "f" and gaps.any():
         raise BadRequest(f"{name} has gaps, as its coordinate `missing` says; fill them and drop that, or cut them off")
-    if attrs := getattr(value, "attrs", None):
+    if (attrs := getattr(value, "attrs", None)) is not None:
         _check_packing(name, value, attrs)
         _check_gaps(name, np.asarray(value), attrs, getattr(value, "encoding", {}))
 
@@ -94,12 +96,32 @@ def _check_gaps(name: str, numbers: np.ndarray, attrs: dict[str, Any], encoding:
                     raise BadRequest(
                         f"{name} has {count} gaps, marked by its {key} of {marker:.9g}; fill them, or cut them off"
                     )
+    if count := _count_default_fills(numbers, attrs, encoding):
+        raise BadRequest(
+            f"{name} has {count} gaps, marked by NetCDF's default fill value; fill them, or cut them off. "
+            "If they are data, pass its .values"
+        )
     low, high = _valid_range(attrs, encoding)
     if count := int(((numbers < low) | (numbers > high)).sum()):
         raise BadRequest(
             f"{name} has {count} gaps, since its attributes say that only {low:.9g} to {high:.9g} is valid; "
             "fill them, or cut them off"
         )
+
+
+def _count_default_fills(numbers: np.ndarray, attrs: dict[str, Any], encoding: dict[str, Any]) -> int:
+    """A NetCDF variable with no `_FillValue` marks gaps by its type's default, which xarray leaves in place."""
+    stored = np.dtype(encoding.get("dtype", numbers.dtype))
+    if stored.kind == "f":
+        fill = _FLOAT_FILL
+    elif "source" in encoding and not {"_FillValue", "rasterio_dtype"} & {*attrs, *encoding}:
+        fill = _WHOLE_FILLS.get(stored.str[1:], math.nan)
+    else:
+        return 0
+    if not {"scale_factor", "add_offset"} & encoding.keys():
+        return int((numbers == np.float64(fill)).sum())
+    scale, offset = float(encoding.get("scale_factor", 1)), float(encoding.get("add_offset", 0))
+    return int((np.abs((numbers.astype(np.float64) - offset) / scale - fill) < max(0.5, abs(fill) * 1e-6)).sum())
 
 
 def _valid_range(attrs: dict[str, Any], encoding: dict[str, Any]) -> tuple[float, float]:

@@ -30,6 +30,17 @@ def as_labelled(values: Any) -> Any:
     return values
 
 
+def check_unplaced(values: Any) -> None:
+    """A table whose axes have no names is stretched over a mesh, so its labels must not be positions."""
+    for axis in values.axes if hasattr(values, "iloc") else ():
+        numbers = library("pandas", "xarray").to_numeric(axis.to_flat_index(), errors="coerce").dropna()
+        if len(numbers) and not np.array_equal(numbers, np.arange(len(axis))):
+            raise BadRequest(
+                "values is labelled with numbers, but doesn't say which are x and which y; name its axes, "
+                f'as with rename_axis(index="y", columns="x"), {axes.PLAIN}'
+            )
+
+
 def by_id(args: dict[str, Any]) -> dict[str, Any]:
     """With values that are labelled by id matched to `ids`, or giving them."""
     array, ids = args.get("values"), args.get("ids")

@@ -57,6 +57,8 @@ def scatter_cells(target: Target, field: str, values: np.ndarray, region: Region
         for axis, centres in enumerate(block.centres()):
             size = values.shape[-1 - axis]
             share = (centres - box[axis]) / (box[axis + 3] - box[axis])
+            if not target.old_rules:  # on an edge, to within rounding, take the element that starts there
+                share += 8 * np.spacing(max(abs(box[axis]), abs(box[axis + 3]))) / (box[axis + 3] - box[axis])
             index.append(np.clip(share * size, 0, size - 1).astype(np.int64))
         return values[tuple(index[::-1])]
 

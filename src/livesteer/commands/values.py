@@ -16,6 +16,7 @@ Change = Callable[[Field, np.ndarray, Any, Any], None]  # of cells in place, by 
 
 class Target(Protocol):
     spec: ObjectSpec
+    old_rules: bool  # the command first ran under a log format before 3
 
     def part(self) -> Any: ...
     def edit(self, field: str, rows: np.ndarray) -> Any: ...

@@ -15,6 +15,7 @@ from livesteer.log.disk import sync_folder as sync  # it syncs a file too
 from livesteer.model.errors import BadRequest
 
 PathLike = str | os.PathLike[str]
+GIS_SIDECARS = (".aux.xml", ".ovr", ".msk")  # statistics, overviews, masks, and any system that TIFF has no keys for
 
 
 def resolved(path: PathLike) -> Path:

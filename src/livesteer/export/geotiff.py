@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.export.fields import check_mesh
-from livesteer.export.files import PathLike, same_numbers, write_whole
+from livesteer.export.files import GIS_SIDECARS, PathLike, same_numbers, write_whole
 from livesteer.export.raster import Raster, common_dtype, converted
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest
@@ -18,7 +18,6 @@ from livesteer.model.extras import library
 from livesteer.model.spec import ObjectSpec
 
 SUFFIXES = (".tif", ".tiff")
-_SIDECARS = (".aux.xml", ".ovr", ".msk")  # the first holds any system that TIFF has no keys for
 _LAYOUT = {"tiled": True, "compress": "deflate", "zlevel": 1, "interleave": "band", "bigtiff": "if_safer"}
 
 
@@ -32,7 +31,7 @@ def check(spec: ObjectSpec) -> None:
 
 
 def save(raster: Raster, path: PathLike, overwrite: bool) -> None:
-    write_whole(path, overwrite, partial(_write, raster), partial(_reads_back, raster), _SIDECARS)
+    write_whole(path, overwrite, partial(_write, raster), partial(_reads_back, raster), GIS_SIDECARS)
 
 
 def _bands(raster: Raster) -> Iterator[tuple[int, str, np.ndarray]]:

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.export.fields import Fields, array_labels, in_memory
-from livesteer.export.files import PathLike, same_numbers, write_whole
+from livesteer.export.files import GIS_SIDECARS, PathLike, same_numbers, write_whole
 from livesteer.export.raster import common_dtype, flatten
 from livesteer.model import crs
 from livesteer.model.extras import library
@@ -103,7 +103,7 @@ def save(data: Any, path: PathLike, overwrite: bool) -> None:
     encoding = {name: {"zlib": True, "complevel": 1} for name, array in data.data_vars.items() if array.ndim > 1}
     write = partial(data.to_netcdf, engine="netcdf4", encoding=encoding)
     with IN_NETCDF:
-        write_whole(path, overwrite, write, partial(_reads_back, data))
+        write_whole(path, overwrite, write, partial(_reads_back, data), GIS_SIDECARS)
 
 
 def _reads_back(data: Any, path: Path) -> bool:

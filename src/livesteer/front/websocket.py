@@ -135,16 +135,19 @@ class Browser(Exchange):
 
     async def _follow(self, request: Subscribe) -> None:
         """However it ends, unless it is cancelled, the last message says so."""
-        seen = request.seen
+        seen, key, run_state = request.seen, "", self.all.gateway.run_state
 
         async def ask(step_min: int, timeout_s: float) -> api.Reply:
-            nonlocal seen
+            nonlocal seen, key
             await self.connection.drained.wait()  # A slow reader gets fewer updates, never older ones.
-            query = api.Query(request.id, request.object, request.view, request.args, timeout_s, seen, step_min)
+            key = key or run_state.keys.get(request.object, "")  # It stays with the object that it first finds.
+            query = api.Query(
+                request.id, request.object, request.view, request.args, timeout_s, seen, step_min, key=key
+            )
             reply = await self.request(query, 0)
             if isinstance(reply, api.Failure):
                 raise reply.error()
-            seen = seen.after(reply)
+            seen, key = seen.after(reply), key or run_state.keys.get(request.object, "")
             return reply
 
         try:

@@ -164,7 +164,7 @@ class BlobStore:
             try:
                 if announce:
                     bulk.send(stream, bulk.Ready())
-                self._write(blob, stream)
+                self._write(blob, blobs.acknowledging(stream) if announce else stream)
             finally:
                 with self._lock:
                     self._reserved -= size

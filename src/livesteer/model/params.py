@@ -276,7 +276,21 @@ def _from_lists(name: str, lists: Any) -> np.ndarray:
         items = list(chain.from_iterable(items))
     if not all(issubclass(kind, (Real, np.bool_)) for kind in kinds):
         raise BadRequest(f"{name} must be an array of numbers, with 1 to {ARRAY_DIMS_MAX} dimensions")
-    return np.array(items).reshape(shape)
+    return unrounded(name, items, np.array(items)).reshape(shape)
+
+
+def unrounded(name: str, lists: Any, array: np.ndarray) -> np.ndarray:
+    """`array` is what NumPy made of `lists`: floats, if they mix large whole numbers with others."""
+    if array.dtype != np.float64 or not (large := np.abs(array) >= 2.0**53).any():
+        return array
+    given = np.array(lists, object)
+    if all(int(it) == int(float(it)) for it in given[large] if isinstance(it, Integral)):
+        return array
+    if all(isinstance(it, Integral) for it in given.flat):
+        whole = list(map(int, given.flat))
+        if min(whole) >= 0 or max(whole) <= _INT_MAX:
+            return np.array(whole, np.uint64 if max(whole) > _INT_MAX else np.int64).reshape(array.shape)
+    raise BadRequest(f"{name} would be rounded: no type holds both its whole numbers beyond 2^53 and its other numbers")
 
 
 def check_array(spec: ObjectSpec, name: str, param: Param, value: Any) -> np.ndarray:

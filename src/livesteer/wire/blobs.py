@@ -25,7 +25,7 @@ AHEAD_LOAD, _CONNECTION_LOAD = 16 << 20, 256 << 10  # a node fetches so much bef
 FOLDER = "blobs"
 BLOCK_BYTES = 1 << 20
 PATIENCE_S = 10.0  # for a gateway or agent that has gone silent
-_DOWNLOAD_S = 30.0
+_DOWNLOAD_S, _ACKNOWLEDGE_S = 30.0, 1.0
 _RETRY_S_MIN, _RETRY_S_MAX = 0.1, 2.0
 _DTYPE = re.compile(r"[<|](b1|[iu][1248]|f[248])")
 _decode_command = codec.decoder(Command).decode
@@ -108,6 +108,23 @@ class _Timed:
         if time.monotonic() > self._deadline:
             raise TimeoutError("it comes too slowly")
         return self._stream.recv_into(*args)
+
+
+class _Acknowledging:
+    def __init__(self, stream: socket.socket) -> None:
+        self._stream, self._told_at = stream, time.monotonic()
+
+    def recv_into(self, *args: Any) -> int:
+        count = self._stream.recv_into(*args)
+        if count and time.monotonic() > self._told_at + _ACKNOWLEDGE_S:
+            self._told_at = time.monotonic()
+            bulk.send(self._stream, bulk.Ready())
+        return count
+
+
+def acknowledging(stream: socket.socket) -> socket.socket:
+    """Says Ready while bytes arrive. Behind a tunnel's buffers, a sender can't otherwise tell slow from stopped."""
+    return cast(socket.socket, _Acknowledging(stream))
 
 
 def download_blob(cluster: Cluster, blob: Blob, wait_s: float = _DOWNLOAD_S, more_s: float = math.inf) -> bytes:

@@ -89,12 +89,13 @@ class Remote:
             deadline = monotonic() + left_s
             with self._open(bulk.Upload(blob), place := self._choose(turn)) as stream:
                 stream.settimeout(min(left_s, blobs.PATIENCE_S))
-                for start in range(0, len(data), blobs.BLOCK_BYTES):
+                rest = memoryview(data)
+                while rest:
                     if self.given_up.is_set() or monotonic() > deadline:
                         raise TimeoutError(f"{param} was still being sent")
                     self._sending = place, stream, monotonic()
-                    stream.sendall(data[start : start + blobs.BLOCK_BYTES])
-                while True:  # Ready comes again and again while the gateways sync
+                    rest = rest[_send_some(stream, rest[: blobs.BLOCK_BYTES]) :]
+                while True:  # Ready comes again and again while bytes arrive, and while the gateways sync
                     if self.given_up.is_set() or monotonic() > deadline:
                         raise TimeoutError(f"{param} was still being stored")
                     self._sending = place, stream, monotonic()
@@ -150,3 +151,18 @@ class Remote:
         self._ready_s = monotonic() - began
         self.near = self.near or self._ready_s < _NEAR_S
         return stream
+
+
+def _send_some(stream: socket.socket, data: memoryview) -> int:
+    """Full buffers are no fault for as long as the gateway says that bytes arrive."""
+    try:
+        return stream.send(data)
+    except TimeoutError:
+        patience_s = stream.gettimeout()
+        stream.settimeout(_RETRY_S)
+        bulk.expect(stream, bulk.Ready)
+        with contextlib.suppress(TimeoutError):
+            while True:
+                bulk.expect(stream, bulk.Ready)
+        stream.settimeout(patience_s)
+        return 0

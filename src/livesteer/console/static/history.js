@@ -4,6 +4,7 @@ import { byId, make, say } from "./dom.js";
 import { EVERY_DIGIT, brief, count, quantity, rankList } from "./format.js";
 
 const RECORDS_MAX = 100;
+const REVISIONS_MS = 3000; // a resumed run can revise an outcome, and the status doesn't show that
 const TONES = { applied: "good", scheduled: "warn", cancelled: "quiet" };
 const WORDS = { missed: "touched nothing", not_applied: "not applied" };
 
@@ -23,10 +24,11 @@ export class History {
     this.link = link;
   }
 
-  /** Reads the log only when the status says that it has changed, or while an outcome is still to come. */
+  /** Reads the log when the status says that it has changed, and while an outcome is still to come or may be revised. */
   async follow({ logged, applied, attempt, state }, timeUnit) {
     byId("backlog").textContent = logged ? `${applied} of ${logged} done` : "";
-    const version = [logged, applied, attempt, state === "ended", timeUnit].join();
+    const period = attempt > 1 && state === "running" ? Math.floor(performance.now() / REVISIONS_MS) : "";
+    const version = [logged, applied, attempt, state === "ended", timeUnit, period].join();
     if (version === this.#shown) return;
     const pending = await this.#ask({ scheduled: true, after: 0, limit: RECORDS_MAX + 1 });
     const newest = await this.#ask({ limit: RECORDS_MAX });
