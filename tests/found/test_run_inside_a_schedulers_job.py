@@ -7,7 +7,7 @@ import sys
 import psutil
 import pytest
 
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 
 SOLVER = """
 import pathlib, signal, sys, time
@@ -23,9 +23,7 @@ finally:
 RUN = ("livesteer", "run", "--dir", "run", "--")
 
 
-@pytest.mark.parametrize(
-    "launcher", with_and_without(RUN, (), "bug 332: the launcher sends it SIGTERM again", strict=False)
-)
+@pytest.mark.parametrize("launcher", [RUN, ()])
 def test_a_solver_saves_when_its_whole_job_gets_sigterm(tmp_path, launcher):
     with deployment(tmp_path) as site:
         (site.home / "solver.py").write_text(SOLVER)

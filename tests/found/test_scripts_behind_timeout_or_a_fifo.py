@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 
 SOLVER = """
 import pathlib, signal, sys, time
@@ -39,14 +39,20 @@ def saves(home, script: str, *before: object) -> bool:
         return (home / "saved").exists()
 
 
-@pytest.mark.parametrize("before", with_and_without(("timeout", "1h"), (), "bug 346: it gets a second SIGTERM"))
+@pytest.mark.parametrize("before", [("timeout", "1h"), ()])
 def test_a_solver_saves_in_a_script_with_a_time_limit(tmp_path, before):
     """`timeout` signals its whole group, and ends with the script. The solver is then taken for one passed over."""
     assert saves(tmp_path, PLAIN, *before)
 
 
-@pytest.mark.parametrize(
-    "script", with_and_without(FIFO, PLAIN, "bug 347: its reader is paused"), ids=["fifo", "plain"]
-)
+@pytest.mark.parametrize("script", [FIFO, PLAIN], ids=["fifo", "plain"])
 def test_a_solver_saves_while_its_script_reads_its_output(tmp_path, script):
     assert saves(tmp_path, script)
+
+
+def test_a_solver_saves_when_its_scripts_time_limit_ends(tmp_path):
+    with deployment(tmp_path) as site:
+        (tmp_path / "solver.py").write_text(SOLVER)
+        (tmp_path / "job.sh").write_text(PLAIN)
+        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", "timeout", "5", "bash", "job.sh")
+        assert (job.wait(90), (tmp_path / "saved").exists()) == (1, True)

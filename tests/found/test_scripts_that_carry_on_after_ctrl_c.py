@@ -15,14 +15,13 @@ pathlib.Path(f"ready{os.getpid()}").touch()
 while True:
     time.sleep(0.01)
 """
-CARRIES_ON = pytest.mark.xfail(strict=False, reason="bug 349: the script is not paused", raises=AssertionError)
 
 
 @pytest.mark.parametrize(
     ("line", "ranks"),
     [
-        pytest.param("exec > >(tee log) 2>&1; {}", 2, marks=CARRIES_ON),
-        pytest.param("result=$({})", 1, marks=CARRIES_ON),
+        ("exec > >(tee log) 2>&1; {}", 2),
+        ("result=$({})", 1),
         ("exec > >(tee log) 2>&1; {}", 1),
         ("{}", 2),
     ],

@@ -8,6 +8,7 @@ from __future__ import annotations
 import os
 import re
 import signal
+import stat
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -19,6 +20,7 @@ import psutil
 
 MARK = "LIVESTEER_SIMULATION"
 RANK_SHELL = "livesteer-rank"  # the name of the shell that stands between mpiexec and a rank
+TIMER, TIMED_OUT = "timeout", 124  # it passes a signal to its whole group, and waits only for its own child
 
 _SHELLS = {"sh", "ash", "bash", "dash", "ksh", "zsh", "csh", "tcsh", "fish", "busybox"}
 _MPI_LAUNCHERS = {
@@ -33,6 +35,7 @@ _MPI_LAUNCHERS = {
     "prted",
     "srun",
 }
+_SCRIPT_BYTES_MAX = 1 << 20
 _TRAP = re.compile(  # the signals that follow a trap's action, outside comments
     r"""(?<!\S)#.*|\btrap[ \t]+(?:--[ \t]+)?(?!-\s)(?:'[^']*'|"(?:\\[\s\S]|[^"\\])*"|\\.|[^\s'"\\])+"""
     r"""((?:(?:[ \t]|\\\n)+["']?\w+["']?)+)"""
@@ -107,12 +110,13 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
     found = Recipients()
 
     def handlers_from(process: psutil.Process, may_die: bool) -> list[psutil.Process]:
-        """MPI kills all ranks if a signal ends one, unless our own shell stands between."""
+        """Only a shell may see a script die of the signal. MPI, or another program, would take it for a crash."""
         kind, below = kind_of(process), children.get(process.pid, [])
         catches = _has(process, "SigCgt", number)
-        if kind == "program" and catches:
+        is_timer = _name(process) == TIMER
+        if kind == "program" and catches and not is_timer:
             return [process]
-        may_die = kind == RANK_SHELL or (may_die and kind != "launcher")
+        may_die = kind == RANK_SHELL or (may_die and (kind == "shell" or is_timer))
 
         def within(commands: list[psutil.Process]) -> dict[psutil.Process, list[psutil.Process]]:
             return {it: handlers for it in commands if (handlers := handlers_from(it, may_die))}
@@ -121,7 +125,8 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
             return [*chain(*within(below).values())]
         foreground = [child for child in below if _is_foreground(child, process)]  # a trap waits for these
         first = within(foreground)
-        can_wait = number == signal.SIGTERM and may_die and not _reads_output(process, below)
+        can_wait = number == signal.SIGTERM and may_die
+        can_wait = can_wait and (catches or not _names_trap(process, 0))  # dash would die without running it
         # A trap on EXIT makes bash catch every fatal signal, if only to run that trap and die.
         in_doubt = catches and _has(process, "SigCgt", signal.SIGVTALRM)
         traps = _names_trap(process, number) and not (first and can_wait) if in_doubt else catches
@@ -143,31 +148,54 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
     return found
 
 
+def handling(processes: list[psutil.Process], number: int) -> list[psutil.Process]:
+    return [it for it in processes if _has(it, "SigCgt", number)]
+
+
 def _names_trap(shell: psutil.Process, number: int) -> bool:
-    """Whether the script's text sets one. bash keeps its script open as descriptor 255."""
+    """Whether the script's text sets one, for a signal or for 0. bash reads it by descriptor 255, and dash by 10."""
     with suppress(OSError, psutil.Error):
-        script = Path(f"/proc/{shell.pid}/fd/255")
-        text = script.read_text("latin-1") if script.is_file() else "\n".join(shell.cmdline())
-        name = signal.Signals(number).name
+        script = Path(f"/proc/{shell.pid}/fd/{255 if Path(shell.exe()).name == 'bash' else 10}")
+        text = "\n".join(shell.cmdline())
+        if script.is_file():
+            with script.open(encoding="latin-1") as file:
+                text += "\n" + file.read(_SCRIPT_BYTES_MAX)
+        name = signal.Signals(number).name if number else "EXIT"
         named = {word.upper() for words in _TRAP.findall(text) for word in re.findall(r"\w+", words)}
         return bool(named & {name, name.removeprefix("SIG"), str(int(number))})
     return False
 
 
-def _reads_output(shell: psutil.Process, commands: list[psutil.Process]) -> bool:
-    """As in `result=$(solver)`. If it were stopped, its command would soon be too."""
+def open_what_it_reads(shell: psutil.Process) -> list[int]:
+    """The pipes by which it reads its commands' output, as in `result=$(solver)`. If it is stopped, they soon fill."""
+    written = {_pipe(it, number) for it in descendants(shell) for number in (1, 2)}
+    written -= {None, _pipe(shell, 1), _pipe(shell, 2)}
+    opened = []
     with suppress(OSError):
-        held = {_file(shell, int(it)) for it in os.listdir(f"/proc/{shell.pid}/fd")}
-        pipes = {it for it in held - {_file(shell, 1), _file(shell, 2)} if it.startswith("pipe:")}
-        return any(_file(command, 1) in pipes for command in commands)
-    return False
+        for path in Path(f"/proc/{shell.pid}/fd").iterdir():
+            if (pipe := _pipe(shell, int(path.name))) in written and path.lstat().st_mode & stat.S_IRUSR:
+                written.remove(pipe)
+                opened.append(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+                os.set_blocking(opened[-1], True)
+    return opened
+
+
+def _pipe(process: psutil.Process, descriptor: int) -> tuple[int, int] | None:
+    with suppress(OSError):
+        status = os.stat(f"/proc/{process.pid}/fd/{descriptor}")
+        return (status.st_dev, status.st_ino) if stat.S_ISFIFO(status.st_mode) else None
+    return None
 
 
 def _is_sleep(process: psutil.Process) -> bool:
     """With which a script watches a command in the background. `set -e` would take its death for a failure."""
+    return _name(process) == "sleep"
+
+
+def _name(process: psutil.Process) -> str:
     with suppress(psutil.Error):
-        return process.name() == "sleep"
-    return False
+        return process.name()
+    return ""
 
 
 def pause(processes: Iterable[psutil.Process]) -> None:

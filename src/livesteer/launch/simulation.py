@@ -2,7 +2,7 @@
 
 A signal goes to the outermost processes that handle it. The rest, such as a script, a `tee` or the solver's workers,
 would die of it while the solver still needs them. They get SIGTERM only if they outlast the handlers. Meanwhile
-a script is kept stopped, so that it starts no next stage.
+a script is kept stopped, so that it starts no next stage. If a scheduler has signalled them all, none is told again.
 """
 
 from __future__ import annotations
@@ -29,6 +29,7 @@ ENDED_AS_ASKED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # as we and a shell
 STRAGGLE_S = 1.0  # how long a process may outlast the handlers before it is told too
 FLUSH_S = 5.0  # the longest wait for a disk to take the last output
 _POLL_S = 0.05
+_ROUND_S = 0.1  # for a scheduler to get round all of a job's processes
 _PIPE_BYTES = 1 << 20
 _HEARD = (signal.SIGINT, signal.SIGQUIT, signal.SIGTERM)
 
@@ -84,6 +85,15 @@ class Simulation:
             os.close(writer)
         assert self._process.stdin
         self._process.stdin.close()
+        self._is_timed = Path(argv[0]).name == family.TIMER
+        # Only a signal to every process of the job reaches this one. It ends with its input.
+        self._sentinel = subprocess.Popen(
+            ["/bin/sh", "-c", "trap '' HUP INT USR1 USR2 ALRM XCPU; read -r line"],  # a warning may come first
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
+        )
         self._watcher = threading.Thread(target=self._watch, name="simulation", daemon=True)
         self._watcher.start()
 
@@ -114,10 +124,13 @@ class Simulation:
         return family.members(self._mark, self._process.pid) if self.exit_code is None else []
 
     def _ask_to_end(self, found: list[psutil.Process]) -> None:
+        if found and self._present is None and self._have_all_been_told():
+            self._present, self._told = set(found), set(found)
+            self._awaited.update(family.handling(found, signal.SIGTERM))
+            return family.send(found, signal.SIGCONT)
         first = family.recipients(found, signal.SIGTERM)
         handlers, in_the_way = first.handlers, first.in_the_way
-        self._paused |= {script: commands for script, commands in first.scripts.items() if script not in self._told}
-        family.pause(self._paused)
+        self._pause({it: commands for it, commands in first.scripts.items() if it not in self._told})
         kinds = {it: family.kind_of(it) for it in found}
         if self._present is None:
             self._present = set(found)
@@ -125,6 +138,21 @@ class Simulation:
         family.send([it for it in found if kinds[it] == family.RANK_SHELL], signal.SIGTERM)
         self._tell(handlers + in_the_way or [it for it in found if kinds[it] != "launcher"] or found, handlers)
         family.send([it for it in found if it not in self._paused], signal.SIGCONT)
+
+    def _have_all_been_told(self) -> bool:
+        with suppress(subprocess.TimeoutExpired):
+            self._sentinel.wait(_ROUND_S)
+        timed_out = self._is_timed and self._process.returncode == family.TIMED_OUT
+        return timed_out or self._sentinel.returncode == -signal.SIGTERM
+
+    def _pause(self, scripts: dict[psutil.Process, list[psutil.Process]]) -> None:
+        """What they would have read from their commands goes to the run's output."""
+        fresh = scripts.keys() - self._paused.keys()
+        self._paused |= scripts
+        family.pause(self._paused)
+        for script in fresh:
+            for reader in family.open_what_it_reads(script):
+                threading.Thread(target=self._copy, args=(reader,), name="a script's input", daemon=True).start()
 
     def _tell_scripts(self, overdue: bool) -> bool:
         """The innermost ones, once all that they started has ended, such as the rest of a pipe."""
@@ -164,6 +192,8 @@ class Simulation:
                     needed_at = time.monotonic()
             if code is not None:
                 time.sleep(_POLL_S)
+        self._sentinel.kill()
+        self._sentinel.communicate()
         self._carrier.join(STRAGGLE_S)
         self._log.flush(FLUSH_S)
         if self._failure and code in ENDED_AS_ASKED:
@@ -185,9 +215,12 @@ class Simulation:
             family.send([it for it in found if it in self._present], signal.SIGKILL)  # they ignore SIGTERM
 
     def _carry(self, reader: int) -> None:
+        self._copy(reader)
+        self._log.close()
+
+    def _copy(self, reader: int) -> None:
         while data := os.read(reader, _PIPE_BYTES):
             self._log.write(data)
             if self._echo and not self._aborted:  # mpiexec reports the end that was asked for as a crash
                 self._echo.write(data)
         os.close(reader)
-        self._log.close()
