@@ -44,10 +44,6 @@ def steps(steering, last):
 """
 
 
-def bug(reason, *values):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
 @pytest.fixture
 def start_solver(start_cluster, tmp_path):
     def start(body):
@@ -70,7 +66,7 @@ FORKING = """
 """
 
 
-@pytest.mark.parametrize("leave", ["os._exit", bug("bug 324: a forked child's exit closes the run", "sys.exit")])
+@pytest.mark.parametrize("leave", ["os._exit", "sys.exit"])
 def test_a_child_that_has_written_output_does_not_end_the_run(start_solver, tmp_path, leave):
     with start_solver(FORKING.format(leave=leave)).connect(timeout=60) as run:
         (tmp_path / "plot").touch()
@@ -121,7 +117,7 @@ MOVING = """
 """
 
 
-@pytest.mark.parametrize("absolute", [True, bug("bug 325: a replay looks for large arrays by a relative path", False)])
+@pytest.mark.parametrize("absolute", [True, False])
 def test_a_replay_may_change_its_folder(start_solver, tmp_path, absolute):
     cluster = start_solver(MOVING)
     with cluster.connect(timeout=60) as run:

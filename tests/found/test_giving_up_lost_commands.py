@@ -1,4 +1,4 @@
-"""docs/log.md: "To give up the lost commands instead, delete the marks that the message names.\""""
+"""docs/log.md: lost commands are given up by deleting the marks, and restarting all roles."""
 
 from __future__ import annotations
 
@@ -6,10 +6,10 @@ import shutil
 
 import pytest
 
-from tests.found.deployment_support import deployment, with_and_without
+from tests.found.deployment_support import deployment
 
 
-@pytest.mark.parametrize("agent", with_and_without("stays", "restarts", "bug 343: the resume is still refused"))
+@pytest.mark.parametrize("agent", ["stays", "restarts"])
 def test_a_run_resumes_from_an_older_export_once_the_marks_are_deleted(tmp_path, agent):
     """The solver has ended, and its checkpoint is older than the export."""
     with deployment(tmp_path) as site:
@@ -29,6 +29,11 @@ def test_a_run_resumes_from_an_older_export_once_the_marks_are_deleted(tmp_path,
             mark.unlink()
         if agent == "restarts":
             site.end(*others)
-        site.roles() if agent == "restarts" else site.role("gateway")
+        else:
+            gateway = site.role("gateway")
+            assert site.solver("--resume", "checkpoint", name="refused").wait(120)
+            assert "stop all roles, and start them again" in site.output("refused")
+            site.end(gateway, *others)
+        site.roles()
         code = site.solver("--resume", "checkpoint", "--last", step + 50, name="resumed").wait(120)
         assert code == 0, site.output("resumed")

@@ -30,12 +30,9 @@ for step in itertools.count(1):
 steering.close()
 print(json.dumps({"step": step, "bed": bed.max()}))
 """
-LOST = pytest.mark.xfail(
-    strict=True, reason="bug 345: a read-only array in one start rejects a confirmed write for good"
-)
 
 
-@pytest.mark.parametrize("style", ["loaded", pytest.param("mapped", marks=LOST)])
+@pytest.mark.parametrize("style", ["loaded", "mapped"])
 def test_it_loses_no_confirmed_write(start_cluster, tmp_path, style):
     np.save(tmp_path / "bed.npy", np.zeros((8, 8)))
     (program := tmp_path / "solver.py").write_text(SOLVER)

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.found.deployment_support import ROOT, SOLVER, Deployment, deployment, free_ports, until, with_and_without
+from tests.found.deployment_support import ROOT, SOLVER, Deployment, deployment, free_ports, until
 
 MODEL = """
 import json, pathlib, sys, time
@@ -91,7 +91,7 @@ def test_a_copy_of_the_runs_folder_is_enough_to_go_back(tmp_path: Path, release,
         assert code == 0, said
 
 
-@pytest.mark.parametrize("ran_under", with_and_without("that", "this", "bug 342: its close() doesn't raise", False))
+@pytest.mark.parametrize("ran_under", ["that", "this"])
 def test_a_replay_that_lacks_an_applied_command_fails(tmp_path: Path, release, ran_under):
     """The gateway ends before it has saved a command's step, as at the time limit of that release's Slurm jobs."""
     env = release if ran_under == "that" else {}

@@ -221,7 +221,8 @@ class Recorder:
                 "ranks were given different commands with one index", ", and the run resumed from a checkpoint"
             )
         elif vitals.held > log.head or attempt > log.attempt:
-            self.distrust(f"the run holds command {vitals.held} of attempt {attempt}")
+            way_out = ". To give up what is lost, end the simulation, stop all roles, and start them again"
+            self.distrust(f"the run holds command {vitals.held} of attempt {attempt}", way_out)
 
     async def _save(self, attempt: int, receipts: list[Receipt], outcomes: list[Outcome]) -> None:
         log, last = self._log, receipts[-1]

@@ -316,6 +316,11 @@ def met_no_refusal(saved: Outcome) -> bool:
     return saved.status in ("applied", "missed")
 
 
+def is_librarys_refusal(parts: Sequence[Command], error: str) -> bool:
+    """Whether the part that was rejected has no check of the solver's own."""
+    return any(it.key and not it.checked and error.startswith(_name_of(parts, at)) for at, it in enumerate(parts))
+
+
 def _check_write(target: Fielded, arguments: dict[str, Any]) -> None:
     """Raise unless a stock write would reach the solver, at the right cells."""
     if not len(target.columns()[0]):

@@ -40,7 +40,7 @@ from livesteer.model.entries import (
 )
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import name_in
-from livesteer.rank.applier import PRESENT_RULES, Applier, Arrays, Result, met_no_refusal
+from livesteer.rank.applier import PRESENT_RULES, Applier, Arrays, Result, is_librarys_refusal, met_no_refusal
 from livesteer.rank.clock import held_s
 from livesteer.rank.comm import Communicator, Counting
 from livesteer.rank.ending import hold_alike
@@ -503,8 +503,8 @@ class Commands:
             if had_run and receipt.fate != saved.status and (lack := self._lack(receipt, saved, command)):
                 self._fates.unwritten.clear()
                 self._astray = (
-                    f"{what} was applied at step {saved.step}, and now {lack}; declare the same "
-                    f"objects in every attempt, or resume with skip=[{saved.index}], or the skip that removed it"
+                    f"{what} was applied at step {saved.step}, and now {lack}; declare the same objects in every "
+                    f"attempt and bind them alike, or resume with skip=[{saved.index}], or the skip that removed it"
                 )
                 raise UsageError(self._astray)
             if receipt.fate != saved.status and self._comm.rank == 0:
@@ -514,7 +514,7 @@ class Commands:
         self._revise_times()
 
     def _lack(self, receipt: Receipt, saved: Outcome, command: Command) -> str:
-        """What this attempt has failed to declare, if that is why a command has ended otherwise. Collective."""
+        """What this attempt has failed to declare or bind, if that is why a command has ended otherwise. Collective."""
         parts: Sequence[Command] = command.parts or (command,)
         if receipt.fate == "deleted":
             is_gone = any(it.key != f"{name_in(it.key)}#{self.incarnations.get(name_in(it.key), 0)}" for it in parts)
@@ -522,7 +522,10 @@ class Commands:
             return "no rank has its object" if on_time or not is_gone else ""
         parts = [self._for_present_objects(it, saved) for it in parts]
         undeclared = any(it.key in self.targets and not is_declared(self.targets[it.key].spec, it) for it in parts)
-        return "its object lacks that command, field or parameter" if self._is_so_anywhere(undeclared) else ""
+        if self._is_so_anywhere(undeclared):
+            return "its object lacks that command, field or parameter"
+        by_library = receipt.fate == "rejected" and is_librarys_refusal(parts, receipt.error)
+        return f"it can't be ({receipt.error})" if by_library else ""
 
     def _revise_times(self) -> None:
         """A skip may have changed the model time of later steps. Collective, and it waits until that is given."""

@@ -54,7 +54,7 @@ class Unsaved(Struct, frozen=True):
 
     def check(self, step: int) -> None:
         """For a replay that has applied all the others, and closes at this step."""
-        if self.step is not None and step >= self.step:
+        if self.step is None or step >= self.step:
             raise UsageError(f"the result may not be the run's: {self}")
 
 
@@ -86,7 +86,7 @@ class LogSource:
     """
 
     def __init__(self, folder: str | Path | None, replay: str | Path | None) -> None:
-        self._folder, self._replay = folder, replay
+        self._folder, self._replay = folder, replay and os.path.abspath(replay)  # the solver may change its folder
         self._client: LogClient | None = None
         self._spool: IO[bytes] | None = None  # a file with no name, for arrays that wait for their commands
         self._spooled: dict[str, tuple[int, int]] = {}  # by digest: where, and how long

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import math
+import os
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -87,7 +88,7 @@ class Steering:
         self._doubted_values: dict[str, dict[str, Any]] = {}  # the same, if they were deleted before the first step
         self._time = 0.0
         self._begun = self._closed = False
-        self._unsaved = opening.unsaved
+        self._unsaved, self._pid = opening.unsaved, os.getpid()
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
 
@@ -98,7 +99,7 @@ class Steering:
         # Closing is collective, and the other ranks may not have failed.
         if kind is None or (isinstance(error, SystemExit) and not error.code):
             self._end()
-        else:
+        elif not self._is_in_a_fork():
             self._source.abandoned = True
             release(self._comm)
 
@@ -290,7 +291,7 @@ class Steering:
         return self._commands.take_effects()
 
     def _end(self) -> None:
-        if self._closed:
+        if self._closed or self._is_in_a_fork():
             return
         self._closed = True
         self._boundary.close(self.step, self._time, self._begun)
@@ -302,6 +303,10 @@ class Steering:
         self._commands.failures.raise_held()
         if self._unsaved and not self._ledger.pending:
             self._unsaved.check(self.step)
+
+    def _is_in_a_fork(self) -> bool:
+        """A child that exits through the solver's `with` or `finally` must leave the run and its ranks alone."""
+        return os.getpid() != self._pid and bool(self.attempt or self._comm.size > 1)
 
     def charge_binding(self, clock: Callable[[], float]) -> None:
         """For a binding to another language: `clock` gives the seconds it has used, which count as upkeep."""
