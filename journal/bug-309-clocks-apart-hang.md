@@ -6,12 +6,16 @@ Found by a model, following a lead from [bug 244](bug-244-timed-schedule-makes-r
 
 **Cause.** Each rank decided by its own clock whether to wait for the reduction of model times. The one behind left MPI, which moves a reduction on only inside its calls, and waited for the others, who were waiting for it.
 
-**Fix.** That reduction also finds the greatest time and the longest step. All ranks wait for it when a schedule is added, and work out from it how many boundaries may pass before they all wait again. If their clocks are equal they decide alike anyway,
-so that is 1,024. Otherwise it is half of the steps that the foremost has left, and so every boundary near the moment. They work it out afresh whenever all happen to wait, as they do after a leap. The step at which an action runs is as before.
+**Fix, with mpi4py.** A rank that is well short of the moment knows the result, so it has nothing to learn before it passes that on. The reduction is now made of messages to the ranks 1, 2, 4 and so on places ahead.
+A rank that leaves sends all of them at once, and the others combine and forward as usual. Each of those then has the true minimum, or a time from a rank that is short, and both give the same decision.
+This relies on MPI delivering 40 bytes with no further call by the sender. MPICH does so within one machine, which is all that was tried.
 
-**Left.** The hang still needs differing clocks and a wait outside MPI, and now also a surprise: steps that more than double in length, or equal clocks that part, shortly before the moment. No rank can know that another has jumped without
-waiting for it. Ranks with differing clocks could meet at every step, but that is bug 244 again for all whose clocks only round apart.
+**Fix, for any communicator.** The reduction also finds the greatest time and the longest step. All ranks wait for it when a schedule is added, and work out from it how many boundaries may pass before they all wait again. If their clocks are equal they decide alike anyway,
+so that is 1,024. Otherwise it is half of the steps that the foremost has left, and so every boundary near the moment. The step at which an action runs is as before.
 
-**Test.** `tests/examples/test_clocks_apart.py`. It hung for its 60 s without the fix. Its case whose steps suddenly lengthen is expected to fail.
+**Left: C, Fortran, and a solver's own communicator that `overlaps`.** These offer reductions and no messages. The hang needs differing clocks, a wait outside MPI, and a surprise shortly before the moment: steps that more than double in length, or equal clocks that part.
+With reductions alone, no rank can know that another has jumped without waiting for it. A send and a receive in `livesteer_comm` would close it, for programs that are built again. That was not tried.
 
-**Cost.** Ranks that drift meet once in 1,024 steps while such a schedule waits, or about ten times for each action if their clocks differ.
+**Test.** `tests/examples/test_clocks_apart.py`. Its case whose steps suddenly lengthen hangs with reductions, where it is expected to fail, and passes with messages on three and four ranks.
+
+**Cost.** While such a schedule waits, a Python rank makes two MPI calls a step for each doubling of the ranks, where it made one. Ranks that drift meet once in 1,024 steps, or about ten times for each action if their clocks differ.

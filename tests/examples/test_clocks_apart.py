@@ -11,9 +11,11 @@ import itertools, pathlib, sys, time
 
 from mpi4py import MPI
 
-import livesteer
+import livesteer.rank.comm
 
 folder, rank, size = pathlib.Path(sys.argv[1]), MPI.COMM_WORLD.rank, MPI.COMM_WORLD.size
+if sys.argv[2] == "reductions":  # which is all that a compiled solver's communicator offers
+    del livesteer.rank.comm.Mpi.minimum_or_leave
 steering = livesteer.attach(MPI.COMM_WORLD)
 clock = steering.parameters("clock", gate=livesteer.Param(0.0), leap=livesteer.Param(0))
 leapt = float("inf")
@@ -34,18 +36,24 @@ steering.close()
 """
 
 
-SURPRISE = pytest.mark.xfail(reason="bug 309: if steps grow much longer, a rank may leave MPI while others wait for it")
+SURPRISE = pytest.mark.xfail(reason="bug 309: in C or Fortran, a rank may leave MPI while others wait for it")
+CASES = [
+    pytest.param(dt, offer, ranks, id=f"{name}-{offer}-{ranks}", marks=[SURPRISE] * (dt > 1 and offer == "reductions"))
+    for name, dt in (("steady", 0), ("leaping", 1), ("quickening", 10**5))
+    for offer, ranks in (("messages", 4), ("messages", 3), ("reductions", 4))
+]
 
 
-@pytest.mark.parametrize("dt", [0, 1, pytest.param(10**5, marks=SURPRISE)], ids=["steady", "leaping", "quickening"])
-def test_they_reach_the_action_though_they_wait_for_each_other_outside_mpi(start_cluster, tmp_path, dt):
+@pytest.mark.parametrize(("dt", "offer", "ranks"), CASES)
+def test_they_reach_the_action_though_they_wait_for_each_other_outside_mpi(start_cluster, tmp_path, dt, offer, ranks):
     """With `dt`, the clocks leap to five such steps before the moment."""
     (folder := tmp_path / "marks").mkdir()
     (program := tmp_path / "solver.py").write_text(SOLVER)
-    command = [sys.executable, "-m", "mpi4py", program, folder]
-    with start_cluster(command=command, nodes=1, ranks=4, mpi=True).connect(timeout=60) as run:
+    command = [sys.executable, "-m", "mpi4py", program, folder, offer]
+    with start_cluster(command=command, nodes=1, ranks=ranks, mpi=True).connect(timeout=60) as run:
         moment = 10**6 if dt else int(run["clock"].values().time) + 200
         assert run.schedule("clock", "set", {"gate": 1.0}, at_time=moment).wait().status == "applied"
         run["clock"].set(leap=dt)
-        wait_until(lambda: len([it for it in folder.glob("closed*") if it.read_text()]) == 4, 20 if dt > 1 else 60)
-    assert [(float(it.read_text()) - moment) / (dt or 1) for it in sorted(folder.glob("closed*"))] == [0.5, 1, 1, 1]
+        wait_until(lambda: len([it for it in folder.glob("closed*") if it.read_text()]) == ranks, 20 if dt > 1 else 60)
+    beyond = [(float(it.read_text()) - moment) / (dt or 1) for it in sorted(folder.glob("closed*"))]
+    assert beyond == [0.5] + [1] * (ranks - 1)

@@ -17,6 +17,11 @@ _unfinished: list[tuple[Any, np.ndarray]] = []
 atexit.register(ctypes.pythonapi.Py_IncRef, ctypes.py_object(_unfinished))
 
 
+def _keep(started: list[tuple[Any, np.ndarray]]) -> list[Any]:
+    _unfinished[:] = [*[it for it in _unfinished if it[0]], *started]
+    return [request for request, _ in started]
+
+
 class Communicator(Protocol):
     """One may also offer `start_minimum(values)`, returning a request with MPI's `Test` and `Wait`.
 
@@ -62,9 +67,23 @@ class Mpi:
         self._comm.Allreduce(self._in_place, values, self._min)
 
     def start_minimum(self, values: np.ndarray) -> Any:
-        request = self._comm.Iallreduce(self._in_place, values, self._min)
-        _unfinished[:] = [*[it for it in _unfinished if it[0]], (request, values)]
-        return request
+        return _keep([(self._comm.Iallreduce(self._in_place, values, self._min), values)])[0]
+
+    def minimum_or_leave(self, values: np.ndarray, waits: bool) -> list[Any]:
+        """A rank that waits gets the minimum of all ranks, or else of some, among which is one that has not waited.
+
+        MPI's own reduction would need the ranks that have left to pass on what comes later. Here they send all their
+        messages at once. Returns their requests.
+        """
+        comm, started = self._comm, []
+        for distance in [1 << it for it in range((self.size - 1).bit_length())]:
+            to, source, theirs = (self.rank + distance) % self.size, (self.rank - distance) % self.size, values.copy()
+            if waits:
+                comm.Sendrecv(values, to, recvbuf=theirs, source=source)
+                np.minimum(values, theirs, out=values)
+            else:
+                started += [(comm.Isend(values, to), values), (comm.Irecv(theirs, source), theirs)]
+        return _keep(started)
 
     def broadcast(self, data: bytes | None, root: int) -> bytes:
         size = np.array([len(data or b"")])

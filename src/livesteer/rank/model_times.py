@@ -23,6 +23,7 @@ class ModelTimes:
         self._comm = comm
         several = getattr(comm, "independent", False) or getattr(comm, "overlaps", False)
         self._start = getattr(comm, "start_minimum", None) if several else None
+        self._join = getattr(comm, "minimum_or_leave", None)
         self._under_way: deque[Any] = deque()
         self._unmet = 0  # comparisons before the next that all ranks wait for; the same on all of them
 
@@ -40,7 +41,8 @@ class ModelTimes:
         if not self._start:
             return self.least(own)
         waits, self._unmet = self._unmet <= 0 or not _is_well_short(own, moment), self._unmet - 1
-        self._under_way.append(self._start(votes := _votes(own, waits)))
+        votes = _votes(own, waits)
+        self._under_way += self._join(votes, waits) if self._join else [self._start(votes)]
         if not waits:
             while self._under_way and self._under_way[0].Test():
                 self._under_way.popleft()
