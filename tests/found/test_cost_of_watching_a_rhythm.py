@@ -48,12 +48,9 @@ int main(void) {
     return livesteer_close();
 }
 """
-SUBCYCLED = pytest.mark.xfail(
-    reason="bug 331: fields that change at every fourth step are read whole at most boundaries"
-)
 
 
-@pytest.mark.parametrize("every", [1, pytest.param(4, marks=SUBCYCLED)])
+@pytest.mark.parametrize("every", [1, 4])
 def test_tracers_with_a_longer_step_keep_within_the_budget(start_cluster, tmp_path, monkeypatch, every):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     (tmp_path / "solver.c").write_text(SOLVER)

@@ -3,6 +3,7 @@
 The array then changes once in every few steps, and at each step between, one *twin* does: other memory of its shape.
 A compiled solver shows no twins, so there the rhythm alone must do. An array that changes at two steps in a row is
 cleared for good. Any other is watched in short spells that grow further apart, since a model may long be at rest.
+They do so faster for an array that keeps changing to another beat, which is a field with a longer step.
 """
 
 from __future__ import annotations
@@ -27,6 +28,7 @@ class Turns:
     def __init__(self) -> None:
         self.found = self.cleared = False
         self._steps = self._wake = self._spell = 0
+        self._misses = 0  # spells in a row that have found no ring, with no rest between
         self._at_rest: int | None = None  # the array's digest as the last spell ended
         self._last: dict[int, int] = {}  # the digests at the boundary before
         self._changes: list[set[int]] = []  # at each step since
@@ -42,19 +44,20 @@ class Turns:
             return
         now = {_OWN: own()}
         if now[_OWN] == self._at_rest:
-            return self._rest(now[_OWN])
+            return self._rest(now[_OWN], 0)
         now |= twins() if twins else {}
         if self._last:
             self._changes.append({it for it in now if now[it] != self._last.get(it, now[it])})
         self._last, self._at_rest, self._spell = now, None, self._spell + 1
         beats = [_OWN in it for it in self._changes]
+        quiet = RING_MAX if twins else 2  # steps that no ring which could be found would leave it alone for
         if beats[-2:] == [True, True]:
             self.found, self.cleared = False, True
         elif any(map(self._is_ring, range(2, RING_MAX + 1))) if twins else _has_period(beats, 2, _LONE_TURNS):
             self.found = True
-            self._rest(now[_OWN])
-        elif self._spell == _SPELL_STEPS or beats[-RING_MAX:] == [False] * RING_MAX:
-            self._rest(now[_OWN])
+            self._rest(now[_OWN], 0)
+        elif self._spell == _SPELL_STEPS or beats[-quiet:] == [False] * quiet:
+            self._rest(now[_OWN], self._misses + 1)
 
     def _is_ring(self, size: int) -> bool:
         """From a run's start one round is enough. Later there must be two, since chance has had more tries."""
@@ -63,8 +66,9 @@ class Turns:
         phases = {it: beats[it][-size:].index(True) for it in beats if _has_period(beats[it], size, length)}
         return _OWN in phases and len(set(phases.values())) == size
 
-    def _rest(self, own: int) -> None:
-        self._at_rest, self._spell, self._wake = own, 0, self._steps + self._steps // 4
+    def _rest(self, own: int, misses: int) -> None:
+        self._at_rest, self._spell, self._misses = own, 0, misses
+        self._wake = self._steps + self._steps * min(max(misses, 1), 4) // 4
         self.interrupt()
 
 
