@@ -526,3 +526,26 @@ def test_a_model_that_leaves_its_rest_shows_whether_it_copies_its_state_back(tmp
     monkeypatch.setitem(globals(), "STEPS", 140)
     each_step = ["h = new() + step * (step > 100)", *["state.h[...] = h"] * copied]
     assert set(run(tmp_path, ALIAS, each_step)[130:]) == {"right" if copied else "error"}
+
+
+@pytest.mark.parametrize("where", ["function", "module"])
+@pytest.mark.parametrize("parity", [0, 1])
+def test_a_temporary_that_holds_the_state_at_every_other_step_is_found(tmp_path, where, parity):
+    each_step = [f"if step % 2 == {parity}: h = h + 1", "else: state.h[...] = h + 1; h = state.h"]
+    assert run(tmp_path, ALIAS, each_step, where)[8:] == ["error"] * (STEPS - 8)
+
+
+@pytest.mark.parametrize("every", [3, 4, 10])
+def test_a_field_with_a_longer_step_is_seldom_read(tmp_path, compiled, monkeypatch, every):
+    scene, reads, digest = Scene(tmp_path, cells=4), [], turns.digest
+    monkeypatch.setattr(turns, "digest", lambda *given: reads.append(step) or digest(*given))
+    h = scene.water["level"] = np.zeros(scene.shape)
+    for step in range(1, 1000):
+        h += not step % every
+        scene.water.touched()
+    assert sum([it > 10 for it in reads]) < 35
+
+
+def test_a_copy_for_output_between_a_fields_steps_is_no_twin(tmp_path):
+    each_step = ["h = state.h", "if step % 2: h = h.astype('f4')", "else: h[...] = step"]
+    assert "error" not in run(tmp_path, ALIAS, each_step)[1:]

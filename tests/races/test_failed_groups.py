@@ -33,7 +33,7 @@ class Site(Toy):
         mud["depth"] = [self.depth] if self.rank % 2 else self.depth
 
         @self.dike.command
-        def heighten(target, failing: int, first: str = ""):
+        def heighten(target, failing: int, first: str = "", why: str = "no stone here"):
             if self.rank == 1 and first == "edit":
                 dust.edit("mass")
             elif self.rank == 1 and first == "write":
@@ -43,7 +43,7 @@ class Site(Toy):
             elif first == "assign":
                 target["inflow"] += 1
             if failing in (self.rank, -1):
-                raise ValueError("no stone here")
+                raise ValueError(why)
 
 
 def states(world):
@@ -84,3 +84,11 @@ def test_they_stay_if_it_succeeds(boot):
     world = boot(toy=Site)
     assert group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 9})).status == "applied"
     assert [(it[0], it[3]) for it in states(world)] == [(11, 6), (11, 18), (11, 18), (11, 6)]
+
+
+@pytest.mark.parametrize("after", [0, 1])
+def test_a_long_error_leaves_room_to_say_what_became_of_the_group(boot, after):
+    failing = ("dike", "heighten", {"failing": 0, "why": "på grund af " * 60})
+    error = group(boot(toy=Site).user("ann").ready(), *STOCK, failing, *STOCK[:after]).error
+    assert "ValueError: på grund af" in error and error.endswith("; those before it were taken back")
+    assert ("the commands after command 6 did not run" in error) == bool(after)

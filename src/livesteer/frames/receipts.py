@@ -17,7 +17,7 @@ KEPT = (BACKLOG_MAX, 2048)  # by series
 _ROW = struct.Struct("<qqqqdiiBxHId")
 _NUMBER_BYTES, _RAISED_AT, _FLAGS_AT = 8, 44, 48
 _DECIDED, _CLOSING, _REVISES, _FATE = 0x80, 0x40, 0x10, 0x0F
-_TEXTS_BYTES, _TEXT_BYTES_MAX, _COUNTS_BYTES = 256 << 10, 256, 16
+_TEXTS_BYTES, _TEXT_BYTES_MAX, _LABEL_BYTES_MAX, _COUNTS_BYTES = 256 << 10, 256, 16, 16
 _STARTS = (_COUNTS_BYTES, _COUNTS_BYTES + KEPT[0] * _ROW.size)
 _TEXTS_AT = _STARTS[1] + KEPT[1] * _ROW.size
 _NUMBERS = {fate: number for number, fate in enumerate(FATES)}
@@ -86,6 +86,12 @@ class ReceiptRings:
             before = data
             fence()
         return data
+
+
+def end_with(error: str, words: str) -> str:
+    """The error is cut short, if a receipt would otherwise have no room for the words."""
+    room = _TEXT_BYTES_MAX - _LABEL_BYTES_MAX - len(words.encode())
+    return error.encode(errors="replace")[:room].decode(errors="ignore") + words if error and words else error
 
 
 def _place(series: int, number: int) -> int:

@@ -18,6 +18,7 @@ import numpy as np
 
 from livesteer.commands.handlers import check_components
 from livesteer.model import params
+from livesteer.frames.receipts import end_with
 from livesteer.model.entries import Command, Fate, Outcome
 from livesteer.model.spec import name_in
 from livesteer.rank.comm import Communicator
@@ -195,9 +196,12 @@ class Applier:
             if may_fail and any([fate == "failed" for fate, _ in self._compare(results)]):
                 break
         result = self._sum_up(parts, results)
-        if undo and result.fate == "failed" and len(results) == first_own + 1 and self._take_back(undo):
-            result = result._replace(error=result.error and f"{result.error}; those before it were taken back")
-        return result
+        if result.fate != "failed":
+            return result
+        sequel = f"; the commands after command {len(results)} did not run" * (len(results) < len(parts))
+        if undo and len(results) == first_own + 1 and self._take_back(undo):
+            sequel += "; those before it were taken back"
+        return result._replace(error=end_with(result.error, sequel))
 
     def _take_back(self, undo: Undo) -> bool:
         """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on."""
@@ -222,9 +226,8 @@ class Applier:
         for place, (fate, rank) in enumerate(decided):
             if fate == "failed":
                 own = results[place].error if results[place].fate == "failed" else ""
-                left = f"; the commands after command {len(results)} did not run" * (len(results) < len(parts))
                 raised = (self._comm.rank, rank) if own else (rank,)
-                return Result(fate, True, pieces, raised, own and _name_of(parts, place) + own + left)
+                return Result(fate, True, pieces, raised, own and _name_of(parts, place) + own)
         if missed := [str(place) for place, (fate, _) in enumerate(decided, 1) if fate != "applied"]:
             error = f"all {len(parts)} commands ran, but these touched no cell or point: {', '.join(missed)}"
             return Result("missed", True, pieces, error=error)

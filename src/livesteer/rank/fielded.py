@@ -300,6 +300,8 @@ class Fielded(Steerable):
         array: Any = self.arrays.get(field, ())
         if (array.shape if isinstance(array, np.ndarray) else len(array)) != self.fitting.get(field):
             self.check(field)
+        elif not isinstance(array, np.ndarray):
+            self._check_patches(field, array)
         return array
 
     def follow(self) -> None:
@@ -342,6 +344,8 @@ class Fielded(Steerable):
         if (problem := self._staleness(field)) and not self.repeating:
             raise self.misfit(field, problem.replace("{}", f"{self.spec.name}[{field!r}]"))
         array = self.arrays[field]
+        if not isinstance(array, np.ndarray):  # the solver may have put others in its list
+            self._check_patches(field, array)
         self._check_fit(field, array)
         if not problem:
             self.fitting[field] = array.shape if isinstance(array, np.ndarray) else len(array)

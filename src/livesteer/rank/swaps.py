@@ -4,7 +4,8 @@ Nothing is dropped by `h, h_new = h_new, h`, so this looks at the places that he
 named, or that are called what the field is, speak for the solver. If there are none, all of them do together. A place
 is *away* if it now holds a *twin*: other memory of the same shape. The field is then in error, and stays so
 unless the solver shows that it still uses the array, by fetching it or by writing to it while the place stays away.
-A place that comes back and lets its twin be freed has only held a temporary, since a ring keeps its arrays.
+A place that comes back and lets its twin be freed has only held a temporary, since a ring keeps its arrays. Its
+temporaries count as one twin for `Turns`, in case they hold the state at the steps that leave the array alone.
 
 With `u[step % 2]` no place changes, and a compiled solver's places can't be seen. `Turns` finds those by contents.
 
@@ -78,6 +79,7 @@ class Swaps:
         self._fetched = self._fetches = False  # during this step, and during any
         self._known: dict[Place, tuple[int, ...] | None] = {}  # the shape of what each held
         self._scratch: set[Place] = set()
+        self._temporaries: dict[Place, int] = {}  # of those, the ones that have held some: the last one's digest
         self._heirs: dict[Place, int] = {}  # of named places in a function that has returned, and the address in each
         self._turns: Turns | None = Turns()  # while it may be one of a ring
         self._early_steps: int | None = 0  # in a row; None once a binding that came before a swap has proved right
@@ -192,7 +194,10 @@ class Swaps:
         away = [it for it in speakers if it not in home and self._is_twin(it, read(it))]
         if away and not self._is_named(away[0]) and (home or self._fetches):
             away = []
-        self._forget([it for it in home if it in self._away and it in self._twins and self._twins[it]() is None])
+        if back := [it for it in home if it in self._away and it in self._twins and self._twins[it]() is None]:
+            self._forget(back)
+            self._temporaries |= dict.fromkeys(back, 0)
+            self._turns = None if self._in_step else Turns()
         home = [it for it in home if it in self._known]
         if any(it in self._away for it in home):
             self._certain = True
@@ -293,15 +298,21 @@ class Swaps:
         def twins() -> dict[int, np.ndarray]:
             return {at: it for at, it in twins_of(array, self._nearby()).items() if not is_bound(it)}
 
+        def digests() -> dict[int, int]:
+            for place in self._temporaries:
+                value = self._solver.read(place)
+                alike = _kind(value) in (array.shape, array.shape[1:])
+                if alike and not (overlap(value, array) or is_bound(value) or _is_cast(value, array)):
+                    self._temporaries[place] = contents(value, 0, True)
+            found = {at: contents(it, self._ghosts, self._stacked) for at, it in twins().items()}
+            return found | {-number: it for number, it in enumerate(self._temporaries.values(), 1)}
+
         if 0 < self._steps < RING_MAX and not all(self._is_home(it, array) for it in self._known):
             self._search(array)
-        if self._steps <= RING_MAX and not twins():
+        if self._steps <= RING_MAX and not (self._temporaries or twins()):
             self._turns = turns if self._steps < RING_MAX else None
             return turns.interrupt()
-        turns.pass_boundary(
-            lambda: contents(array, self._ghosts, self._stacked),
-            lambda: {at: contents(it, self._ghosts, self._stacked) for at, it in twins().items()},
-        )
+        turns.pass_boundary(lambda: contents(array, self._ghosts, self._stacked), digests)
         if turns.found:
             self._certain, self.problem = True, "is bound to one of several arrays that are written in turns"
         elif turns.cleared:
@@ -372,6 +383,11 @@ def _owner_of(array: np.ndarray) -> np.ndarray | None:
 def _is_copy(value: Any, array: np.ndarray) -> bool:
     alike = isinstance(value, np.ndarray) and (value.size, value.dtype) == (array.size, array.dtype)
     return alike and np.asarray(value).tobytes() == np.asarray(array).tobytes()
+
+
+def _is_cast(value: np.ndarray, array: np.ndarray) -> bool:
+    with np.errstate(all="ignore"):
+        return np.can_cast(array.dtype, value.dtype, "same_kind") and _is_copy(value, array.astype(value.dtype))
 
 
 def _recognise(array: np.ndarray) -> Callable[[Any], bool]:

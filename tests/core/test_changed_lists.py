@@ -1,0 +1,33 @@
+"""A solver may put another array in a list of patches that it has bound."""
+
+import numpy as np
+import pytest
+
+from livesteer import UsageError
+from livesteer.rank.live import LiveMesh
+from tests.core.scene import Scene, field
+
+UNFIT = {
+    "holds float32": np.ones((4, 4), "f4"),
+    "holds complex128": np.ones((4, 4), complex),
+    "is a masked array": np.ma.masked_greater(np.eye(4), 0),
+    "must be a NumPy array": [[1.0] * 4] * 4,
+}
+
+
+@pytest.mark.parametrize("lane", ["frames", "live"])
+@pytest.mark.parametrize("problem", UNFIT)
+def test_a_patch_that_could_not_have_been_bound_is_refused_until_it_is_replaced(tmp_path, problem, lane):
+    scene = Scene(tmp_path, cells=4)
+    patches = scene.water["level"] = list(np.zeros(scene.shape))
+    live = LiveMesh(scene.water, 0)
+
+    def read():
+        return live.at(0, 0.0).storages("level") if lane == "live" else field(scene.publish(), "level")
+
+    read()
+    patches[3] = UNFIT[problem]
+    with pytest.raises(UsageError, match=problem):
+        read()
+    patches[3] = np.ones((4, 4))
+    read()
