@@ -17,8 +17,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livesteer.commands.handlers import check_components
-from livesteer.model import params
 from livesteer.frames.receipts import end_with
+from livesteer.model import params
 from livesteer.model.entries import Command, Fate, Outcome
 from livesteer.model.spec import name_in
 from livesteer.rank.comm import Communicator
