@@ -288,7 +288,7 @@ class Boundary:
         if voter.compare_due:
             voter.compare_due = False
             started = thread_time()
-            self._objects.compare(self._comm)
+            self._objects.compare(self._comm, self._attempt > 0)
             self.costs.calls_s += (thread_time() - started) * (self._grant.ballots > 1)
         began_s = monotonic()
         changes, reductions_max, binding_s = commands.changes, math.inf, self._publisher.binding_s

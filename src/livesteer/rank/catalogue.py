@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from livesteer.model.catalogue import Catalogue, query_key
+from livesteer.model.errors import UsageError
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.comm import Communicator
 from livesteer.rank.declare import compare
@@ -11,6 +12,9 @@ from livesteer.rank.live import LiveMesh
 from livesteer.rank.node import Node
 from livesteer.rank.objects import Fielded, Mesh, Steerable
 from livesteer.wire import codec
+from livesteer.wire.link import MESSAGE_BYTES_MAX
+
+_BYTES_MAX = MESSAGE_BYTES_MAX - (4 << 20)  # the list travels in one message, with that of the nodes
 
 
 class Objects:
@@ -54,11 +58,16 @@ class Objects:
             if not it.compared and self._shown.get(name) is not it.spec:
                 self.changed = self.unshown = True
 
-    def compare(self, comm: Communicator) -> None:
-        """Collective. Raises UsageError on all ranks if two declare an object differently."""
+    def compare(self, comm: Communicator, steered: bool) -> None:
+        """Collective. Raises UsageError on all ranks if two declare an object differently, or the list is too long."""
         self.changed, self.unshown, self._revision = False, True, self._revision + 1
         self._deleted = {}
         self._compared |= {it["name"]: (it["kind"], codec.encode(it)) for it in compare(comm, self.own.values())}
+        if steered and (size := sum([len(spec) for _, spec in self._compared.values()])) > _BYTES_MAX:
+            raise UsageError(
+                f"declarations may take {_BYTES_MAX >> 20} MiB in all, and these {len(self._compared)} objects take "
+                f"{size / (1 << 20):.1f}; declare fewer, and supply arrays in the code instead of as defaults"
+            )
 
     def parameters_elsewhere(self) -> list[str]:
         kinds = {name: kind for name, (kind, _) in self._compared.items() if name not in self.own}
