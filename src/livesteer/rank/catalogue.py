@@ -12,9 +12,8 @@ from livesteer.rank.live import LiveMesh
 from livesteer.rank.node import Node
 from livesteer.rank.objects import Fielded, Mesh, Steerable
 from livesteer.wire import codec
-from livesteer.wire.link import MESSAGE_BYTES_MAX
 
-_BYTES_MAX = MESSAGE_BYTES_MAX - (4 << 20)  # the list travels in one message, with that of the nodes
+_BYTES_MAX = 60 << 20  # the list travels in one message of a link, with that of the nodes
 
 
 class Objects:
