@@ -6,7 +6,6 @@ import pytest
 
 from tests.found.bound_arrays_support import look, start_solver
 
-UNREAD = pytest.mark.xfail(strict=True, reason="bug 338: a bound that is too low keeps its own patch from being read")
 RENUMBERED = pytest.mark.xfail(strict=True, reason="bug 339: renumbered points look like points that have moved")
 HELD = pytest.mark.xfail(strict=True, reason="bug 340: a solver that keeps its host copy seems to compute in that")
 BOUNDED = """
@@ -32,8 +31,8 @@ BOUNDED = """
     [
         pytest.param("h.max((1, 2))", id="true"),
         pytest.param("np.where(np.arange(8) == 2, 0, before)", id="a_step_old"),
-        pytest.param("np.sort(h.max((1, 2)))", id="other_order", marks=UNREAD),
-        pytest.param("np.where(np.arange(8) == 2, 0, h.max((1, 2)))", id="one_too_low", marks=UNREAD),
+        pytest.param("np.sort(h.max((1, 2)))", id="other_order"),
+        pytest.param("np.where(np.arange(8) == 2, 0, h.max((1, 2)))", id="one_too_low"),
     ],
 )
 @pytest.mark.parametrize("lane", ["", "boundary"])

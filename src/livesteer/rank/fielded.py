@@ -350,7 +350,7 @@ class Fielded(Steerable):
         if not problem:
             self.fitting[field] = array.shape if isinstance(array, np.ndarray) else len(array)
 
-    def checked_bounds(self, field: str, bounds: Any) -> np.ndarray:
+    def _checked_bounds(self, field: str, bounds: Any) -> np.ndarray:
         if callable(bounds):
             try:
                 bounds = bounds()
@@ -385,7 +385,7 @@ class Fielded(Steerable):
         raise NotImplementedError
 
     def _live_sides(self, field: str) -> tuple[np.ndarray | None, ...]:
-        return tuple([None if it is None else self.checked_bounds(field, it) for it in self.bounds[field]])
+        raise NotImplementedError
 
     def _check_fit(self, field: str, array: Any) -> None:
         raise NotImplementedError

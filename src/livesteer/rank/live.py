@@ -38,11 +38,13 @@ class LiveMesh(MeshPieces):
         return [part] * len(self.layouts)
 
     def storages(self, field: str) -> list[Storage]:
-        if not self._followed:
-            self._followed = True
-            self._mesh.follow()
+        self._follow()
         return [self._mesh.live_array(field)]
 
     def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
-        given = self._mesh.bounds.get(field, (None, None))[side]
-        return [None if given is None else self._mesh.checked_bounds(field, given)]
+        return [self._mesh.audited_bounds(field, side, self._follow)]
+
+    def _follow(self) -> None:
+        if not self._followed:
+            self._followed = True
+            self._mesh.follow()

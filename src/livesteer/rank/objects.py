@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from time import thread_time
+from time import monotonic, thread_time
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,7 @@ from livesteer._native import extent
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, PointsPart, Rows
 from livesteer.model.spec import ObjectSpec
+from livesteer.rank.audit import Audit
 from livesteer.rank.declare import check_layout
 from livesteer.rank.fielded import Fielded
 from livesteer.rank.steerable import Frames, Steerable
@@ -57,6 +58,8 @@ class Mesh(Fielded):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
         self._vetted = False
+        self._audits: dict[tuple[str, int], Audit] = {}  # by field and side
+        self._unbounded: set[str] = set()  # fields whose bounds have proved untrue
         self.set_layout([], [], [])
 
     def set_layout(self, level: Any, lo: Any, hi: Any, row: Any = None) -> None:
@@ -90,7 +93,28 @@ class Mesh(Fielded):
         """
         if field not in self.spec.fields:
             raise UsageError(f"{self.spec.name} has no field {field!r}; it has {', '.join(self.spec.fields)}")
-        self.bounds[field] = (low, high)
+        if field not in self._unbounded:
+            self.bounds[field] = (low, high)
+
+    def audited_bounds(self, field: str, side: int, follow: Callable[[], None] | None = None) -> np.ndarray | None:
+        """The low or the high ones, unless they are untrue. `follow` is called before the field's array is read."""
+        if (given := self.bounds.get(field, (None, None))[side]) is None or field in self._unbounded:
+            return None
+        bounds = self._checked_bounds(field, given)
+        audit = self._audits.get((field, side)) or self._audits.setdefault((field, side), Audit(side, self.spec.ghosts))
+        if field not in self.stored or (now := monotonic()) < audit.due_at:
+            return bounds
+        if follow:
+            follow()
+        try:
+            storage = self.live_array(field)
+        except UsageError:  # which is what queries will get
+            return bounds
+        if fault := audit.find_fault(now, storage, self.layout.row, bounds):
+            self._unbounded.add(field)
+            problem = self.misfit(field, f"{fault}, so replies may have been wrong; its bounds are no longer used")
+            self._publisher.report(f"{self.key} bounds {field}", str(problem))
+        return None if fault else bounds
 
     def part(self) -> MeshPart:
         return super().part()  # type: ignore[return-value]
@@ -105,6 +129,9 @@ class Mesh(Fielded):
 
     def owned_rows(self) -> np.ndarray:
         return self.layout.row
+
+    def _live_sides(self, field: str) -> tuple[np.ndarray | None, ...]:
+        return tuple([self.audited_bounds(field, side) for side in (0, 1)])
 
     def _coarsest_row(self) -> int:
         return int(self.layout.row[self.layout.level.argmin()]) if len(self.layout.row) else 0

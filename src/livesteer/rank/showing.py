@@ -121,13 +121,7 @@ class Showing:
             else:
                 fields[field] = self._copy(field, array, serial)
         if owner.bounds or self.share.bounds:
-            self.share.bounds = {
-                field: (
-                    low if low is None else self._bytes(field, low),
-                    high if high is None else self._bytes(field, high),
-                )
-                for field, (low, high) in owner.bounds.items()
-            }
+            self.share.bounds = {field: (self._bytes(field, 0), self._bytes(field, 1)) for field in owner.bounds}
         self._frames += 1
 
     def refuse(self, serial: int, problem: str) -> None:
@@ -201,7 +195,7 @@ class Showing:
         while self._held:
             self._pool.drop(self._held.popitem()[1])
         for field in self._owner.stored:
-            for verb in ("reads", "writes"):
+            for verb in ("reads", "writes", "bounds"):
                 self._report(f"{self._owner.key} {verb} {field}", "")
 
     def _check(self, field: str) -> bool:
@@ -406,11 +400,13 @@ class Showing:
         problem = owner.misfit(field, f"{cause}, so replies may have been wrong; it is now copied into every kept step")
         self._report(f"{owner.key} writes {field}", str(problem))
 
-    def _bytes(self, field: str, bounds: Any) -> bytes | str:
+    def _bytes(self, field: str, side: int) -> bytes | str | None:
+        assert isinstance(self._owner, Mesh)
         try:
-            return self._owner.checked_bounds(field, bounds).tobytes()
+            bounds = self._owner.audited_bounds(field, side)
         except UsageError as error:
             return str(error)
+        return None if bounds is None else bounds.tobytes()
 
 
 def _groups(copy: np.ndarray, starts: bytes | None) -> Iterator[tuple[int, int]]:
