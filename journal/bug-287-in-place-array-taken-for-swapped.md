@@ -6,7 +6,7 @@ Found by a model, testing with solvers in ordinary styles, in three forms.
 
 | Solver | Now |
 |---|---|
-| `u = u.astype("f4")` for output, at some steps | The variable's return was taken as proof of a swap. But a ring keeps its arrays, so if the other one has been freed by then, the variable is disregarded. Only the first such step gives the error |
+| `u = u.astype("f4")` for output, at some steps | The variable's return was taken as proof of a swap. But a ring keeps its arrays, so if the other one has been freed by then, the variable is disregarded, unless it [holds the state at every other step](bug-350-state-in-a-temporary.md). Only the first such step gives the error |
 | `u = 0.99 * state.u; state.u[...] = u`, at rest at first | The watch ended after ten steps. It now goes on, ever more rarely, and ends the error once the array has changed and equals the variable's |
 | `q[0]` is bound, and `q[1]` changes at the other steps | Still refused |
 
