@@ -5,6 +5,7 @@ from __future__ import annotations
 import pytest
 
 from livesteer.grant.grant import Funds, Grant, Usage
+from livesteer.grant.pacing import Spending
 
 BUDGET, STEP_US, STEPS = 0.05, 25_000, 8
 
@@ -174,9 +175,12 @@ def test_a_second_charge_beyond_the_savings_is_a_debt_that_stops_queries(grant):
     assert grant.loan_us <= 1_000_000 and grant.queries_us < -900_000
 
 
-def test_a_slow_query_that_nodes_finish_in_different_periods_is_one_loan_but_a_later_one_is_a_debt(grant):
+def test_a_slow_query_that_nodes_finish_in_different_periods_is_one_loan_but_a_third_one_is_a_debt(grant):
     settle(grant, 2, agents_us=600_000)
     assert grant.loan_us > 1_100_000 and grant.queries_us > 0
+    settle(grant, 1 + 600_000 // (STEPS * STEP_US))
+    settle(grant, 2, agents_us=600_000)
+    assert grant.loan_us > 2_200_000 and grant.queries_us > 0
     settle(grant, 1 + 600_000 // (STEPS * STEP_US))
     assert settle(grant, agents_us=600_000).queries_us < -500_000
 
@@ -207,3 +211,34 @@ def test_frames_are_still_kept_where_upkeep_leaves_too_little_for_the_agents_rep
         settle(grant, **usage, cramped=1, answers_us=answered[-1], lasting_us=lasting_us * kept[-1])
     kept_us, answered_us = sum(kept[-1000:]) * lasting_us, sum(answered[-1000:])
     assert 0 < kept_us < answered_us and 0.035 + 0.008 + (kept_us + answered_us) / (1000 * period_us) < BUDGET
+
+
+def test_spare_frames_do_not_keep_queries_in_debt_where_upkeep_leaves_little():
+    grant, frames = Grant(0.05), 0
+    grant.queries_us = -4000
+    for _ in range(20):
+        kept, frames = grant.lasting_due, frames + grant.lasting_due
+        if kept:
+            grant.note_lasting_frame()
+        usage = Usage(250_000, 8000, 900, 1100, lasting_us=1000 * kept, watched=1, wanted=1, cramped=1)
+        grant.settle(usage, 20, 5, 1)
+    assert frames >= 10 and grant.queries_us > 0
+
+
+def test_a_gateway_lets_two_users_borrow_for_untimed_views_and_then_only_small_queries_in(grant):
+    spending = Spending(1)
+
+    def hear(periods):
+        for _ in range(periods):
+            spending.hear(Funds(*settle(grant).funds()), 0.0)
+
+    hear(1)
+    for user in ("ann", "bo"):
+        assert spending.may_try(user, 0.025, 0.0)
+        spending.expect_loan(user)
+        settle(grant, agents_us=600_000)
+        hear(10)
+    assert not spending.may_try("cy", 0.025, 0.0)
+    assert spending.may_try("cy", 1e-4, 0.0) and spending.affords(1e-4, spending.saved_s(0.0, 0.02), False)
+    hear(200)
+    assert spending.may_try("cy", 0.025, 0.0)

@@ -105,6 +105,18 @@ def test_a_gather_gets_through_a_crowds_overload():
 
 
 @pytest.mark.parametrize("lane", PAID)
+def test_a_stream_of_gathers_leaves_modest_queries_their_turns(lane):
+    model, light, gatherers = Model(lane), callers(20), callers(10)
+    served = refused = gathered = 0
+    for tick in range(200):
+        model.ask(gatherers[tick % 10], SHARE / 8, PATH)
+        model.run(0.05, (light, CHEAP_RATE / 3, CHEAP_S))
+        served, refused = served + len(of(model.waits, light)), refused + len(of(model.refusals, light))
+        gathered += len(of(model.waits, gatherers))
+    assert not refused and served > 0.9 * 10 * CHEAP_RATE / 3 and gathered > 30
+
+
+@pytest.mark.parametrize("lane", PAID)
 def test_a_few_costly_queries_at_once_are_delayed_and_not_refused(lane):
     model, light, (heavy,) = Model(lane), callers(1), callers(1)
     model.run(3, (light, 10, CHEAP_S))
@@ -216,6 +228,16 @@ def test_where_upkeep_leaves_little_a_burst_that_was_underpriced_stops_nobody_fo
         model.run(2, (crowd, 400, 5e-4))
         served.append(len(of(model.waits, crowd)))
     assert min(map(sum, pairwise(served))) > 3
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_a_large_crowd_that_presses_with_cheap_queries_does_not_hold_up_a_newcomers_dearer_one(lane):
+    model, (newcomer, *crowd) = Model(lane), callers(101)
+    load = (crowd, 5 * CHEAP_RATE, CHEAP_S)
+    model.run(10, load)
+    model.ask(newcomer, 20 * CHEAP_S)
+    model.run(0.3, load)
+    assert len(model.waits[newcomer]) == 1
 
 
 @pytest.mark.parametrize("lane", PAID)

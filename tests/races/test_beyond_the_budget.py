@@ -142,7 +142,6 @@ def test_a_solver_that_binds_at_every_step_is_within_the_budget(boot):
     assert share_of_binding(boot(toy=type("Eager", (Binding,), {"eager": True}), step_s=0.025, **ALONE), 5) < 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="bug 330: a second slow view during the first one's loan is everybody's debt")
 def test_two_slow_views_in_a_row_leave_credit_for_small_queries():
     grant = settle(Grant(0.05), 10)
     for _ in range(2):

@@ -34,7 +34,7 @@ _LEAST_S, _OLD_S, _PUT_OFF_S, _CHOOSE_S = 1e-6, 0.25, 1.0, 0.1
 _POINT_S = 1e-7  # the most that a stock view is expected to take for each
 _SLOW_S = 0.05  # of an agent's time
 _FEW_CALLERS = 16  # with more in the queue, putting them in order is worth doing only once in a pass of the loop
-_PASSED_MAX = 64  # callers that are gone through to find one that doesn't press
+_PASSED_MAX = 64  # callers that press are tried one by one, if no more than so many wait
 _TOO_MUCH = "more is being asked than can be served"
 logger = logging.getLogger(__name__)
 
@@ -61,7 +61,7 @@ class Queries:
         # Old queries that start again queue as one heavy caller, so that a node's return holds up no new query.
         # In a lasting overload such a caller is never served, so after a while they join their own callers' queues.
         self._second_tries: Account[Flight] = Account(None, patient=True)
-        self._gathers: Account[Flight] = Account(None, patient=True)  # few, and their transfers are paced
+        self._gathers: Account[Flight] = Account(None, patient=True)  # they go first, unless they are heavy
         self._state: tuple[object, ...] = ()
         self._attempt = 0
         self._blocked_at = self._awaited_until = -math.inf
@@ -269,6 +269,8 @@ class Queries:
         if not flight.caller.memory.reserve(reply_bytes, True):
             return Turn.SKIP
         self._queue.charge(flight.caller.account, work_s)
+        if account is self._gathers:
+            self._queue.note_shared(account, work_s)
         flight.reserved_bytes, flight.work_s, flight.cost_s, flight.part = reply_bytes, work_s, cost_s, part
         flight.share = self._window.take(work_s, size, part, now) if from_frame else 0.0
         flight.lent_s = spending.take_off(cost_s)
@@ -312,7 +314,7 @@ class Queries:
         if pressing and part == window.MODEST:
             spending.note_pressing(now)
             saved_s -= spending.left_by_crowd_s(now)
-            lacking = Turn.SKIP if self._queue.callers <= _PASSED_MAX else lacking
+            lacking = Turn.STOP_PRESSING if lacking is Turn.STOP and self._queue.callers > _PASSED_MAX else Turn.SKIP
         return Turn.GO if spending.affords(cost_s, saved_s, part != window.MODEST) else lacking
 
     def _choose_saver(self, now: float) -> None:

@@ -7,7 +7,7 @@ Income is a fixed share of the time that passes. Upkeep and fresh frames are pai
 one for commands and one for queries, and what one can't hold goes to the other. A copy of the whole state, a
 command that costs more than a balance can hold, or a costly query that would overdraw its own, becomes a loan. That is
 repaid from part of the income, so that it doesn't stop everybody's work. Commands and queries have one loan each, and
-until that is repaid any further charge is their balance's, whose debt stops them all.
+until that is repaid any further charge but one slow view is their balance's, whose debt stops them all.
 Where steps are long, commands may also overdraw their balance by a fixed amount.
 """
 
@@ -94,6 +94,7 @@ class Grant:
         self._loans_us = [0, 0, 0]
         self._spent_us = 0  # on queries
         self._straggling_us = 0  # for so long, other nodes may yet finish the slow query that the loan is for
+        self._borrowers = 1  # how many slow queries that loan is for
         self._overspent_us = 0  # the part of the frames' loan that is for fresh ones
         self._doubts = self._doubted_us = 0
         self._promised_us = 0  # to commands, in this period
@@ -242,11 +243,16 @@ class Grant:
         return repaid_us
 
     def _lend_to_stragglers(self, agents_us: int, elapsed_us: int) -> int:
-        """Each node charges a slow query as it finishes, and all of that is one loan. Returns the rest."""
+        """Each node charges a slow query as it finishes, and all of that is lent. Returns the rest.
+
+        So is another user's, which a gateway had to let in untimed. After that it holds such queries back.
+        """
         straggling, self._straggling_us = self._straggling_us > 0, max(self._straggling_us - elapsed_us, 0)
         if not self._loans_us[_QUERIES]:
-            self._straggling_us = agents_us * (agents_us > self.full_us)
-        elif straggling and agents_us > self.full_us:
+            self._straggling_us, self._borrowers = agents_us * (agents_us > self.full_us), 1
+        elif agents_us > self.full_us and (straggling or self._borrowers < constants.BORROWERS):
+            if not straggling:
+                self._straggling_us, self._borrowers = agents_us, self._borrowers + 1
             self._loans_us[_QUERIES] += agents_us
             self._spent_us += agents_us
             return 0
@@ -258,7 +264,8 @@ class Grant:
             loans_us[_COMMANDS] = commands_us
         else:
             self._commands_us -= commands_us
-        if 8 * lasting_us > self.full_us or self._overspent_us > self.full_us:  # or too little is left for queries
+        # Where upkeep leaves little, these frames could take all of the queries' income, and deepen their debt for ever.
+        if 8 * lasting_us > self.full_us or self._overspent_us > self.full_us or lasting_us > self.queries_us:
             loans_us[_FRAMES] += lasting_us
         else:
             self.queries_us -= lasting_us

@@ -34,6 +34,7 @@ _Item = TypeVar("_Item")
 class Turn(Enum):
     GO = auto()
     SKIP = auto()  # this caller has to wait
+    STOP_PRESSING = auto()  # and so do all who press
     STOP = auto()  # and so do all who come after it
 
 
@@ -105,12 +106,14 @@ class FairQueue(Generic[_Item]):
 
     def is_heavy(self, account: Account[_Item]) -> bool:
         """Beside other users it is its user's work that counts, since each query may come on a new connection."""
+        if account.patient:  # it has no user, and would otherwise always go first
+            return self._used(account) > constants.HEAVY_SHARE * self._total
         used = self._users.get(account.user, 0.0) if len(self._users) > 1 else self._used(account)
         return used > _HEAVY_S_MIN and used > constants.HEAVY_SHARE * self._total
 
     def is_pressing(self, account: Account[_Item], now: float) -> bool:
         """Whether it has lately asked for more than it could be given, though it has had part of an even share."""
-        if now > account.shed_at + constants.QUEUED_S:
+        if now > account.shed_at + constants.QUEUED_S or account.patient:
             return False
         if len(self._users) > 1:
             return _EVEN_PARTS * len(self._users) * self._users.get(account.user, 0.0) > self._total
@@ -127,14 +130,19 @@ class FairQueue(Generic[_Item]):
         self._users[account.user] = self._users.get(account.user, 0.0) + cost_s
         self._total += cost_s
 
+    def note_shared(self, account: Account[_Item], cost_s: float) -> None:
+        """Work that has been charged to a caller came through this account, which belongs to no user."""
+        account.used = self._used(account) + cost_s
+
     def serve(self, offer: Callable[[Account[_Item], _Item], Turn], now: float) -> bool:
-        """Offer items in fair order. `offer` is to `charge` for those that go. False if it has said STOP."""
+        """Offer items in fair order. `offer` is to `charge` for those that go. False if it has stopped many."""
         self.advance(now)
         heaps: dict[Hashable, list[tuple[float, int, Account[_Item]]]] = {}
         for place, account in enumerate(self._waiting):
             heaps.setdefault(account.user, []).append((self._turn(account), place, account))
         for heap in heaps.values():
             heapq.heapify(heap)
+        unstopped = True
         while heaps:
             heap = heaps[min(heaps, key=lambda user: self._users.get(user, 0.0))]
             _, place, account = heapq.heappop(heap)
@@ -149,7 +157,10 @@ class FairQueue(Generic[_Item]):
                     heapq.heappush(heap, (self._turn(account), place, account))
             if not heap:
                 del heaps[account.user]
-        return True
+            if turn is Turn.STOP_PRESSING:
+                kept = {user: [it for it in some if not self.is_pressing(it[2], now)] for user, some in heaps.items()}
+                heaps, unstopped = {user: sorted(some) for user, some in kept.items() if some}, False
+        return unstopped
 
     def shed(self, now: float, since: float, slack_s: float, expired: Callable[[_Item], bool]) -> list[_Item]:
         """Take out the items that are to be refused. Call it several times in BACKLOG_S.
