@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import livesteer
+from livesteer.grant.grant import Grant
 from livesteer.rank import boundary
 from livesteer.rank.last_step import Trails
 from tests.core.test_quiet import run  # noqa: F401
@@ -84,3 +85,18 @@ def test_replacing_an_object_runs_no_python_for_each_of_the_others(run):  # noqa
     assert calls_in(replace).count("_excuse_unheld") < 3
     run.advance()
     assert calls_in(run.advance).count("pass_boundary") < 10
+
+
+def test_a_command_is_charged_though_publish_comes_from_a_thread_that_has_computed_less(run, monkeypatch):  # noqa: F811
+    def publish_from_another_thread(step, time):
+        with monkeypatch.context() as patch:
+            patch.setattr(boundary, "thread_time", lambda: run.cpu_time() - 1000)
+            publish(step, time)
+
+    publish, charged_us, settle = run.steering.publish, [], Grant.settle
+    monkeypatch.setattr(run.steering, "publish", publish_from_another_thread)
+    monkeypatch.setattr(Grant, "settle", lambda *it: (charged_us.append(it[1].commands_us), settle(*it)))
+    run.stage(1.0)
+    for _ in range(300):
+        run.advance()
+    assert run.knobs["gain"] == 1 and min(charged_us) >= 0 and 0 < sum(charged_us) < 10_000

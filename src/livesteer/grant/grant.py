@@ -264,7 +264,7 @@ class Grant:
             loans_us[_COMMANDS] = commands_us
         else:
             self._commands_us -= commands_us
-        # Where upkeep leaves little, these frames could take all of the queries' income, and deepen their debt for ever.
+        # Where upkeep leaves little, these frames could take all of the queries' income, and keep them in debt.
         if 8 * lasting_us > self.full_us or self._overspent_us > self.full_us or lasting_us > self.queries_us:
             loans_us[_FRAMES] += lasting_us
         else:
