@@ -162,6 +162,29 @@ def test_a_burst_is_acked_during_a_long_step_of_the_solvers_own_and_by_a_dead_ru
     assert all(it.index for it in sent)
 
 
+def test_a_loop_that_fills_a_dead_runs_allowance_leaves_others_a_command_each(boot):
+    def acked(user, count):
+        async def send():
+            for number in range(count):
+                try:
+                    await user.run["knobs"].compute(timeout=1)
+                except Overloaded:
+                    return number
+            return count
+
+        return user.call(lambda _: send())
+
+    world = boot(toy=Toiling, **SMALL)
+    loop, *others = [world.user(f"user{number}").ready() for number in range(25)]
+    world.run(1)
+    assert applied(loop, "compute") and applied(loop, "compute")
+    world.job.kill()
+    world.run(3)
+    assert 10 < acked(loop, 100) < 20
+    counts = [acked(it, 2) for it in others]
+    assert counts[:10] == [1] * 10 and not counts[-1]
+
+
 def test_the_solvers_own_output_is_not_charged_to_commands_that_fall_on_it(boot):
     world = boot(toy=type("Often", (Writing,), {"every": 40, "output_s": 1}), **SMALL)
     user = world.user("ann").ready()

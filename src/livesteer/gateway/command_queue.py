@@ -102,6 +102,7 @@ class CommandQueue:
         self._kinds: dict[object, tuple[int, Quote]] = {}  # their counts and sums, with those that are being logged
         self._moved_at = -math.inf  # when one was last applied, or none was open
         self._unbilled_s, self._ballot = 0.0, 0  # of those that have been applied since that report of the funds
+        self._firsts_s = 0.0  # of those that a dead run has taken from callers with none open, who have a limit apart
         self._uploads = self._upload_load = 0  # of the open commands
         self._cancels = Fading(_CANCELS_S)
         self._applied = self._committing = self._turns = self._waiting = self._waiting_bytes = 0
@@ -136,7 +137,7 @@ class CommandQueue:
         """Outcomes wait for a silent station, but the ranks go on applying commands, and paying for them."""
         self._applied = min(max(self._log.saved, self._run_state.applied_anywhere), self._log.head)
         if self._ballot != self._run_state.funds.ballot:
-            self._unbilled_s, self._ballot = 0.0, self._run_state.funds.ballot
+            self._unbilled_s, self._firsts_s, self._ballot = 0.0, 0.0, self._run_state.funds.ballot
         while self._open and self._open[0][0] <= self._applied:
             _, share, request = self._open.popleft()
             self._count(share, request, -1)
@@ -182,6 +183,7 @@ class CommandQueue:
             return False
         owed_s = self._owed_s()
         if run_state.dead:  # the next attempt starts with full savings, and can soon pay off a little more
+            owed_s = owed_s if share.open else self._firsts_s
             return unsaved < _UNSAVED_MAX and owed_s < constants.PLANNED_S * funds.income
         balance_s = funds.commands_s + (now - run_state.funds_at) * funds.income * constants.COMMANDS_SHARE
         pressing = now < share.pressing_until and not self._is_behind(share, now)
@@ -226,6 +228,8 @@ class CommandQueue:
             return
         if (now := self._loop.time()) < share.pressing_until and now - self._burst_at >= _BURST_GAP_S:
             self._burst_at = now
+        if self._run_state.dead and not share.open and request.quote is not FREE:
+            self._firsts_s += max(self._prices.price_s(request.quote, most_s=0.0), self._run_state.funds.command_s)
         self._count(share, request, 1)
         share.recent.add(weight := self._weight(caller.user, now) if now < share.pressing_until else 1.0, now)
         turn = _Turn(caller.user, self._user_turns.get(caller.user, 0), self._turns + 1, weight)
