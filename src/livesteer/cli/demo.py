@@ -24,8 +24,7 @@ from livesteer.launch.local import load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
-from livesteer.launch.simulation import ENDED_AS_ASKED
-from livesteer.launch.system import WARNING_SIGNALS
+from livesteer.launch.system import WARNING_SIGNALS, adopt_orphans
 from livesteer.model.errors import SteeringError, UsageError
 
 END_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -76,9 +75,11 @@ class _Terminal:
         if not self.ending:
             self.ending, self._ended_at = True, time.monotonic()
             self._remark_at = self._ended_at + SLOW_END_S
+            adopt_orphans()  # so that a solver's status can be read if its script doesn't wait for it
             self._cluster.signal_simulation(signal.SIGTERM)
             with suppress(OSError):
-                self._cluster.signal_all(signal.SIGCONT)
+                for role in ("gateway", "log", "station", "agent"):
+                    self._cluster.signal_all(signal.SIGCONT, role)
 
 
 def _cores(ctx: click.Context, param: click.Parameter, text: str | None) -> Cores:
@@ -167,7 +168,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     with suppress(_Interrupted), _started(cluster, outlasts_hangup=True) as terminal:
         _follow(cluster, command, terminal)
         terminal.say(f"The command log is {cluster.log_path}")
-        failed = cluster.exit_code() not in (ENDED_AS_ASKED if terminal.ending else (0,))
+        failed = not cluster.ended_as_asked() if terminal.ending else cluster.exit_code() != 0
         if stay and not terminal.ending:
             terminal.say(f"The simulation has {'failed' if failed else 'ended'}. Its last step is served until Ctrl-C.")
             while not terminal.ending:

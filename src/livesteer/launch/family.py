@@ -113,7 +113,7 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
         """Only a shell may see a script die of the signal. MPI, or another program, would take it for a crash."""
         kind, below = kind_of(process), children.get(process.pid, [])
         catches = _has(process, "SigCgt", number)
-        is_timer = _name(process) == TIMER
+        is_timer = name_of(process) == TIMER
         if kind == "program" and catches and not is_timer:
             return [process]
         may_die = kind == RANK_SHELL or (may_die and (kind == "shell" or is_timer))
@@ -150,6 +150,22 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
 
 def handling(processes: list[psutil.Process], number: int) -> list[psutil.Process]:
     return [it for it in processes if _has(it, "SigCgt", number)]
+
+
+def left_to_trap(script: psutil.Process, told: set[psutil.Process]) -> dict[psutil.Process, psutil.Process]:
+    """The handlers of SIGTERM that only a script's trap would tell, each with the command that it is a part of."""
+    found: dict[psutil.Process, psutil.Process] = {}
+    with suppress(psutil.Error):
+        for command in script.children() if kind_of(script) == "shell" else ():
+            if told.isdisjoint(parts := [command, *descendants(command)]):
+                found |= {it: command for it in handling(parts, signal.SIGTERM) if kind_of(it) in ("program", "shell")}
+    return found
+
+
+def group_of(process: psutil.Process) -> int | None:
+    with suppress(OSError):
+        return os.getpgid(process.pid)
+    return None
 
 
 def _names_trap(shell: psutil.Process, number: int) -> bool:
@@ -189,10 +205,10 @@ def _pipe(process: psutil.Process, descriptor: int) -> tuple[int, int] | None:
 
 def _is_sleep(process: psutil.Process) -> bool:
     """With which a script watches a command in the background. `set -e` would take its death for a failure."""
-    return _name(process) == "sleep"
+    return name_of(process) == "sleep"
 
 
-def _name(process: psutil.Process) -> str:
+def name_of(process: psutil.Process) -> str:
     with suppress(psutil.Error):
         return process.name()
     return ""
@@ -215,11 +231,20 @@ def exit_code(process: psutil.Process) -> int:
     return 0
 
 
+def pending(pid: int) -> set[int]:
+    """The signals that wait for a process because it is stopped, or blocks them."""
+    return _signals(pid, "ShdPnd")
+
+
 def _has(process: psutil.Process, mask: str, number: int) -> bool:
+    return number in _signals(process.pid, mask)
+
+
+def _signals(pid: int, mask: str) -> set[int]:
     with suppress(OSError):
-        bits = Path(f"/proc/{process.pid}/status").read_bytes().partition(f"\n{mask}:".encode())[2].split()[0]
-        return bool(int(bits, 16) >> (number - 1) & 1)
-    return False
+        bits = int(Path(f"/proc/{pid}/status").read_bytes().partition(f"\n{mask}:".encode())[2].split()[0], 16)
+        return {bit + 1 for bit in range(bits.bit_length()) if bits >> bit & 1}
+    return set()
 
 
 def _is_foreground(child: psutil.Process, shell: psutil.Process) -> bool:

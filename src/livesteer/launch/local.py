@@ -309,6 +309,9 @@ class LocalCluster:
         child = self._child(name)
         return None if child.pid else child.exit_code
 
+    def ended_as_asked(self) -> bool:
+        return self._simulations[SIMULATION].ended_as_asked
+
     def _check_exit(self, name: str) -> None:
         child = self._child(name)
         if child.pid is None and child.exit_code:

@@ -3,6 +3,7 @@
 A signal goes to the outermost processes that handle it. The rest, such as a script, a `tee` or the solver's workers,
 would die of it while the solver still needs them. They get SIGTERM only if they outlast the handlers. Meanwhile
 a script is kept stopped, so that it starts no next stage. If a scheduler has signalled them all, none is told again.
+Nor is one that a script's trap has told. To see that, it is held for a moment, so that the signal stays pending.
 """
 
 from __future__ import annotations
@@ -14,7 +15,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,13 +24,13 @@ import psutil
 from livesteer.launch import family
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.output import Outlet
+from livesteer.launch.sentinel import Sentinel
 
 SALTMARSH = (sys.executable, "-P", "-m", "saltmarsh")
 ENDED_AS_ASKED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # as we and a shell report it
 STRAGGLE_S = 1.0  # how long a process may outlast the handlers before it is told too
 FLUSH_S = 5.0  # the longest wait for a disk to take the last output
 _POLL_S = 0.05
-_ROUND_S = 0.1  # for a scheduler to get round all of a job's processes
 _PIPE_BYTES = 1 << 20
 _HEARD = (signal.SIGINT, signal.SIGQUIT, signal.SIGTERM)
 
@@ -58,6 +59,9 @@ class Simulation:
         self._awaited: set[psutil.Process] = set()  # those of the told that handle SIGTERM
         self._paused: dict[psutil.Process, list[psutil.Process]] = {}  # scripts, and their commands that were told
         self._failure = 0  # of such a command, which its script had no chance to pass on
+        self._held: dict[psutil.Process, tuple[psutil.Process, float]] = {}  # with its command, and until when
+        self._told_by_trap: set[psutil.Process] = set()  # commands, which their scripts may not wait for
+        self._job_is_ending = False  # all its processes have had SIGTERM from outside
         self._aborted = False  # ranks under mpiexec were asked to end, and none handled that
         self._killed = False
         self._log = Outlet(os.open(output, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600))
@@ -85,21 +89,19 @@ class Simulation:
             os.close(writer)
         assert self._process.stdin
         self._process.stdin.close()
-        self._is_timed = Path(argv[0]).name == family.TIMER
-        # Only a signal to every process of the job reaches this one. It ends with its input.
-        self._sentinel = subprocess.Popen(
-            ["/bin/sh", "-c", "trap '' HUP INT USR1 USR2 ALRM XCPU; read -r line"],  # a warning may come first
-            stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-            start_new_session=True,
-        )
+        self._is_timed = False
+        self._sentinel = Sentinel()
         self._watcher = threading.Thread(target=self._watch, name="simulation", daemon=True)
         self._watcher.start()
 
     @property
     def pid(self) -> int:
         return self._process.pid
+
+    @property
+    def ended_as_asked(self) -> bool:
+        """Not if a scheduler's signal killed the command: nobody saw how a script's solver then fared."""
+        return self.exit_code in ENDED_AS_ASKED and not (self._job_is_ending and self.exit_code == -signal.SIGTERM)
 
     def signal(self, number: int) -> None:
         """After SIGTERM it may take as long as it needs."""
@@ -110,7 +112,7 @@ class Simulation:
                 family.send(found, number)
             elif number == signal.SIGTERM:
                 self._ask_to_end(found)
-            else:
+            elif found and not self._sentinel.has_had(number):
                 programs = [process for process in found if family.kind_of(process) == "program"]
                 family.send(family.recipients(found, number).handlers or programs, number)
 
@@ -124,9 +126,9 @@ class Simulation:
         return family.members(self._mark, self._process.pid) if self.exit_code is None else []
 
     def _ask_to_end(self, found: list[psutil.Process]) -> None:
-        if found and self._present is None and self._have_all_been_told():
+        if found and self._present is None and (told := self._told_already(found)) is not None:
             self._present, self._told = set(found), set(found)
-            self._awaited.update(family.handling(found, signal.SIGTERM))
+            self._awaited.update(told)
             return family.send(found, signal.SIGCONT)
         first = family.recipients(found, signal.SIGTERM)
         handlers, in_the_way = first.handlers, first.in_the_way
@@ -137,13 +139,16 @@ class Simulation:
             self._aborted = not handlers and any(it.pid == self.pid and kinds[it] == "launcher" for it in found)
         family.send([it for it in found if kinds[it] == family.RANK_SHELL], signal.SIGTERM)
         self._tell(handlers + in_the_way or [it for it in found if kinds[it] != "launcher"] or found, handlers)
-        family.send([it for it in found if it not in self._paused], signal.SIGCONT)
+        family.send([it for it in found if it not in self._paused and it not in self._held], signal.SIGCONT)
 
-    def _have_all_been_told(self) -> bool:
-        with suppress(subprocess.TimeoutExpired):
-            self._sentinel.wait(_ROUND_S)
-        timed_out = self._is_timed and self._process.returncode == family.TIMED_OUT
-        return timed_out or self._sentinel.returncode == -signal.SIGTERM
+    def _told_already(self, found: list[psutil.Process]) -> list[psutil.Process] | None:
+        """Those to wait for, if a scheduler or `timeout` has ended it. A saving solver may have no handler left."""
+        self._job_is_ending = self._sentinel.has_had(signal.SIGTERM)
+        if self._job_is_ending:
+            return found
+        if self._is_timed and self._process.returncode == family.TIMED_OUT:
+            return [it for it in found if family.group_of(it) == self.pid] + family.handling(found, signal.SIGTERM)
+        return None
 
     def _pause(self, scripts: dict[psutil.Process, list[psutil.Process]]) -> None:
         """What they would have read from their commands goes to the run's output."""
@@ -162,26 +167,44 @@ class Simulation:
             if not any(it in self._paused or (family.is_alive(it) and not overdue) for it in family.descendants(script))
         ]
         for script in due:
-            for code in map(family.exit_code, self._paused.pop(script)):
-                self._failure = self._failure if code in ENDED_AS_ASKED else code
+            self._note_failures(self._paused.pop(script))
         self._tell(due, due)
         family.send(due, signal.SIGCONT)
         return bool(due)
 
+    def _note_failures(self, commands: Iterable[psutil.Process]) -> None:
+        for code in map(family.exit_code, commands):
+            self._failure = self._failure if code in ENDED_AS_ASKED else code
+
     def _tell(self, processes: list[psutil.Process], handlers: list[psutil.Process]) -> None:
-        family.send(processes, signal.SIGTERM)
         self._told.update(processes)
         self._awaited.update(handlers)
+        for script in handlers:
+            family.pause(left := family.left_to_trap(script, self._told))
+            self._held |= {it: (command, time.monotonic() + STRAGGLE_S) for it, command in left.items()}
+        family.send(processes, signal.SIGTERM)
+
+    def _release_held(self) -> None:
+        for process, (command, until) in list(self._held.items()):
+            if is_told := signal.SIGTERM in family.pending(process.pid):
+                self._told.add(process)
+                self._awaited.add(process)
+                self._told_by_trap.add(command)
+            if is_told or time.monotonic() > until:
+                family.send([process], signal.SIGCONT)
+                del self._held[process]
 
     def _watch(self) -> None:
-        needed_at = time.monotonic()
+        needed_at, command = time.monotonic(), psutil.Process(self.pid)
         while True:
+            self._is_timed |= family.name_of(command) == family.TIMER  # `env` or a script may become it
             with suppress(subprocess.TimeoutExpired):
                 self._process.wait(_POLL_S)
             with self._turn:
                 code, overdue = self._process.poll(), time.monotonic() > needed_at + STRAGGLE_S
                 if self._killed or code == -signal.SIGKILL:
                     family.kill(self._mark, self._process.pid)
+                self._release_held()
                 needed = (code is None and self._present is None) or any(map(family.is_alive, self._awaited))
                 if needed or self._tell_scripts(overdue):
                     needed_at = time.monotonic()
@@ -192,8 +215,10 @@ class Simulation:
                     needed_at = time.monotonic()
             if code is not None:
                 time.sleep(_POLL_S)
-        self._sentinel.kill()
-        self._sentinel.communicate()
+        with self._turn:
+            self._job_is_ending |= code == -signal.SIGTERM and self._sentinel.has_had(signal.SIGTERM)
+            self._sentinel.close()
+        self._note_failures(self._told_by_trap)
         self._carrier.join(STRAGGLE_S)
         self._log.flush(FLUSH_S)
         if self._failure and code in ENDED_AS_ASKED:
