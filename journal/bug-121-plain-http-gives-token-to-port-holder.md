@@ -36,7 +36,7 @@ its token to `http://` whatever a gateway would have said, and a browser's user 
 checks the listener first, as the Python clients do, or `https://` with `ca.pem` or the site's certificate. That works on the same port.
 
 What is left for the project is what it prints. The link of `livesteer run` is for a port that is held until the run ends, and a new run revokes its token. So it leaks only if it is opened
-after the end, while a stranger holds that port, and the token is of use only if that run is then resumed. A link whose token died with its launcher would close this. It was not built,
-since every open console would then be logged out by each `--resume`.
+after the end, while a stranger holds that port, and the token is of use only if that run is then resumed. A link whose token died with its launcher was weighed twice, and not built.
+Every open console would be logged out by each `--resume`. Nor would it close the hole, by reasoning that was not tested: a resumed run has the same port, so a stranger's page that is still open shares its origin with the new link.
 
 **Cost.** One more round trip for each connection. A tab that is reloaded after missing a gateway's restart asks for the token again.

@@ -43,6 +43,19 @@ What is still wrong: a solver with no handler, beside a helper that handles SIGT
 
 Scripts that are passed over are now paused, and told last: see [bug 271](bug-271-exit-trap-confuses-signals.md).
 
+## Why not a simpler rule
+
+| Rule | What it breaks |
+|---|---|
+| Everybody at once, as a scheduler does | A wrapper that passes the signal on doubles it (bug 231), workers and `tee` die before the save (232), and Open MPI's launcher kills its ranks (191) |
+| The command alone, as `kill` does | A plain script dies, and its solver is never told (124) |
+| The innermost handlers alone | A script's trap never runs (227), and forked workers are told before their parent |
+
+So the guesses about whom to tell stay. Whether somebody has been told already is observed instead: a signal stays pending for a process that is stopped or blocks it (bugs 353 and 355).
+
+Scripts in bash, dash, zsh, ksh93 and tcsh were tried with `livesteer run`, as were Open MPI and one node of Slurm 22.05.8. Slurm ends a job as soon as its batch script dies, so a solver started
+by a plain line of that script had no time to save, with or without Livesteer. After `exec` or `srun` it had.
+
 ## The exit status
 
 MPICH ORs its ranks' statuses, and 143 | 1 is 143. Each rank now runs under a small `sh`, which turns 143 into 0 only if it has itself been

@@ -116,3 +116,12 @@ def test_each_warning_comes_once_whoever_it_was_sent_to(site):
         assert count(site, "USR2") == sent
     job.terminate()
     assert (job.wait(90), count(site, "TERM")) == (0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 361: an inner timeout's signal can't be seen")
+def test_a_solver_saves_though_its_script_ends_after_an_inner_time_limit(site):
+    job = start(site, "timeout 1h sh -c '$SOLVER; date'\ndate\n")
+    [timer] = [it for it in psutil.Process(job.pid).children(recursive=True) if it.name() == "timeout"]
+    timer.send_signal(signal.SIGALRM)
+    job.wait(90)
+    assert count(site, "saved") == 1

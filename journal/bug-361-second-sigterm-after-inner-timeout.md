@@ -1,0 +1,14 @@
+# Bug 361: a solver gets a second SIGTERM if its job script ends after an inner `timeout`
+
+State: not reached
+
+Found by a model, trying to break the fix of bug 346. A job script runs `timeout 1h wrapper.sh`, and the wrapper runs the solver without `exec`. At the limit the wrapper dies, `timeout` returns, and the script ends while the solver saves.
+A second later the launcher tells what is left, which cuts short a save that a second SIGTERM can interrupt.
+
+**Cause.** The script took the status of `timeout`, and the signal left no trace. The solver looks like a helper that a wrapper left behind when it finished in time, which must be told or the run never ends.
+
+**Weighed, and not built.** Sparing every orphan in a process group of its own would hang on those helpers. Holding the solver, as for [bug 353](bug-353-trap-and-launcher-both-signal.md), needs to know when the signal will come.
+
+**To avoid it,** put `timeout` straight before the solver, or `exec` the solver in the wrapper, or `exec timeout`.
+
+**Test.** `test_a_solver_saves_though_its_script_ends_after_an_inner_time_limit` in `tests/found/test_signals_that_others_pass_on.py` is expected to fail.
