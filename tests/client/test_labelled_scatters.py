@@ -277,3 +277,27 @@ def test_an_index_that_only_counts_rows_holds_no_ids():
 def test_a_list_does_not_hide_its_members_coordinates():
     with pytest.raises(BadRequest, match="list of arrays that have coordinates"):
         sent(list(RAIN[::-1]))
+
+
+@pytest.mark.parametrize(
+    ("attrs", "crs", "agrees"),
+    [
+        ({"positive": "down"}, "", False),
+        ({"positive": "DOWN"}, "EPSG:27700", False),
+        ({"standard_name": "depth"}, "", False),
+        ({"positive": "down"}, "EPSG:27700+5701", False),
+        ({"positive": "up"}, "EPSG:27700+5715", False),
+        ({"positive": "down"}, "EPSG:27700+5715", True),
+        ({"positive": "up", "standard_name": "depth"}, "", True),
+        ({"positive": "up"}, "EPSG:27700", True),
+        ({}, "EPSG:27700+5715", True),
+    ],
+)
+def test_depths_are_not_taken_for_heights(attrs, crs, agrees):
+    values = np.arange(24.0).reshape(2, 3, 4)
+    array = DataArray(values, {"z": ("z", Z, attrs), "y": Y, "x": X}, ("z", "y", "x"))
+    if agrees:
+        assert (sent(array, domain=(0, 10, 0, 4, 16, 1), crs=crs)["values"] == values).all()
+    else:
+        with pytest.raises(BadRequest, match="z of values counts"):
+            sent(array, domain=(0, 10, 0, 4, 16, 1), crs=crs)

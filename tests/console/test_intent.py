@@ -45,7 +45,7 @@ def test_numbers_that_could_mean_something_else_are_refused(console, sent):
     console.type("tide", "")
     console.send("at least one value")
     console.form("water", "scatter", field="inflow")
-    for text in ("0,5", "0,5, 1,5", "[[0,5, 1,5]]", "1,000,000", "1, 2k", "1, 0x2", "1, 2,", "[[1e999]]"):
+    for text in ("0,5", "0,5, 1,5", "[[0,5, 1,5]]", "1,000,000", "1, 2k", "1, 0x2", "1, 2,", "[[1e999]]", "[1e-999]"):
         console.type("values", text)
         console.send(re.compile("values (must|can|is).*“"))
     console.form("water", "set", value=1, region="0,5, 0,5")

@@ -54,7 +54,7 @@ def objects(run: Run, as_json: bool, names: tuple[str, ...]) -> None:
 @_call("view")
 @_partial
 @last_kept_option
-@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Also save it, as .npz, .nc or .tif.")
+@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write or replace a .npz, .nc or .tif.")
 @connected
 def query(run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], out: Path | None, **how: bool) -> None:
     """Look at the newest finished step. `livesteer objects OBJECT` lists the views.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,7 @@ import numpy as np
 
 from livesteer.client import axes, meanings, scatters
 from livesteer.client.declared import Declared
+from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 from livesteer.model.params import unrounded
 from livesteer.model.region import Region
@@ -22,6 +24,7 @@ ARGS_BYTES_MAX = 4 << 20
 REGION_SUFFIXES = (".json", ".geojson")
 _SCALARS = frozenset((float, int, bool, type(None)))
 _PLAIN = _SCALARS | {tuple, str}
+_COMMA_WITHIN = re.compile(r"(?<![\w.])(0|[1-9]\d*),0\d+")  # 1,000 or 0,05, but not a padded list such as 007,012
 
 
 def named(
@@ -120,27 +123,50 @@ def encoded(args: dict[str, Any]) -> bytes:
     return data
 
 
+class _Misread(Exception):
+    """The text would become other numbers than were meant."""
+
+
 def from_text(text: str, param: Param | None = None) -> Any:
     """A value from a command line or a URL: JSON, or numbers with commas between, or else the text itself."""
     if param is not None and param.type in ("str", "field"):
         return text
-    if param is not None and param.type == "region":
-        value = from_text(text)  # a name, such as 100 or 2.10, must stay as it was typed
-        return value if value is None or isinstance(value, list | dict | str) else text
+    is_region = param is not None and param.type == "region"
+    try:
+        value = _read(text)
+    except _Misread as error:
+        if param is None or (is_region and "," not in text):
+            return text
+        raise BadRequest(str(error)) from None
+    # A region's name, such as 100 or 2.10, must stay as it was typed.
+    return text if is_region and isinstance(value, int | float) else value
+
+
+def _read(text: str) -> Any:
     for candidate in (text, f"[{text}]"):
         try:
-            return msgspec.json.decode(candidate) if text else text
+            return msgspec.json.Decoder(float_hook=_float).decode(candidate) if text else text
         except (ValueError, msgspec.DecodeError, RecursionError):
             continue
     try:
         numbers = [_number(part) for part in text.split(",")]  # such as .5, +3 and inf, which JSON lacks
     except ValueError:
         return {"True": True, "False": False, "None": None}.get(text, text)
+    if within := _COMMA_WITHIN.search(text):
+        raise _Misread(
+            f"{brief(within[0])} could be one number or two; write no comma within a number, and no 0 before one"
+        )
     return numbers if len(numbers) > 1 else numbers[0]
 
 
 def _number(text: str) -> float:
-    return int(text) if text.strip().lstrip("+-").isdecimal() else float(text)
+    return int(text) if text.strip().lstrip("+-").isdecimal() else _float(text)
+
+
+def _float(text: str) -> float:
+    if (value := float(text)) == 0 and float(text.lower().partition("e")[0]):
+        raise _Misread(f"{brief(text)} is too small for a 64-bit number, and would become 0")
+    return value
 
 
 def _plain(name: str, value: Any, is_array: bool) -> Any:

@@ -43,6 +43,8 @@ def find(spec: ObjectSpec, array: Any) -> list[Axis] | None:
     found = [_chosen(array, dim, along[dim]) for dim in sorted(dims, key=lambda dim: axes[dim] or 0)]
     _check_system(spec, array, found)
     _check_units(spec, found)
+    if spec.dim == 3 and found[2].centres is not None:
+        _check_direction(spec, found[2].centres)
     turn = crs.turn(spec.crs) if spec.crs else 360.0 * _in_degrees(found[0].centres)
     return [found[0]._replace(turn=turn), *found[1:]]
 
@@ -122,6 +124,17 @@ def _check_system(spec: ObjectSpec, array: Any, found: list[Axis]) -> None:
         raise BadRequest(f"values is in longitude and latitude, and {spec.name} in {ours.name}; reproject it")
     if _is_lon_lat(spec.crs) and any(it.centres is not None and _ROTATED.keys() & _names(it.centres) for it in found):
         raise BadRequest(f"values is on a rotated grid, and {spec.name} in {ours.name}; reproject it")
+
+
+def _check_direction(spec: ObjectSpec, z: Any) -> None:
+    """A mesh's z counts upwards, unless its coordinate system has an axis of depth."""
+    theirs = str(z.attrs.get("positive", "down" if "depth" in _names(z) else "")).strip().lower()
+    ours = "down" if spec.crs and any(it.direction == "down" for it in crs.system(spec.crs).axis_info) else "up"
+    if theirs in ("up", "down") and theirs != ours:
+        raise BadRequest(
+            f"the {z.name} of values counts {theirs}wards, and {spec.name} doesn't declare that its z does; convert it "
+            f"if need be, and set its attribute positive to {ours!r}"
+        )
 
 
 def _systems(array: Any) -> list[str]:

@@ -3,7 +3,7 @@
 // The browser's own number input won't do: it drops the keys that it dislikes, so "0,5" becomes 5 and "2k" 2.
 
 import { clip } from "./format.js";
-import { parse } from "./wire.js";
+import { parse, TOKENS } from "./wire.js";
 
 const DECIMAL = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 const WHOLE = /^[+-]?\d+$/;
@@ -30,7 +30,9 @@ export function readStructure(name, typed, mayBeOne) {
   if (!text.startsWith("{")) checkCommas(name, text, mayBeOne);
   if (!/^[[{]/.test(text)) return text.split(",").map((part) => readNumber(`each part of ${name}`, part));
   try {
-    return parse(text, (value) => (value === Infinity || value === -Infinity ? readNumber(name, "1e999") : value));
+    const value = parse(text);
+    for (const [token] of text.matchAll(TOKENS)) if (!token.startsWith('"')) readNumber(name, token);
+    return value;
   } catch (error) {
     throw error instanceof SyntaxError ? new Error(`${name} is not valid JSON: ${error.message}`) : error;
   }

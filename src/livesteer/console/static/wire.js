@@ -25,7 +25,7 @@ export const hadFloats = (list) => Array.isArray(list) && (withFloats.has(list) 
 // would change pass through as strings, after a mark that no user's text has.
 const MARK = `number${crypto.getRandomValues(new Uint32Array(4)).join("x")}:`;
 const MARKED = new RegExp(`"${MARK}([^"]*)"`, "g");
-const TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|-?(?:0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?/g; // strings and numbers
+export const TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|-?(?:0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?/g; // strings and numbers
 
 const stringify = (value, replace) => JSON.stringify(value, replace)?.replace(MARKED, "$1");
 const float = (value) => MARK + Number(value).toExponential();
