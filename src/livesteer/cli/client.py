@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -14,10 +16,12 @@ from livesteer.cli.client_commands import command_arguments, follow, wait_option
 from livesteer.cli.client_options import connected, connection_options, last_kept_option, open_run, split_line
 from livesteer.cli.client_tokens import token
 from livesteer.cli.client_words import FreeCommand, as_call, parse_arguments
-from livesteer.model.errors import BadRequest, Incomplete, UsageError
+from livesteer.model.errors import BadRequest, Incomplete, SteeringError, UsageError
 
 if TYPE_CHECKING:
     from livesteer.client import Object, Run
+
+_STATUS_S = 2.0
 
 
 def _call(what: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
@@ -124,12 +128,13 @@ def watch(
     target = run[name]
     values, named = _view_arguments(target, view, words)
     updates = target.subscribe(view, *values, **named, every=every, allow_partial=True)
-    for reply in islice(updates, count):
-        _check_whole(reply, allow_partial)
-        if as_json:
-            output.print_json(output.reply_fields(reply) | {"skipped": reply.skipped})
-        else:
-            output.show_update(reply)
+    with _reporting_deaths(run):
+        for reply in islice(updates, count):
+            _check_whole(reply, allow_partial)
+            if as_json:
+                output.print_json(output.reply_fields(reply) | {"skipped": reply.skipped})
+            else:
+                output.show_update(reply)
 
 
 @click.command(cls=FreeCommand)
@@ -190,6 +195,26 @@ def budget(run: Run, as_json: bool, share: str | None) -> None:
         output.print_json({"budget": found.budget, "overhead": found.overhead})
     else:
         click.echo(f"The budget is {found.budget:.1%} of step time. Steering now takes {found.overhead:.1%}.")
+
+
+@contextmanager
+def _reporting_deaths(run: Run) -> Iterator[None]:
+    """A subscription waits in silence for a dead run to be resumed."""
+
+    def report() -> None:
+        reported = None
+        while not done.wait(_STATUS_S):
+            with suppress(SteeringError):
+                if (found := run.status()).state == "dead" and found.attempt != reported:
+                    reported = found.attempt
+                    click.echo(f"A rank has died after step {found.step}. Waiting for the run to resume.", err=True)
+
+    done = threading.Event()
+    threading.Thread(target=report, daemon=True).start()
+    try:
+        yield
+    finally:
+        done.set()
 
 
 def _check_suffix(out: Path) -> None:
