@@ -1,6 +1,6 @@
 # Leads about launchers, clients and links that showed no new bug
 
-A model followed these up. The others are bugs 271, 289 to 293, 321 and 344.
+A model followed these up. The others are bugs 271, 289 to 293, 321, 344, 366 and 367.
 
 | Lead | What was run | What was seen |
 |---|---|---|
