@@ -15,6 +15,10 @@ reported has more than the domain, areas prove nothing for that mesh, so the rep
 **What is left.** A copy that is made after its node fell silent, or that lies beside a hole at least as large, still passes if the other nodes' areas fill the region. The replies of those
 nodes are the same with and without the copy, so only asking the silent node can tell, and then no query would be whole while any node is down. I chose to keep that.
 
-**Tests.** The last two of `tests/views/test_outlines.py`, and the last of `tests/races/test_one_step.py`, whose later copy is expected to fail. The script passes.
+**A later attempt at the copy beside a hole failed.** Letting areas prove nothing for a mesh with holes catches it, but a sound mesh with holes then gives no whole reply while any node is down.
+Asking only that the silent node's last cover miss the region is milder. On a sound mesh of 50,000 patches and 16 nodes, that cover held 1% of the other nodes' area if each had a block, and 62% if
+patches were dealt at random. Both refuse right programs to catch a wrong one. Only comparing all outlines at every regrid would be exact, at the costs that [bug 140](bug-140-nested-windows-and-reductions-refused.md) measured.
+
+**Tests.** The last two of `tests/views/test_outlines.py`, and the last two of `tests/races/test_one_step.py`, whose later copy and copy beside a hole are expected to fail. The script passes.
 
 **Cost.** A maximum or minimum of a region with holes takes two rounds. An agent adds up areas whenever a layout changes.

@@ -97,7 +97,7 @@ def test_only_the_last_rank_to_reach_a_boundary_is_told_so(sides):
 
 
 def label(number):
-    return 0, number, number, number, number, 10 * number, number / 2, 0
+    return 0, number, number, number, number, 10 * number, number / 2, 0, number + 1
 
 
 def test_answers_come_out_whole_and_once_as_the_outbox_grows_wraps_and_its_agent_restarts(tmp_path):

@@ -114,7 +114,7 @@ class FakeGateway:
                 value[-1] = np.nan
                 result["mask"] = np.arange(value.size).reshape(shape) >= value.size - shape[1]
         when = (world.attempt, world.step, world.step / 2, self.log.head)
-        return api.Reply(query.id, *when, result, world.missing, world.ended)
+        return api.Reply(query.id, *when, result, world.missing, world.ended, world.step + 1)
 
     async def _queryall(self, caller, request):
         queries = [api.Query(0, it.object, it.view, it.args, request.timeout_s) for it in request.questions]

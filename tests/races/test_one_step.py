@@ -164,3 +164,32 @@ def test_areas_prove_no_reply_whole_if_a_silent_node_holds_a_copy(boot, lane, co
     world.run(4)
     with pytest.raises(livesteer.Incomplete):
         user.call(lambda run: run["plate"].sum("level"))
+
+
+class Holed(Toy):
+    """Nobody holds a plate's right half. Rank 0 holds its first quarter, and rank 1 the second, or the first too."""
+
+    second_at = 2
+
+    def declare(self):
+        super().declare()
+        self.plate = self.steering.mesh("plate", domain=(0, 0, 8, 2), cells=(8, 2), fields={"level": "m"})
+
+    def between_steps(self):
+        if self.step == 0 and self.rank < 2:
+            self.plate.set_layout(0, (x := self.rank * self.second_at, 0), (x + 2, 2))
+            self.plate["level"] = self.level = np.full((2, 2), 1.0 + self.rank)
+
+
+@pytest.mark.parametrize(
+    "second_at",
+    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="bug 74: a copy beside a larger hole"))],
+)
+def test_a_mesh_with_holes_is_whole_without_a_node_unless_that_holds_a_copy(boot, second_at):
+    world = boot(toy=type("Holed", (Holed,), {"second_at": second_at}))
+    user = world.user("ann").ready()
+    world.run(1)
+    world.freeze("agent1")
+    world.run(4)
+    reply = user.call(lambda run: run["plate"].sum("level", region=(0, 0, 0.9, 2), allow_partial=True))
+    assert reply.complete == (second_at == 2)

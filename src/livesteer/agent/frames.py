@@ -71,7 +71,7 @@ class NodeFrame:
 
     def __init__(self, frames: list[RankFrame], fleeting: bool, inventory: Inventory, latest: dict[str, Any]) -> None:
         first = frames[0]
-        self.mark = tree.Mark(first.serial, first.step, first.time, first.index)
+        self.mark = tree.Mark(first.serial, first.step, first.time, first.index, first.ordinal)
         self.by_rank = RankFrames(frames, inventory.readers)
         self.fleeting, self.inventory, self.reads = fleeting, inventory, Reads()
         self.ranks, self.keys, self.specs = inventory.ranks, inventory.keys, inventory.specs

@@ -93,19 +93,19 @@ class NodeRanks:
 
     def take_answers(self) -> list[tree.Answers]:
         """What the ranks have left, put together where it is from one boundary and for the same batches."""
-        groups: dict[tuple[int, ...], tuple[float, list[int], list[memoryview]]] = {}
+        groups: dict[tuple[int, ...], tuple[float, int, list[int], list[memoryview]]] = {}
         taken = []
         for rank, box in self.outboxes.items():
             if box.ints[outbox.TAKEN] != box.ints[outbox.WRITTEN] and (left := box.read()):
                 taken.append((box, len(left)))
                 for label, data in left:
-                    _, ranks, buffers = groups.setdefault((*label[:6], label[7]), (label[6], [], []))
+                    _, _, ranks, buffers = groups.setdefault((*label[:6], label[7]), (label[6], label[8], [], []))
                     ranks.append(rank)
                     buffers.append(data)
         funds, messages = self.state().funds if groups else None, []
-        for (gateway, *numbers, step, index), (time, ranks, buffers) in groups.items():
+        for (gateway, *numbers, step, index), (time, ordinal, ranks, buffers) in groups.items():
             asked, answered = (numbers[0], numbers[1]), (numbers[2], numbers[3])
-            mark, members = tree.Mark(tree.BOUNDARY, step, time, index), bits.pack(bits.of(ranks))
+            mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), bits.pack(bits.of(ranks))
             records = [memoryview(batches.join(batches.fit(buffers)))]
             messages.append(
                 tree.Answers(gateway, self.attempt, tree.BOUNDARY, asked, answered, members, records, mark, funds)

@@ -36,10 +36,10 @@ class Follower:
         if isinstance(every, bool) or not isinstance(every, int) or not 1 <= every <= 1 << 40:
             raise BadRequest(f"every must be a whole number of steps, at least 1, not {every!r}")
         self._ask, self._every, self._timeout_s, self._status = ask, every, timeout_s, status
-        self._last: tuple[int, int] | None = None  # attempt and step
+        self._last: tuple[int, int, int] | None = None  # attempt, step and ordinal
         self._missing: set[int] = set()  # the ranks that the last update lacked
         self._repeat_last = repeat_last
-        self._before: tuple[tuple[int, int] | None, set[int]] = None, set()
+        self._before: tuple[tuple[int, int, int] | None, set[int]] = None, set()
         self.ended = False
         self._away: asyncio.TimerHandle | None = None
         self._ending: asyncio.Task[api.Reply | None] | None = None
@@ -99,14 +99,14 @@ class Follower:
                 await asyncio.sleep(again_at - clock())
                 continue
             self.ended = reply.ended
-            attempt, step = self._last or (None, 0)
+            attempt, step, ordinal = self._last or (None, 0, 0)
             steps = reply.step - step
             missing = {rank for gap in reply.missing for rank in gap.ranks}
             due = steps >= self._every or (reply.ended and (steps > 0 or self._repeat_last))
             if due or reply.attempt != attempt or missing != self._missing:
                 self._before = self._last, self._missing
-                self._last, self._missing = (reply.attempt, reply.step), missing
-                return reply, max(0, steps // self._every - 1) if reply.attempt == attempt else 0
+                self._last, self._missing = (reply.attempt, reply.step, reply.ordinal), missing
+                return reply, _skipped(steps, reply.ordinal - ordinal, self._every) if reply.attempt == attempt else 0
             if not self.ended:
                 await asyncio.sleep(again_at - clock())
         return None
@@ -130,6 +130,14 @@ class Follower:
         # Only a plain query can tell a slow step from a lost or restarted run, and a lost node from a step that came
         # just as the poll ran out.
         return self._last_step() or await self._ask(-1, self._timeout_s)
+
+
+def _skipped(steps: int, published: int, every: int) -> int:
+    """Step numbers rose by `steps` over so many published steps, which are taken to be evenly spaced."""
+    if steps <= 0 or published <= 0:
+        return 0
+    published_per_update = -(-every * published // steps)
+    return max(0, published // published_per_update - 1)
 
 
 async def _last_step(ask: Ask, timeout_s: float) -> api.Reply | None:

@@ -20,8 +20,9 @@ RESERVES = 4  # for each of RESERVED_SPANS: buffers that lie ready to stand in f
 RESERVED_SPANS = tuple(1 << bits for bits in range(22, 36, 2))  # smaller buffers take no time to make
 LASTING_PIN_S = 1.0  # a gather's pin always has this long left, and a quick query's never
 FRAME_RING = 8  # a frame's row is the first from its serial onwards that no kept frame has
-# Serial, step, time, index, whether it is fleeting, the contents' revision, and the header's slot, generation and size.
-FRAME_ROW = struct.Struct("qqdqqqqqq")
+# Serial, step, time, index, whether it is fleeting, the contents' revision, the header's slot, generation and size,
+# and the step's ordinal.
+FRAME_ROW = struct.Struct("qqdqqqqqqq")
 PROBLEM_BYTES = 1024
 
 # Integer words.

@@ -20,9 +20,9 @@ _LABELS, _FIRST_BYTES = 64, 64 << 10
 # plus 1. If ranks outnumber their cores, it adds its group's place plus 1, and the group's cores and ranks.
 # The rank says how many labels it has written, how long it has lately waited in each reduction, and where it runs.
 TAKEN, PLACE, GROUP, CORES, SHARERS, WRITTEN, SLACK_US, CORE = range(8)
-# The gateway; the batches that the boundary was to answer; those that this rank did; the step, time and index.
-Label = tuple[int, int, int, int, int, int, float, int]
-_LABEL_WORDS, _TIME = 10, 6  # the last two say where the answers are
+# The gateway; the batches that the boundary was to answer; those that this rank did; the step, time, index and ordinal.
+Label = tuple[int, int, int, int, int, int, float, int, int]
+_LABEL_WORDS, _TIME = 11, 6  # the last two say where the answers are
 _HEAD_BYTES = 64 + 8 * _LABELS * _LABEL_WORDS
 
 
@@ -62,9 +62,9 @@ class Outbox:
             return False
         written = self.ints[WRITTEN]
         row = self._labels[at := written % _LABELS]
-        row[0], row[1], row[2], row[3], row[4], row[5], self._times[at], row[7] = label
-        row[8] = self._end
-        row[9] = self._end = self._end + size
+        row[0], row[1], row[2], row[3], row[4], row[5], self._times[at], row[7], row[8] = label
+        row[9] = self._end
+        row[10] = self._end = self._end + size
         fence()
         self.ints[WRITTEN] = written + 1
         return True

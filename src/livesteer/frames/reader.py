@@ -51,7 +51,7 @@ class Contents(Struct, frozen=True, eq=False):
 
 
 class RankFrame(Struct, eq=False, gc=False):
-    """From `serial` to `size` it is a `control.FRAME_ROW`."""
+    """From `serial` to `ordinal` it is a `control.FRAME_ROW`."""
 
     reader: RankReader
     contents: Contents
@@ -64,6 +64,7 @@ class RankFrame(Struct, eq=False, gc=False):
     slot: int
     generation: int
     size: int
+    ordinal: int
     head: Head | None = None
 
     def read_head(self) -> Head:

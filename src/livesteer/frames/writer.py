@@ -83,7 +83,16 @@ class FrameWriter:
         self.pool.kept.begin(serial, self.ints[PROVED])
 
     def publish(
-        self, serial: int, step: int, time: float, index: int, fleeting: bool, revision: int, head: bytes, lasting: bool
+        self,
+        serial: int,
+        step: int,
+        time: float,
+        index: int,
+        fleeting: bool,
+        revision: int,
+        head: bytes,
+        lasting: bool,
+        ordinal: int,
     ) -> None:
         """Raises OSError."""
         pool, serials, at, size = self.pool, self.control.serials, serial % FRAME_RING, len(head)
@@ -95,7 +104,7 @@ class FrameWriter:
         serials[at], row = 0, self._rows[at]
         fence()
         row[1], self._times[at], row[3], row[4], row[5] = step, time, index, fleeting, revision
-        row[6], row[7], row[8] = buffer.slot, buffer.generation, size
+        row[6], row[7], row[8], row[9] = buffer.slot, buffer.generation, size, ordinal
         fence()
         serials[at] = serial
         if (fleeting, revision) != self._steady or serial != kept.newest + 1:

@@ -316,7 +316,8 @@ class Flights:
                 self._owner.readmit(flight)
                 continue
             self._counters["queries_incomplete" if lacking else "queries_answered"] += 1
-            reply = api.Reply(request.id, attempt, mark.step, mark.time, mark.index, results[0], gaps[0], ended)
+            when = attempt, mark.step, mark.time, mark.index
+            reply = api.Reply(request.id, *when, results[0], gaps[0], ended, mark.ordinal)
             self._owner.respond(flight, reply if type(request) is api.Query else _replies(reply, results, gaps))
 
     def _next_round(self, flight: Flight, tally: Tally, results: list[Any]) -> None:

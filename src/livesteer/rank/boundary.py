@@ -58,7 +58,7 @@ class Boundary:
         *("_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_words"),
         *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
         *("_skips", "_unframed_steps", "_voter", "_writer", "costs", "looking"),
-        *("_framed", "_met", "_returned_at", "_readable", "_trails_s", "excused", "lazy"),
+        *("_framed", "_met", "_returned_at", "_readable", "_trails_s", "_ordinal", "_counted", "excused", "lazy"),
     )
 
     def __init__(
@@ -79,6 +79,7 @@ class Boundary:
         self.looking = self._readable = True
         self.excused = False  # since the last `apply`, the solver has been told that it is not
         self.lazy = False  # it asks, and so is taken to bind its arrays for the sake of whatever is due
+        self._ordinal, self._counted = 0, -math.inf  # how many steps have been published, and the last
         self._framed = (0, -1)  # the step and index of the last frame
         self._commanding = True  # `apply` may have more to do than to note what is due
         self._node: Node | None = None
@@ -153,6 +154,8 @@ class Boundary:
 
     def publish(self, step: int, time: float) -> None:
         self._voter.note_publish(step)
+        if step != self._counted:
+            self._ordinal, self._counted = self._ordinal + 1, step
         if not self._passed:
             self._publish(step, time)
             trails_s = self._time_trails(step)
@@ -195,6 +198,7 @@ class Boundary:
         if begun and self._attempt:
             if not voter.align():
                 self._framed = (0, -1)
+            self._ordinal += bool(step != self._counted)
             self._keep_last_frame(findings, step, time)
             self._comm.minimum(np.zeros(1))
         if writer:
@@ -335,7 +339,7 @@ class Boundary:
             self._charge_commands()
         if self._answering:
             self._words[ANSWERING] = 1
-            self._lane.answer(node, int(step), time, self._ledger.applied)
+            self._lane.answer(node, int(step), time, self._ledger.applied, self._ordinal)
             self._words[ANSWERING] = 0
             news = True
         listed = self._show_objects()  # first, since an agent may report a frame as soon as it is finished
@@ -390,7 +394,7 @@ class Boundary:
         allocating_s = pool.allocating_s if pool else 0.0
         voter.published += 1
         self.costs.cramped = not self._publisher.publish(
-            voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting
+            voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting, self._ordinal
         )
         self._shown, self._frame, self._unframed_steps = self._commands.changes, _NONE, 0
         self._framed = step, self._ledger.applied

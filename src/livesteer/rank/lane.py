@@ -86,15 +86,15 @@ class Lane:
         for it in self._gateways:
             it.now = it.chosen
 
-    def answer(self, node: Node | None, step: int, time: float, index: int) -> None:
+    def answer(self, node: Node | None, step: int, time: float, index: int, ordinal: int) -> None:
         self._step, self._time, self.due = step, time, False
         for it in self._gateways:
             if it.now > it.answered and node and (space := node.outbox.space()) is not None:
                 after, last = int(it.answered + 1.0), int(it.now)
                 first, through, questions = node.board.questions(it.number, after, last)
                 answers = answer(questions, self._pieces_of, space)
-                if not node.outbox.put((it.number, after, last, first, through, step, time, index), answers):
-                    node.outbox.put((it.number, after, last, 1, 0, step, time, index), b"")
+                if not node.outbox.put((it.number, after, last, first, through, step, time, index, ordinal), answers):
+                    node.outbox.put((it.number, after, last, 1, 0, step, time, index, ordinal), b"")
             it.answered = it.now
             if it.chosen > it.now:
                 self.due = True

@@ -176,7 +176,14 @@ class Publisher:
         return cost_s
 
     def publish(
-        self, serial: int, step: int, time: float, index: int, objects: Iterable[Steerable], lasting: bool
+        self,
+        serial: int,
+        step: int,
+        time: float,
+        index: int,
+        objects: Iterable[Steerable],
+        lasting: bool,
+        ordinal: int = 0,
     ) -> bool:
         """Keep a frame, and say whether there was room for it.
 
@@ -191,7 +198,8 @@ class Publisher:
                 self.may_name_lent = True
                 writer.begin(serial)
                 self.fleeting = fleeting = self._update(serial, objects, lasting)
-                writer.publish(serial, step, time, index, fleeting, self._revision, _encode(self._head), lasting)
+                head = _encode(self._head)
+                writer.publish(serial, step, time, index, fleeting, self._revision, head, lasting, ordinal)
         except BaseException as error:
             writer.sit_out(serial)
             if not isinstance(error, OSError):

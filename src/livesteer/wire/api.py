@@ -112,6 +112,7 @@ class Reply(Message):
     result: dict[str, Any]
     missing: list[Gap] = []
     ended: bool = False  # this is the run's last step
+    ordinal: int = 0  # how many steps the attempt has published, up to this one. Their numbers may jump
 
 
 class Replies(Message):

@@ -69,6 +69,7 @@ class Mark(Struct, frozen=True, array_like=True):
     step: int
     time: float
     index: int
+    ordinal: int = 0  # as in `api.Reply`
 
 
 def is_one_step(one: Any, other: Any) -> bool:
