@@ -7,10 +7,8 @@ import signal
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 from tests.found.test_closings_resumes_and_replays import Job, applied, connect, patiently
-
-BUG = "bug 358: an unsaved command overtakes a saved action"
 
 
 @pytest.fixture
@@ -33,7 +31,7 @@ def send_past(agent, send):
         pytest.skip(f"this machine was too slow to set the case up: {error}")
 
 
-@pytest.mark.parametrize("crashes", with_and_without(True, False, BUG))
+@pytest.mark.parametrize("crashes", [True, False])
 @pytest.mark.parametrize("late", ["cancel", "add"])
 def test_an_action_that_the_history_calls_applied_is_repeated(site, late, crashes):
     site.init()

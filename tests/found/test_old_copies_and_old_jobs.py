@@ -43,7 +43,7 @@ def test_a_job_that_was_taken_over_writes_no_checkpoint_that_cannot_be_resumed(s
     level = new.state()["level"]
     old.leave(20)
     old.process.send_signal(signal.SIGCONT)
-    assert ("taken the run over" in str(old.result())) == steered
+    assert "taken the run over" in str(old.result())
     assert Job(site, "next", last=210, resume="step200").result() == {"level": level + 10, "rate": None}
 
 

@@ -6,10 +6,8 @@ import signal
 
 import pytest
 
-from tests.found.deployment_support import deployment, with_and_without
+from tests.found.deployment_support import deployment
 from tests.found.test_closings_resumes_and_replays import Job, applied, connect
-
-BUG = "bug 359: a job that was taken over saves a checkpoint that can't be resumed"
 
 
 @pytest.fixture
@@ -20,7 +18,7 @@ def site(tmp_path):
         yield made
 
 
-@pytest.mark.parametrize("wakes", with_and_without(True, False, BUG))
+@pytest.mark.parametrize("wakes", [True, False])
 def test_the_last_checkpoint_can_be_resumed_after_a_skip(site, wakes):
     old = Job(site, "old", last=100, pauses=[10, 40], checkpoints=[10, 100])
     old.reach(10)

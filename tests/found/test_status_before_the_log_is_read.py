@@ -9,12 +9,12 @@ from contextlib import suppress
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, with_and_without
+from tests.found.deployment_support import deployment
 
 pytestmark = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
 
 
-@pytest.mark.parametrize("restarted", with_and_without(True, False, "bug 368: an empty log's budget is given"))
+@pytest.mark.parametrize("restarted", [True, False])
 def test_the_budget_is_the_confirmed_one_or_is_not_given(tmp_path, restarted):
     with deployment(tmp_path) as site:
         etcd, url = site.etcd()
@@ -29,10 +29,10 @@ def test_the_budget_is_the_confirmed_one_or_is_not_given(tmp_path, restarted):
             site.role("gateway")
         site.connect().close()
         _, said = site.call("livesteer", "budget", "--dir", site.folder)
-        assert "The budget is 5.0%" not in said
+        assert "The budget is 20.0%" in said
 
 
-@pytest.mark.parametrize("restarted", with_and_without(True, False, "bug 368: the members are not probed"))
+@pytest.mark.parametrize("restarted", [True, False])
 def test_status_names_each_member_that_does_not_answer(tmp_path, restarted):
     with deployment(tmp_path) as site:
         urls = site.init("--gateway-hosts", ",".join(["127.0.0.1"] * 3))["log"]["endpoints"]

@@ -288,7 +288,7 @@ def test_a_command_waits_for_an_object_that_is_declared_after_the_checkpoint(boo
     ticket = user.call(lambda run: run["dye"].set(mass=4))
     restart_ranks(world, world.job.checkpoints[0])
     world.until(world.is_whole, "the run has not resumed")
-    assert "command 1 was logged once the run had reached" in str(user.call(lambda run: run.status()).problems)
+    assert "command 1 had not applied when the run had reached" in str(user.call(lambda run: run.status()).problems)
     assert user.call(lambda run: ticket.wait(20)).status == "applied"
     assert {rank.dye["mass"] for rank in world.job.ranks} == {4}
 

@@ -191,6 +191,8 @@ def budget(run: Run, as_json: bool, share: str | None) -> None:
         except ValueError:
             raise BadRequest(f"{share!r} is not a share; write it as 0.03 or 3%") from None
         run.set_budget(found.budget)
+    elif found.step is None and found.problems:  # neither the ranks nor, perhaps, the log can vouch for it
+        click.echo("\n".join(found.problems), err=True)
     if as_json:
         output.print_json({"budget": found.budget, "overhead": found.overhead})
     else:

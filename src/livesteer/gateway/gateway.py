@@ -25,6 +25,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
+from livesteer.grant import constants
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
@@ -105,6 +106,8 @@ class Gateway:
         return self.children.ranks_at_work() or bool(self.run_state.published and not (closed or self.run_state.dead))
 
     def budget(self) -> float:
+        if (self.log.is_unread or self.log.refusal) and (funds := self.run_state.funds).ballot:
+            return round(funds.income / constants.EARNED_SHARE, 6)  # what the ranks go by
         return self._budgets.chosen or self.cluster.budget
 
     def status(self) -> api.Status:

@@ -192,7 +192,7 @@ class Recorder:
             return
         if attempt > 1 and log.head > log.saved >= self._next[0]:
             (entry,) = await log.entries(log.saved, 1)
-            self._next = entry.index, codec.decoder(Command).decode(entry.body).after_step or -1
+            self._next = entry.index, max(codec.decoder(Command).decode(entry.body).after_step or -1, log.acted_step)
         receipts, outcomes = self.receipts.ready()
         self.receipts.watch()
         if receipts and self._is_my_turn(receipts[-1]):

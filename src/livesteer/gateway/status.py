@@ -73,13 +73,17 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         *(f"ranks declare {it!r} differently" for it in run_state.disputed),
     ]
     applied = min(log.saved, run_state.applied) if run_state.published else log.saved
-    if run_state.attempt > 1 and applied < log.saved and not vitals.ended:
+    logged = log.head
+    if log.is_unread:
+        logged, applied = max(vitals.held, run_state.applied), run_state.applied
+        problems.append("the log has not been read yet, so the budget and the counts of commands are the nodes'")
+    elif run_state.attempt > 1 and applied < log.saved and not vitals.ended:
         problems.append(
             f"catching up: {log.saved - applied} logged commands wait for their steps; new ones apply after them"
         )
     elif (after_step := gateway.recorder.held_until) > run_state.step and not vitals.ended:
         problems.append(
-            f"catching up: command {log.saved + 1} was logged once the run had reached step {after_step}, "
+            f"catching up: command {log.saved + 1} had not applied when the run had reached step {after_step}, "
             "so it and later ones apply after that step"
         )
     return api.Status(
@@ -99,7 +103,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         stations,
         nodes,
         pieces,
-        log.head,
+        logged,
         applied,
         [*filter(None, problems), *run_state.problems()],
         dict(gateway.counters) | gateway.traffic(),

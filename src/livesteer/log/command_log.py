@@ -132,6 +132,7 @@ class CommandLog:
         """For a shared store that is down. It shows nothing and fails every request, until `vet` has passed."""
         log = cls(store, State.empty(run_id), run_id, writer)
         log.problem, log._vet, log._worker = why, vet, asyncio.create_task(log._work())
+        store.watch(log._hear)
         return log
 
     @classmethod
@@ -377,7 +378,6 @@ class CommandLog:
     def _adopt(self, read: CommandLog) -> None:
         self._state, self._history, self._written = read._state, read._history, read._written
         self._snapshotter, self._vet = read._snapshotter, None
-        self.store.watch(self._hear)
         _call(self.on_change)
 
     async def _sleep(self, timeout_s: float | None) -> None:

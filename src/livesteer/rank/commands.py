@@ -23,7 +23,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer import _native
-from livesteer.frames.mailbox import STAGED
 from livesteer.frames.writer import FrameWriter
 from livesteer.grant.constants import UNTIMED_S
 from livesteer.model.entries import (
@@ -101,7 +100,7 @@ class Commands:
         self._time = self._time_before = resumed.time  # the second is the last that was given
         self._to_retime: list[tuple[Receipt, float]] = []  # otherwise as saved, with the model time that was saved
         self._first: Moment | None = None  # that had a time
-        self._held_until = -math.inf  # the next entry was logged after this step
+        self._held_until = -math.inf  # the next entry comes after this step
         self._skipped = {*resumed.skipped, *dropped}
         self._new_skips = [it for it in opening.skip if it > resumed.index or it in dropped]
         self._warned_of: int | None = None  # the step of a closing
@@ -244,10 +243,10 @@ class Commands:
         if self._astray:
             raise UsageError(self._astray)
         ledger = self.ledger
-        if self._commands_after_takeover() > ledger.applied:
+        if self._is_taken_over():
             raise UsageError(
-                f"another job has taken the run over, and this one lacks command {ledger.applied + 1}, so its "
-                "checkpoint could not be resumed and must not replace the other's; end this job"
+                "another job has taken the run over, and their commands may differ, so this one's checkpoint "
+                "must not replace the other's; end this job"
             )
         self._fates.settle(ledger.batches)
         return codec.encode(
@@ -294,11 +293,10 @@ class Commands:
         if self._sealed:
             self._source.finish(self._attempt, self._fates.outcomes())
 
-    def _commands_after_takeover(self) -> int:
-        """How many the run is known to have, if another attempt has begun. Ranks may differ in this."""
+    def _is_taken_over(self) -> bool:
+        """Whether another attempt is known to have begun. Ranks may differ in this."""
         box, folder = None if self._closing else self._mailbox, self._source.run_folder
-        staged = box.ints[STAGED] if box and box.superseded else 0
-        return max(staged, folder.commands_after_takeover() if folder else 0)
+        return bool((box and box.superseded) or (folder and folder.is_taken_over()))
 
     def _seal(self) -> None:
         """Afterwards all ranks hold the same entries. An attempt that has not caught up takes no more."""
@@ -339,7 +337,7 @@ class Commands:
             return False
         if self._attempt > 1 and self._step + self._closing > self._held_until:  # the first can't be behind a client
             after_step = decode_command(ledger.pending[0].body).after_step
-            self._held_until = -math.inf if after_step is None else after_step
+            self._held_until = max(-math.inf if after_step is None else after_step, repeats.acted_step)
         return self._step + self._closing > self._held_until
 
     def _waits_for_publish(self) -> bool:

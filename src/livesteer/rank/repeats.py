@@ -7,6 +7,7 @@ the run ended, the commands wait for `close()`, and if it went on, they are the 
 
 from __future__ import annotations
 
+import math
 from collections import deque
 
 from livesteer.model.entries import Command, Outcome, Script
@@ -35,6 +36,8 @@ class Repeats:
         self._index, self._outcomes = applied + 1, script.outcomes
         self._times, self._unsure = deque(script.times), range(script.unsure[0], script.unsure[1] + 1)
         self._ran = deque(sorted((it.step or 0, it.index) for it in self.actions.values() if it.status in RAN))
+        # No command that is still to be decided had applied by then, or its outcome would have been saved first.
+        self.acted_step = max([step for step, index in self._ran if index not in script.skipped], default=-math.inf)
         self._earlier, self._last_actions = script.earlier, frozenset(script.last_actions)
         self._last_step = script.last_step
         self._reached: int | None = None  # the last boundary that was some entry's saved step

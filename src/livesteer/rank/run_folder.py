@@ -44,14 +44,8 @@ class RunFolder:
         self._in_sqlite = not cluster.log.endpoints
         self._looking: Thread | None = None
 
-    def commands_after_takeover(self) -> int:
-        """How many commands the run has, if a later attempt has begun. Otherwise 0."""
-
-        def count() -> int:
-            found = marks.read_marks(self._marks) if self._is_taken_over() else {}
-            return max([it.head for it in found.values()], default=0)
-
-        return self._within(_GLANCE_S, count) or 0
+    def is_taken_over(self) -> bool:
+        return bool(self._within(_GLANCE_S, self._is_taken_over))
 
     def acked_after(self, index: int, digest: bytes) -> list[Entry]:
         """The entries that follow the one with this hash, as far as a mark shows them to be durable."""
