@@ -231,6 +231,18 @@ def test_where_upkeep_leaves_little_a_burst_that_was_underpriced_stops_nobody_fo
 
 
 @pytest.mark.parametrize("lane", PAID)
+def test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer(lane):
+    model, (newcomer, *crowd) = Model(lane), callers(41)
+    model.upkeep, load = 0.7 * SHARE, (crowd, 200, 3e-4)
+    model.run(55, load)  # in which they put half of the savings by
+    assert model.grant.queries_us > 0.4 * model.grant.full_us
+    for _ in range(4):
+        model.ask(newcomer, 2e-3)
+        model.run(0.2, load)
+        assert model.waits[newcomer]
+
+
+@pytest.mark.parametrize("lane", PAID)
 def test_a_large_crowd_that_presses_with_cheap_queries_does_not_hold_up_a_newcomers_dearer_one(lane):
     model, (newcomer, *crowd) = Model(lane), callers(101)
     load = (crowd, 5 * CHEAP_RATE, CHEAP_S)

@@ -23,7 +23,7 @@ from livesteer.grant.fading import Fading
 QUEUED_MAX, CALLER_QUEUED_MAX = 8192, 1024
 _CROWD = 64  # callers; fewer, with one query each, wait for as long as they have said that they would
 _HEAVY_S_MIN = 2e-3  # of recent work: a few queries make nobody heavy, even on a run that nobody else is watching
-_EVEN_PARTS = 3  # a caller that presses leaves nothing until it has had one such part of an even share
+_EVEN_PARTS = 2.5  # a caller that presses leaves nothing until it has had one such part of an even share
 _GROWTH_MIN = 3  # queries
 _TREND_S = constants.BACKLOG_S / 2  # growth is judged over this long, and it is the wait in an overload that lasts
 _MANY = 8  # queries that are shed at once; fewer cost too little to limit their callers for
@@ -64,6 +64,10 @@ class FairQueue(Generic[_Item]):
         self._waiting: dict[Account[_Item], None] = {}
         self._users: dict[Hashable, float] = {}
         self._total, self._epoch = 0.0, 0
+        self._askers: tuple[set[int], set[int]] = (
+            set(),
+            set(),
+        )  # up to _CROWD, of the last epoch and of this
         self._served_at = self._held_at = self._crowd_cut_at = -math.inf
         self._slack_s = 0.0
         self._excess = 0  # of the crowd's queries that have come, over those that have been served
@@ -77,7 +81,7 @@ class FairQueue(Generic[_Item]):
         epoch = int(2 * now / constants.RECENT_S)
         if epoch != self._epoch:
             kept, self._epoch = math.ldexp(1.0, min(self._epoch - epoch, 0)), epoch
-            self._total *= kept
+            self._total, self._askers = self._total * kept, (self._askers[1], set())
             self._users = {user: used * kept for user, used in self._users.items() if used * kept > 1e-9}
 
     def turns_away(self, account: Account[_Item], now: float) -> bool:
@@ -100,6 +104,8 @@ class FairQueue(Generic[_Item]):
         """Returns the item that lost its place to this one, if any."""
         account.items.append((now, item, cost_s))
         self._waiting[account] = None
+        if len(self._askers[1]) < _CROWD:
+            self._askers[1].add(id(account))
         self.size += 1
         self._excess += account.is_of_crowd(now)
         return self._take(self._longest(), -1) if self.size > QUEUED_MAX else None
@@ -117,7 +123,8 @@ class FairQueue(Generic[_Item]):
             return False
         if len(self._users) > 1:
             return _EVEN_PARTS * len(self._users) * self._users.get(account.user, 0.0) > self._total
-        return _EVEN_PARTS * self.callers * self._used(account) > self._total
+        # Where waits are cut short, few of a crowd are waiting at once.
+        return _EVEN_PARTS * max(self.callers, *map(len, self._askers)) * self._used(account) > self._total
 
     def choose_saver(self, costly: Callable[[_Item], bool]) -> None:
         """Of the costly items that are next for callers who aren't heavy: the oldest of the user who has had least."""
