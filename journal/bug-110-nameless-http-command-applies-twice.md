@@ -6,7 +6,7 @@ Found by a model, testing the clients. `curl --max-time 2 --retry 3` added 1 twi
 
 ## Fixed
 
-A gateway can know that it never answered: the client hung up, got a 503, or the gateway died. It remembers those requests for ten minutes. When the same one comes again, it first voids the earlier.
+A gateway can know that it never answered: the client hung up, got a 503, or the gateway died. It remembers those requests. When the same one comes again, it first voids the earlier.
 If that was never logged, the new one takes its place. If it was, the new one is refused once, with 409 and the index. Answering with the earlier ack was rejected, since a second command that was meant
 would then be acknowledged and lost.
 
@@ -23,5 +23,7 @@ The gateway has read and written the same bytes in both cases, and TCP acknowled
 
 **Another gateway.** A repeat comes because the first gateway is silent or gone, and only that one knows whether it answered. The log could tell the second that an equal command was logged lately, but not
 that it went unanswered. Refusing on that alone would refuse every second `add 1` behind a load balancer. Logging each answer would double the log's syncs, and leave the first case as it is.
+
+**A request that is still waiting** can't be told from a parallel one either: see [bug 362](bug-362-equal-nameless-commands.md).
 
 Refusing all nameless commands would break every example in the released manual. `client` and `seq` make both cases safe. A test of the first is expected to fail.

@@ -10,7 +10,6 @@ from urllib.parse import urlparse
 
 import pytest
 
-from tests.found.deployment_support import with_and_without
 from tests.found.still_solver_support import start_solver
 
 PATCHES = """
@@ -21,7 +20,7 @@ water["h"] = np.zeros((len(lo), 64, 256))
 """
 
 
-@pytest.mark.parametrize("others", with_and_without(2, 1, "bug 372: the route ignores what its connection has seen"))
+@pytest.mark.parametrize("others", [2, 1])
 def test_a_gather_is_no_older_than_the_last_answer_on_its_connection(start_cluster, tmp_path, others):
     cluster = start_solver(start_cluster, tmp_path, PATCHES)
     url, headers = urlparse(cluster.urls[0]), {"Authorization": f"Bearer {cluster.token}"}

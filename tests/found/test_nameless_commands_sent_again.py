@@ -30,9 +30,7 @@ def _level(run: Any) -> float:
     return run["water"].max("h").value
 
 
-@pytest.mark.parametrize(
-    "values", with_and_without((1, 1, 1), (1, 2, 3), "bug 362: only one of equal commands is kept")
-)
+@pytest.mark.parametrize("values", [(1, 1, 1), (1, 2, 3)])
 def test_equal_commands_that_were_in_flight_at_a_crash_apply_once_each(start_cluster, tmp_path, values):
     cluster = start_solver(start_cluster, tmp_path, WATER)
     with cluster.connect(timeout=60) as run:

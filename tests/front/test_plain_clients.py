@@ -88,3 +88,10 @@ async def test_a_nameless_command_whose_answer_was_lost_on_the_way_is_not_logged
     for _ in range(2):
         await web.post(ADD, json=ONE)  # and its answer is never read
     assert len(await served.gateway.commands()) == 1
+
+
+async def test_a_request_that_got_no_answer_is_remembered_however_long_ago(served, web, monkeypatch):
+    await give_up_on(served, web, api.Submit, logged=True)
+    clock = served.front.connections.clock
+    monkeypatch.setattr(served.front.connections, "clock", lambda: clock() + 3600)
+    assert (await ask(web, "POST", ADD, json=ONE))[0] == 409

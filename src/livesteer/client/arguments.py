@@ -22,6 +22,7 @@ from livesteer.wire import codec
 
 ARGS_BYTES_MAX = 4 << 20
 REGION_SUFFIXES = (".json", ".geojson")
+_LINE, _WINDOW = "livesteer.views.sampling:Line", "livesteer.views.window:Window"  # which take other positions too
 _SCALARS = frozenset((float, int, bool, type(None)))
 _PLAIN = _SCALARS | {tuple, str}
 _COMMA_WITHIN = re.compile(r"(?<![\w.])(0|[1-9]\d*),0\d+")  # 1,000 or 0,05, but not a padded list such as 007,012
@@ -39,7 +40,13 @@ def named(
 
     `timeout` is the client's own option, which a caller may have meant for the simulation.
     """
-    return _sendable(spec, params, _by_name(spec.name, name, params, positional, given, timeout))
+    args = _by_name(spec.name, name, params, positional, given, timeout)
+    path = spec.views[name].path if name in spec.views else ""
+    if path == _LINE:
+        axes.check_position(spec, "via", args.get("via"))
+    elif path == _WINDOW:
+        axes.check_position(spec, "offset", args.get("offset"), upright=str(args.get("axis") or "z") == "z")
+    return _sendable(spec, params, args)
 
 
 def for_command(
@@ -61,7 +68,7 @@ def for_command(
     if spec.kind == "points":
         return scatters.in_order(_sendable(spec, params, scatters.by_id(args)))
     scatters.check_unplaced(args.get("values"))
-    if hasattr(args.get("values"), "coords"):
+    if meanings.has_coords(args.get("values")):
         args = scatters.on_mesh(spec, args | {"region": region(spec, args.get("region"))})
     return _sendable(spec, params, args)
 
@@ -88,6 +95,8 @@ def _sendable(spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any
         kind = params[name].type if name in params else None
         if type(value) in _SCALARS:
             continue
+        if kind in ("region", "point") and spec.kind == "parameters":
+            axes.check_placeless(name, value, params[name].unit)
         if kind == "region":
             args[name] = region(spec, value)
         elif type(value) is not str:

@@ -174,11 +174,21 @@ def _system(attrs: dict[str, Any]) -> str:
     return next((str(attrs[key]) for key in _SYSTEM_KEYS if key in attrs and str(attrs[key] or "")), "")
 
 
-def check_position(spec: ObjectSpec, name: str, value: Any) -> None:
-    """A box or point that says its unit must be in that of the object's x and y."""
+def check_position(spec: ObjectSpec, name: str, value: Any, upright: bool = False) -> None:
+    """A box or point that says its unit must be in that of the object's x and y, or if `upright`, of its z."""
     for member in meanings.members(value):
         if meanings.units_of(member):
-            meanings.check_unit(name, member, *_unit_spellings(spec)[0])
+            meanings.check_unit(name, member, *_unit_spellings(spec)[2 if upright else 0])
+
+
+def check_placeless(name: str, value: Any, unit: str) -> None:
+    """A box or point of a parameters object, which has no coordinates. Only the parameter itself can give a unit."""
+    for member in meanings.members(value):
+        if (given := meanings.units_of(member)) and not unit:
+            raise BadRequest(
+                f"{name} is in {given[0]!r}, and the simulation doesn't say which unit it takes; give plain numbers"
+            )
+        meanings.check_unit(name, member, unit)
 
 
 def _check_units(spec: ObjectSpec, found: list[Axis]) -> None:

@@ -31,12 +31,18 @@ def check(name: str, value: Any, unit: str) -> None:
             check(name, member, unit)
         return
     check_unit(name, value, unit)
-    gaps = getattr(value, "coords", {}).get("missing")  # a float's gaps are NaN, unless they have been filled since
+    # A float's gaps are NaN, unless they have been filled since.
+    gaps = value.coords.get("missing") if has_coords(value) else None
     if gaps is not None and gaps.dtype == bool and value.dtype.kind != "f" and gaps.any():
         raise BadRequest(f"{name} has gaps, as its coordinate `missing` says; fill them and drop that, or cut them off")
     if (attrs := getattr(value, "attrs", None)) is not None:
         _check_packing(name, value, attrs)
         _check_gaps(name, np.asarray(value), attrs, getattr(value, "encoding", {}))
+
+
+def has_coords(value: Any) -> bool:
+    """As xarray's objects do. The `coords` of a Shapely geometry or a sparse array are something else."""
+    return hasattr(value, "dims") and hasattr(value, "coords")
 
 
 def members(value: Any) -> Iterator[Any]:

@@ -21,7 +21,7 @@ from livesteer.model.spec import ObjectSpec
 def as_labelled(values: Any) -> Any:
     """A pandas Series or DataFrame whose axes have names is a DataArray in all but type."""
     for member in meanings.members(values) if isinstance(values, list | tuple) else ():
-        if getattr(member, "indexes", None) or "id" in getattr(member, "coords", ()):
+        if getattr(member, "indexes", None) or (meanings.has_coords(member) and "id" in member.coords):
             raise BadRequest(
                 "values is a list of arrays that have coordinates; join them with xarray.concat, or pass their .values"
             )
@@ -46,7 +46,7 @@ def by_id(args: dict[str, Any]) -> dict[str, Any]:
     array, ids = args.get("values"), args.get("ids")
     if hasattr(array, "iloc"):
         _check_rows(array, ids, {"index": _row_labels(array)}, {})
-    if array is None or not hasattr(array, "coords"):
+    if array is None or not meanings.has_coords(array):
         return args
     found = [name for name in array.coords if str(name).lower() == "id"]
     found = found or [name for name, it in array.coords.items() if _is_id(it)]

@@ -47,8 +47,16 @@ class Conversation:
     def ask(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
         """As `pass_on`, for a client that may not say what it has seen. This connection is shown nothing older."""
         if type(request) is api.Query or type(request) is api.QueryAll:
-            request.seen = request.seen.then(self._seen.attempt, self._seen.step, self._seen.index)
+            request.seen = self.added_to(request.seen)
         self.pass_on(request, size, partial(self._note, respond))
+
+    def added_to(self, seen: api.Seen) -> api.Seen:
+        """What a client says that it has seen, and what this connection has."""
+        return seen.then(self._seen.attempt, self._seen.step, self._seen.index)
+
+    def note_step(self, attempt: int, step: int) -> None:
+        """Of an answer that did not pass through here."""
+        self._seen = self._seen.then(attempt, step, 0)
 
     def _note(self, respond: Callable[[Any], None], response: Any) -> None:
         self._seen = self._seen.after(response)

@@ -76,11 +76,18 @@ class HistoryOptions(Options):
     limit: Count = 100
 
 
-class ViewOptions(Options):
-    allow_partial: bool = False
+class ReadOptions(Options):
     last_kept: bool = False
-    step_min: Count | None = None
     seen: Annotated[str, Meta(pattern=r"^[0-9]{1,18},-?[0-9]{1,18},[0-9]{1,18}$")] = "0,-1,0"
+
+    @property
+    def newest_seen(self) -> api.Seen:
+        return api.Seen(*map(int, self.seen.split(",")))
+
+
+class ViewOptions(ReadOptions):
+    allow_partial: bool = False
+    step_min: Count | None = None
 
 
 class CommandOptions(Options):
@@ -261,8 +268,7 @@ async def _query_all(request: web.Request) -> web.StreamResponse:
 
 
 def _freshness(options: ViewOptions) -> tuple[float, api.Seen, int, bool]:
-    seen = api.Seen(*map(int, options.seen.split(",")))
-    return options.timeout, seen, -1 if options.step_min is None else options.step_min, options.last_kept
+    return options.timeout, options.newest_seen, -1 if options.step_min is None else options.step_min, options.last_kept
 
 
 async def _replies(request: web.Request, answer: Any, options: ViewOptions) -> web.StreamResponse:
@@ -351,7 +357,7 @@ async def _submit(
         return await _send(request, submit, options)
     text.check_args(submit)
     unanswered, key = connections.unanswered, Unanswered.key(caller_of(request).user, submit)
-    earlier = unanswered.take(key, connections.clock())
+    earlier = unanswered.take(key)
     open_name = earlier  # of a command that may be logged, and whose sender hasn't been told
     try:
         if not earlier or (response := await _refuse_repeat(request, submit, earlier, options)) is None:
@@ -365,7 +371,7 @@ async def _submit(
             if name_done:
                 unanswered.end(key, name_done)
         if open_name:
-            unanswered.add(key, open_name, connections.clock())
+            unanswered.add(key, open_name)
 
 
 async def _refuse_repeat(
@@ -484,10 +490,15 @@ def _missing(example: str) -> Any:
     raise BadRequest(f"the body is empty; send JSON such as {example}")
 
 
-async def _ask(request: web.Request, message: Any, options: Options) -> Any:
-    text.check_args(message)
+def conversation_of(request: web.Request) -> Conversation:
     connection = connection_of(request)
     connection.conversation = conversation = connection.conversation or Conversation(connection)
+    return conversation
+
+
+async def _ask(request: web.Request, message: Any, options: Options) -> Any:
+    text.check_args(message)
+    conversation = conversation_of(request)
     try:
         async with asyncio.timeout(options.timeout + GRACE_S):
             return await conversation.request(message, len(request.raw_path) + request.content.total_bytes)

@@ -7,7 +7,6 @@ answer, it can't be right to guess. So the first is settled, and if it was logge
 from __future__ import annotations
 
 import asyncio
-import time
 from contextlib import suppress
 from functools import partial
 from hashlib import blake2b
@@ -16,7 +15,7 @@ from pathlib import Path
 from livesteer.front.impatient import Impatient
 from livesteer.wire import api, codec
 
-KEPT_S, KEPT_MAX = 600.0, 4096
+KEPT_MAX = 4096
 DISK_WAIT_S, START_WAIT_S = 0.05, 2.0
 
 Name = tuple[str, int]  # a client, and when it was born
@@ -29,11 +28,11 @@ class Unanswered:
     """
 
     def __init__(self, folder: Path | None = None) -> None:
-        self._names: dict[bytes, tuple[Name, float]] = {}  # oldest first
+        self._names: dict[Name, bytes] = {}  # with their keys, oldest first; equal commands have the same key
         self._folder, self._disk, self._loop = folder, Impatient("repeats", DISK_WAIT_S), asyncio.get_running_loop()
         with suppress(OSError):
-            for written_at, key, name in self._disk.call(partial(_left_in, folder), START_WAIT_S) if folder else ():
-                self.add(key, name, self._loop.time() - (time.time() - written_at))
+            for _, key, name in self._disk.call(partial(_left_in, folder), START_WAIT_S) if folder else ():
+                self.add(key, name)
 
     @staticmethod
     def key(user: str, submit: api.Submit) -> bytes:
@@ -49,19 +48,17 @@ class Unanswered:
         if self._folder:
             self._loop.call_soon(self._remove, _file(self._folder, key, name))
 
-    def add(self, key: bytes, name: Name, now: float) -> None:
-        if old := self._names.pop(key, None):
-            self.end(key, old[0])
-        self._names[key] = name, now + KEPT_S
+    def add(self, key: bytes, name: Name) -> None:
+        self._names[name] = key
         if len(self._names) > KEPT_MAX:
-            self.end(oldest := next(iter(self._names)), self._names.pop(oldest)[0])
+            self.end(self._names.pop(oldest := next(iter(self._names))), oldest)
 
-    def take(self, key: bytes, now: float) -> Name | None:
-        """The caller ends it, or adds it again."""
-        name, until = self._names.pop(key, (None, now))
-        if name and now >= until:
-            self.end(key, name)
-        return name if now < until else None
+    def take(self, key: bytes) -> Name | None:
+        """The oldest with this key. The caller ends it, or adds it again."""
+        name = next((name for name, its_key in self._names.items() if its_key == key), None)
+        if name:
+            del self._names[name]
+        return name
 
     def _remove(self, file: Path) -> None:
         with suppress(OSError):

@@ -20,7 +20,7 @@ from livesteer.client.bulk.chunk_queue import ChunkQueue
 from livesteer.client.bulk.gathered import array_names, describe
 from livesteer.client.bulk.throttle import Throttle
 from livesteer.client.bulk.transfer import Transfer, incomplete, lease_s
-from livesteer.front.http import Options, caller_of, connection_of, reserved
+from livesteer.front.http import ReadOptions, caller_of, connection_of, conversation_of, reserved
 from livesteer.gateway import Gateway
 from livesteer.gateway.gathers import Gathers
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
@@ -31,10 +31,9 @@ from livesteer.wire import bulk
 GATHERS_MAX, CHUNK_BYTES, HELD_BYTES_MAX, PATCH_BYTES_MAX = 2, 1 << 19, 8 << 20, 4 << 20
 
 
-class GatherOptions(Options):
+class GatherOptions(ReadOptions):
     field: tuple[str, ...] = ()
     region: str | None = None
-    last_kept: bool = False
 
 
 class _Direct:
@@ -69,7 +68,7 @@ class TarRoute:
             )
         except msgspec.ValidationError as error:
             raise BadRequest(
-                f"bad query string: {error} (the options are field, region, last_kept and timeout)"
+                f"bad query string: {error} (the options are field, region, last_kept, seen and timeout)"
             ) from None
         if self._gathers >= GATHERS_MAX:
             raise Overloaded(f"this gateway already serves {GATHERS_MAX} gathers over HTTP", 2.0)
@@ -83,8 +82,10 @@ class TarRoute:
     async def _pin(self, request: web.Request, options: GatherOptions) -> Transfer:
         gathers, region = self._gateway.gathers, options.region and from_text(options.region, REGION)
         wanted = bulk.Pin(request.match_info["object"], list(options.field), region or None, timeout_s=options.timeout)
+        conversation = conversation_of(request)
+        seen = conversation.added_to(options.newest_seen)
         wanted = msgspec.structs.replace(
-            wanted, lease_s=lease_s(options.timeout), chunk_bytes=CHUNK_BYTES, last_kept=options.last_kept
+            wanted, lease_s=lease_s(options.timeout), chunk_bytes=CHUNK_BYTES, last_kept=options.last_kept, seen=seen
         )
         manifest = await gathers.pin(caller_of(request), wanted)
         largest = max([portion.chunk_cells_max for portion in manifest.portions], default=1) * manifest.cell_bytes
@@ -93,6 +94,7 @@ class TarRoute:
             if manifest.missing:
                 raise incomplete(manifest, manifest.missing)
             raise BadRequest(f"a patch takes {largest} bytes, and HTTP carries {PATCH_BYTES_MAX}; use livesteer gather")
+        conversation.note_step(manifest.attempt, manifest.mark.step)
         source = _Direct(gathers, {portion.node: gathers.address_of(portion.node) for portion in manifest.portions})
         streams = min(max(len(manifest.portions), 2), HELD_BYTES_MAX // max(largest, CHUNK_BYTES))
         return Transfer(source, manifest, options.timeout, Throttle(min(streams, 4), streams))
