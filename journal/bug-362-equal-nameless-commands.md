@@ -14,4 +14,4 @@ tells them apart. A rule on that pause would refuse commands that were meant. `c
 
 **Cost.** After a request that got no answer, the next equal one is refused once with 409, however much later it comes.
 
-**Tests.** The first of `tests/found/test_nameless_commands_sent_again.py`, and the last of `tests/front/test_plain_clients.py`. Both failed before. The former's second test is expected to fail.
+**Tests.** The first of `tests/found/test_nameless_commands_sent_again.py`, and `test_a_request_that_got_no_answer_is_remembered_however_long_ago` in `tests/front/test_plain_clients.py`. Both failed before. The former's second test is expected to fail.

@@ -15,14 +15,12 @@ from urllib.parse import urlparse
 
 import pytest
 
-from tests.found.deployment_support import deployment, with_and_without
+from tests.found.deployment_support import deployment
 
 SENDERS, BUSY_S = 12, 25
 
 
-@pytest.mark.parametrize(
-    "ending", with_and_without(signal.SIGTERM, signal.SIGKILL, "bug 373: an answer that was dropped counts", False)
-)
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
 def test_each_applies_once(tmp_path, ending):
     with deployment(tmp_path) as site:
         site.init("--budget", 1)

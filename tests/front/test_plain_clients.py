@@ -2,6 +2,7 @@
 
 import asyncio
 
+import aiohttp
 import pytest
 
 from livesteer.wire import api
@@ -95,3 +96,22 @@ async def test_a_request_that_got_no_answer_is_remembered_however_long_ago(serve
     clock = served.front.connections.clock
     monkeypatch.setattr(served.front.connections, "clock", lambda: clock() + 3600)
     assert (await ask(web, "POST", ADD, json=ONE))[0] == 409
+
+
+async def test_an_answer_that_is_ready_just_as_its_connection_is_dropped_counts_as_none(served, web):
+    gateway = served.gateway
+
+    def answer_and_drop(request, respond):
+        def both(response):
+            respond(response)
+            for connection in list(served.front.connections.open):
+                connection.drop()
+
+        gateway.serve(gateway.callers[-1], request, both)
+        return True
+
+    gateway.intercept = answer_and_drop
+    with pytest.raises(aiohttp.ClientError):
+        await web.post(ADD, json=ONE)
+    gateway.intercept = lambda request, respond: False
+    assert (await ask(web, "POST", ADD, json=ONE))[0] == 409 and len(await gateway.commands()) == 1

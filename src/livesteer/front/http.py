@@ -347,7 +347,8 @@ async def _submit(
 ) -> web.StreamResponse:
     if (options.client is None) != (options.seq is None):
         raise BadRequest("client and seq go together: name yourself, and number your commands 1, 2, 3...")
-    connections = connection_of(request).all
+    connection = connection_of(request)
+    connections = connection.all
     born = options.born or (0 if options.client else connections.gateway.log.position)
     client, seq = options.client or secrets.token_hex(12), options.seq or 1
     submit = api.Submit(
@@ -363,7 +364,8 @@ async def _submit(
         if not earlier or (response := await _refuse_repeat(request, submit, earlier, options)) is None:
             unanswered.begin(key, open_name := (client, born))
             response = await _send(request, submit, options)
-        if response.status not in (429, 503) or (response.status == 429 and open_name != earlier):
+        is_settled = response.status not in (429, 503) or (response.status == 429 and open_name != earlier)
+        if is_settled and not connection.is_closing():  # or the answer is thrown away
             open_name = None
         return response
     finally:  # also if the client has gone, which cancels this
