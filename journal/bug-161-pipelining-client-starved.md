@@ -15,14 +15,27 @@ got over 200.
 itself, so they arrive out of order, and one that the log turned back had used up its caller's turn. Commands now wait in the order of their
 numbers, such a turn is given back, and a repeat that the log has answered needs none. The test's disorderly case failed before, and passes.
 
-**Left: that trial still doesn't pass at the default budget.** It was stopped twice, after 10 and 14 minutes, on a busy machine. Its four ranks share
-two cores, have steps of 12 ms and no `agree`, and rebuild every layout when they bind. Upkeep and the agents' reports took 4.5 to 6.3%,
-which can't be refused ([157](bug-157-binding-and-copies-free.md)). That leaves queries and commands 0.3% each: about two commands a second, of the 40 that
-its clients send and never give up. Their repeats then took all of the gateway's core. Its timing client needs a reply every 0.27 s, as one of 300
-connections of one user, and got none in 20 s.
+**Left: `abacus-timers --seed 4` doesn't pass at the default budget.** It never finishes its first timing. We logged every charge of its ranks and agents, with no fault, on a busy machine.
+Its four ranks share two cores, have steps of 15 ms and no `agree`, rebuild every layout at every step, and declare an object anew every 30.
 
-**Tried for the trial.** [Savings for a newcomer](bug-327-crowd-refuses-newcomer.md) and [pacing by what upkeep leaves](bug-167-late-service-after-faults.md) were kept,
-and didn't suffice. Having its clients withdraw commands after 30 s was taken back, since the trial didn't end with that either. The trial is unchanged.
+| Work that no request can be refused for | % of the time |
+|---|---|
+| Sampling ten fields for `close`, and following their bindings | 0.9 to 1.2 |
+| Agents' reports: 0.4 for lists of objects, 0.3 for two spare frames a second, and the rest for timers and beats | 0.8 to 1.4 |
+| Ranks waiting for each other, in ballots and after commands | 0.6 to 1.9 |
+| Declaring, and comparing and showing the lists | 0.4 to 1.0 |
+| Ballots | 0.5 to 0.6 |
+| Binding | 0.4 to 0.5 |
+| Finding that no action is due | 0.2 to 0.3 |
 
-**`timers --seed 4` is marginal too.** Side by side on two busy cores each, it had 2 of its 17 timings too far apart both before and after these changes, with
-medians of 0.21 and 0.18 s. Beside other work it had 6. No other check failed. Its load is beyond the budget, and the timing counts waits in the queue.
+That is 4.1 to 6% together, against an income of 4.25. So requests get only their floor, of which queries have 0.2 to 0.3%, or 2 to 3 ms a second.
+The check wants six of twelve replies to one connection within 0.26 s each. A batch costs the agent and the ranks at least 1.5 ms, so that is 6 ms a second: twice what all queries have.
+And the connection is one of 300 of a single user. **No order of admission gives that within 5%.** Upkeep would have to fall to about 2.5%, and the largest part is a check against wrong answers ([164](bug-164-short-steps-exceed-when-idle.md)).
+With `--budget 0.1` on a busier machine upkeep was over 7%, and the first timing had not ended after a minute.
+
+The accounts also showed [four faults in admission](bug-167-late-service-after-faults.md), which are fixed. Two more remain in that famine. Among hundreds of connections that have all had next to nothing, the cheapest queries always go first, so a dearer one may never be served.
+And the clients' repeats of refused commands take all of the gateway's core, a third of it for checking their token on another thread.
+
+**Tried for the trial.** Having its clients withdraw commands after 30 s was taken back, since it didn't end with that either. The trial is unchanged.
+
+**`timers --seed 4` passes,** and did on idle cores before: see [bug 376](bug-376-newcomer-waits-in-crowd.md).

@@ -1,11 +1,11 @@
 # Bug 164: very short steps exceed 5% when idle
 
-State: shown to be impossible
+State: tried and failed
 
 Found by a model, in the benchmarks. With steps of 25 µs and no client, steering added 9 to 11%, and status said 6%.
 
 **Cause.** `agree`, `apply` and `publish` take microseconds even when they skip the ballot. No request causes that, so none can be
-delayed or refused. Only calling them at fewer steps helps.
+delayed or refused. Only calling them at fewer steps helps. So some step is always too short, but the limit is worse than the release's, and that has not been mended.
 
 **Where the boundary lies.** One idle rank with one field that changes timed its own calls, ballots included. The two versions ran by turns on a busy machine, whose speed varied twofold.
 
@@ -28,5 +28,19 @@ More objects raise it, by about 0.1 ms each. A waiting schedule adds 5 to 7 µs,
 | The digest of published steps | 0.16 |
 
 The charge for binding, which was also suspected, costs nothing here. That 0.12 µs is all that was gained. Each part is a check against a wrong answer, so none was dropped or made less frequent.
+
+**A second attempt** compared one idle rank with the release again, in µs a boundary, on a busy machine.
+
+| Step; objects | Release | Now | Of that, `publish` |
+|---|---|---|---|
+| 0.03 ms; one | 3.3 | 5.7 | 3.6 |
+| 0.15 ms; one | 5.0 | 12.0 | 6.0 |
+| 2 ms; three | 31 | 78 | 39 |
+| 2 ms; fifty | 34 | 130 | 94 |
+
+Taking a call out of each sample gained nothing that three pairs of runs could show. Two larger cuts would bring back wrong answers.
+References can't be counted only when an array is used: at `close`, an array that a step dropped looks like one whose function has returned, and only the last boundary's count tells them apart.
+And a last boundary with no sample leaves `close` unable to tell whether the solver has moved on. It would have to show a step that may be wrong, or refuse one that works today.
+Doing both checks for all objects in one compiled call would keep them, and leave about the checksum's own 0.7 µs. That was not tried.
 
 **Test.** `tests/races/test_beyond_the_budget.py`, marked as expected to fail.

@@ -22,7 +22,8 @@ This needs several reductions under way, which at first only mpi4py had.
 
 The time that a boundary takes to find that no action is due is charged too.
 
-**Still open.** The last row. A rank must know the others' times to be sure of running an action at the same step, and such a communicator can only tell it by blocking.
+**Still open, and no fix is possible.** The last row. A rank whose clock has passed the moment must learn whether all have. A rank that is short can't know that, since its own view is the same whether or not another's clock has jumped.
+So it must join the collective at every boundary, and in such a communicator joining is waiting.
 
 **Rejected by thought.** Letting the ballot say when the moment is near makes the action late if the step length jumps, at a step that a replay wouldn't repeat. Letting ranks whose clocks have been equal
 skip the reduction would mismatch their collectives on the day that the clocks part.

@@ -11,7 +11,8 @@ the action ran. Status shows it as upkeep.
 
 **Left.** `looking` is still true at every step until then, so four times as many patches, or a solver's own copy from a device, cost as much as before.
 
-**Rejected by thought.** With a guess, a long jump would run the action late or on stale arrays, and a replay would have to do the same. Refusing such schedules would take rainfall series away from every solver that asks `looking`.
+**Why that can't be mended.** Take two solvers that make the same calls until they read `looking`. One then gives `apply` the next step, and the other jumps to the action's, as it may. Both get the same answer, and the second needs true.
+Only a new call, by which a solver names its step beforehand, could tell them apart. With a guess, a long jump would run the action late or on stale arrays, and a replay would have to do the same. Refusing such schedules would take rainfall series away from every solver that asks `looking`.
 
 **Tests.** `tests/core/test_upkeep.py` counts the calls, and failed before. The tester's case, in `tests/found/test_work_that_escapes_the_budget.py`, passed with the fix. It times CPU on a shared machine with a margin of only two, so it keeps its mark, which isn't strict.
 What is left is in `tests/races/test_accounts.py`, expected to fail.

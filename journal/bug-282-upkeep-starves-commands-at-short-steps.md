@@ -31,6 +31,9 @@ The first two boundaries also take 16 ms to search the solver's variables, which
 Besides those checks and the reduction, they took 16 to 33 µs, with some for the timers. The checks took 5 to 16, and both varied twofold within one run. So the cost is real, the release's 1.1% was probably too low, and the price may still be.
 It was left alone. What would help is fewer Python calls at such a boundary, since each is cold.
 
+**Measured again.** With three objects and steps of 2 ms, an idle `publish` took 39 µs, against 5 in the release. That is 1.7% of the step, and it is the samples and counts that [bug 164](bug-164-short-steps-exceed-when-idle.md) describes, which says why they stay.
+A boundary takes a sample for each millisecond of its step, and a cold one costs about 10 µs. Fewer would save most of that, but `close` would notice changes in fewer fields.
+
 **The benchmark** had relied on one command applying within 50 ms, to set its turns. It now waits for that command before it fixes the start. One run in eight had failed, and then none of 21.
 The test's assertions and load are as they were.
 

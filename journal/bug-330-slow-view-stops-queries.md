@@ -8,7 +8,11 @@ Found by a model, following up old leads. On shared cores, one view of 0.3 s mad
 
 **Fix.** For as long as the first charge was large, further large charges of agents join its loan. On three nodes, probes had waited 13 to 27 s in three runs of four. Now the longest wait in four runs was 0.2 s.
 
-**Test.** `test_a_slow_query_that_nodes_finish_in_different_periods_is_one_loan_but_a_later_one_is_a_debt`, in `tests/grant/test_grant.py`.
+A second user's untimed view, during that loan, was still a debt. It is now lent too. A gateway then holds back everybody's untimed slow views until the loan is repaid, so forty users can't overdraw forty times, and small queries go on.
 
-**Left.** A second user's untimed slow view, during that loan, is still a debt that stops all queries. Lending it too would let forty users overdraw forty times, and holding it back would
-refuse every new view during a loan. Neither was tried. The nodes' charges are also still added up, though they ran side by side.
+**Tests.** In `tests/grant/test_grant.py`, one for the grant and one for the gateway, and `test_two_slow_views_in_a_row_leave_credit_for_small_queries`. All failed before.
+
+**Cost.** A third user's first call of a view waits for both loans, where it waited for one debt.
+
+**Left.** A third slow charge is a debt that stops all queries. That now takes a view that was timed as cheap and turns slow, or users at different gateways, or a gateway's restart. The ranks can't lend without limit, since a debt is their only way to stop a gateway whose prices are wrong.
+The nodes' charges are also still added up, though they ran side by side.

@@ -7,7 +7,7 @@ The charge errs low for uncoupled ranks, 3.8% for a loss of 6.4 at worst, probab
 
 **Ranks whose clocks differ by part of a step might hang.** They did. It is [bug 309](bug-309-clocks-apart-hang.md).
 
-**`apply` and `publish` from different threads.** The difference of two threads' CPU clocks could be hugely negative, which by reading would have forgiven that period's commands. It is now held between 0 and the time that has passed. No test shows it.
+**`apply` and `publish` from different threads.** The difference of two threads' CPU clocks could be hugely negative, which by reading would have forgiven that period's commands. It is now held between 0 and the time that has passed. Without the lower limit, a test in `tests/core/test_upkeep.py` sees a command charged minus 1,000 s.
 
 **Each own command on parameters that some rank lacks sends it all of their values.** It does, and that is charged. With an array of 8 MB on one of two ranks, a client's commands were held to 1.1 a second. The calls took 3.4% of the time, and status said 3.8.
 Sending only what has changed would mean reading it all anyway, since a handler may write in place.
