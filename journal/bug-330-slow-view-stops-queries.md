@@ -12,7 +12,7 @@ A second user's untimed view, during that loan, was still a debt. It is now lent
 
 **Tests.** In `tests/grant/test_grant.py`, one for the grant and one for the gateway, and `test_two_slow_views_in_a_row_leave_credit_for_small_queries`. All failed before.
 
-**Cost.** A third user's first call of a view waits for both loans, where it waited for one debt.
+**Cost.** A third user's first call of a view waits for both loans. On real processes, three users called a view of 0.3 s, 2 s apart. They waited 0.3, 0.3 and 26 s, and the longest of 322 probes took 0.09 s.
 
 **Left.** A third slow charge is a debt that stops all queries. That now takes a view that was timed as cheap and turns slow, or users at different gateways, or a gateway's restart. The ranks can't lend without limit, since a debt is their only way to stop a gateway whose prices are wrong.
 The nodes' charges are also still added up, though they ran side by side.
