@@ -1,0 +1,85 @@
+"""A run begins under release 8e7a9b2 and is resumed under this one. Its replay must end as it did."""
+
+from __future__ import annotations
+
+import sys
+
+import pytest
+
+from tests.found.deployment_support import deployment, until
+from tests.found.test_upgrade_from_format_2 import release, running  # noqa: F401
+
+MODEL = """
+import json, pathlib, sys, time
+import numpy as np
+import livesteer
+
+saved, replay = pathlib.Path("checkpoint"), sys.argv[1:]
+resume = saved.read_bytes() if saved.exists() and not replay else None
+steering = livesteer.attach(resume=resume, replay=replay[0] if replay else None)
+leap = int(pathlib.Path("leap").read_text()) if pathlib.Path("leap").exists() else 10**9
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(50, 50), fields={"bed": "m"})
+water.set_layout(0, (0, 0), (50, 50))
+bed = water["bed"] = np.zeros((50, 50))
+tide = steering.parameters("tide", table=livesteer.Param(type="array"))
+if tide["table"] is None:
+    tide["table"] = np.zeros(2, np.float32)
+
+step = max(steering.step, 0)
+while step < int(replay[1]) if replay else not pathlib.Path("stop").exists():
+    time.sleep(0 if replay else 0.01)
+    step += 1
+    now = step + 1e9 * (step > leap)  # the scheduled moment comes straight after the resume
+    steering.apply(step, now)
+    steering.publish(step, now)
+steering.close()
+if not replay:
+    saved.write_bytes(steering.checkpoint())
+print(json.dumps({"step": step, "bed": bed.sum(), "table": tide["table"].tolist()}))
+"""
+SCHEDULE = """
+import numpy as np, livesteer
+with livesteer.connect("run", timeout=60) as run:
+    survey = np.arange(10_000.0).reshape(100, 100)  # twice as fine as the mesh
+    run.schedule("water", "scatter", {"field": "bed", "values": survey, "region": (0, 0, 1, 1)}, at_time=1e9).wait()
+"""
+SET = """
+import numpy as np, livesteer
+with livesteer.connect("run", timeout=60) as run:
+    run["tide"].set(table=np.array([0.1, 0.2])).wait()
+"""
+
+
+def spanning(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    ("upgrades", "compared"),
+    [
+        (False, "bed"),
+        (False, "table"),
+        pytest.param(True, "bed", marks=spanning("bug 379: an old scatter first runs by the new rule for edges")),
+        pytest.param(True, "table", marks=spanning("bug 380: an old checkpoint lacks the type that the solver chose")),
+    ],
+)
+def test_the_replay_ends_as_the_run_did(tmp_path, release, upgrades, compared):  # noqa: F811
+    with deployment(tmp_path) as site:
+        (site.home / "model.py").write_text(MODEL)
+
+        def attempt(client: str, *options: str, env: dict[str, str] | None = None) -> dict[str, object]:
+            job = site.start("solver", *running(site, *options, "--", sys.executable, "model.py"), env=env)
+            status = ("livesteer", "status", "--dir", site.folder)
+            until(lambda: "running" in site.call(*status, env=env)[1], "the run to start")
+            site.must(sys.executable, "-c", client, env=env)
+            (site.home / "stop").touch()
+            job.wait(90)
+            (site.home / "stop").unlink()
+            return site.summary()
+
+        first = attempt(SCHEDULE, env=release if upgrades else None)
+        (site.home / "leap").write_text(str(first["step"]))
+        ran = attempt(SET, "--resume")
+        site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
+        site.start("replay", sys.executable, "model.py", "commands.sqlite", ran["step"]).wait(120)
+        assert ran["bed"] and site.summary("replay")[compared] == ran[compared]
