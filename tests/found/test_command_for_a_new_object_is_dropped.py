@@ -8,10 +8,8 @@ import time
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 from tests.found.test_closings_resumes_and_replays import patiently
-
-BUG = "bug 370: a resume applies a command before its object is declared"
 
 # Its field is too large to copy at every step, as in most solvers. The pump appears at step 150.
 SOLVER = """
@@ -43,7 +41,7 @@ print('{"rate": %s}' % pump["rate"])
 """
 
 
-@pytest.mark.parametrize("delay_s", with_and_without(0, 3, BUG, strict=False))
+@pytest.mark.parametrize("delay_s", [0, 3])
 def test_an_acked_command_for_a_new_object_applies_after_a_crash(tmp_path, delay_s):
     with deployment(tmp_path) as site:
         site.init()

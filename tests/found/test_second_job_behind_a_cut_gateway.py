@@ -9,13 +9,11 @@ import pytest
 
 from faults.network import Network
 from livesteer.launch import LocalCluster
-from tests.found.deployment_support import SOLVER, until, with_and_without
-
-BUG = "bug 371: a gateway that hears no station lets a second job take over"
+from tests.found.deployment_support import SOLVER, until
 
 
 @pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
-@pytest.mark.parametrize("cut", with_and_without(True, False, BUG))
+@pytest.mark.parametrize("cut", [True, False])
 def test_a_second_job_is_refused_while_most_gateways_hear_the_first(tmp_path, cut):
     with (
         closing(Network()) as network,

@@ -47,7 +47,7 @@ class LogServer:
             case tree.Begin():
                 await self._recorder.vouch_for_log()
                 if request.abandons != request.after == log.attempt:
-                    await self._refuse_while_running(request.after)
+                    await self._refuse_while_running(request.after, request.if_heard)
                 await self._recorder.save_last_steps()
                 await self._recorder.weigh_checkpoint(request.progress)
                 return tree.Granted(
@@ -78,10 +78,13 @@ class LogServer:
                 return tree.Granted(await log.save_outcomes(request.attempt, request.outcomes))
         raise Unavailable(f"{type(request).__name__} is not a request")
 
-    async def _refuse_while_running(self, attempt: int) -> None:
+    async def _refuse_while_running(self, attempt: int, if_heard: bool) -> None:
         """A run has one live attempt. Without proof that this one lives, the next may begin, and fences it off."""
+        run_state = self._recorder.run_state
+        if if_heard and not (self._log.sealed or (run_state.attempt == attempt and run_state.heard)):
+            raise Unavailable("this gateway hears no rank of the last attempt")
         if await self._is_running(attempt):
-            nodes = sorted(member.node for member in self._recorder.run_state.members)
+            nodes = sorted(member.node for member in run_state.members)
             raise BadRequest(
                 f"attempt {attempt} of this run is still running, on {', '.join(nodes[:3])}{'...' * (len(nodes) > 3)}. "
                 "A run steers one simulation, attached once: end that job or close its steering first. Give each "

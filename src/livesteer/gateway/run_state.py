@@ -106,6 +106,11 @@ class RunState:
         return self.is_whole or now > due_at
 
     @property
+    def reached(self) -> int:
+        """The latest step of which anything has been heard. News of an object can come before that of its step."""
+        return max(self.step, self._children.catalogue.step)
+
+    @property
     def cut_off(self) -> bool:
         """Another gateway may do better, so clients should hear at once."""
         return not self.heard and self.published and len(self._cluster.gateways) > 1

@@ -24,13 +24,15 @@ class Catalogue(Struct, frozen=True, array_like=True):
     revision: int = 0
     objects: tuple[bytes, ...] = ()  # encoded ObjectSpecs
     deleted: tuple[bytes, ...] = ()
+    step: int = -1  # the run had reached it, so a command for one of these must not apply earlier
 
 
 def newest(catalogues: list[Catalogue]) -> Catalogue:
     revision = max([it.revision for it in catalogues], default=0)
     objects = [spec for it in catalogues if it.revision == revision for spec in it.objects]
     deleted = [spec for it in catalogues if it.revision == revision for spec in it.deleted]
-    return Catalogue(revision, tuple(dict.fromkeys(objects)), tuple(dict.fromkeys(deleted)))
+    step = max([it.step for it in catalogues], default=-1)
+    return Catalogue(revision, tuple(dict.fromkeys(objects)), tuple(dict.fromkeys(deleted)), step)
 
 
 def query_key(spec: ObjectSpec) -> str:

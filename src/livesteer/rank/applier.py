@@ -32,6 +32,7 @@ from livesteer.wire import codec
 from livesteer.wire.receipts import may_have_raised
 
 PRESENT_RULES = 3
+_TAKEN_BACK = "; those before it were taken back"
 logger = logging.getLogger(__name__)
 Arrays = Sequence[np.ndarray]  # one for each of a command's `uploads`
 
@@ -64,6 +65,7 @@ class Applier:
         self._writable: set[tuple[str, str]] = set()  # fields that all ranks have found fit for a stock write
         self._watched: set[str] = set()  # keys that some rank has been seen to give an `on_edit`, which may raise
         self._rules = PRESENT_RULES
+        self.saved: Outcome | None = None  # what an earlier attempt made of the command that is running
         self._reacted = False  # since the last group began; the same on all ranks
 
     def run(self, command: Command, arrays: Arrays, rules: int = PRESENT_RULES) -> Result:
@@ -200,14 +202,18 @@ class Applier:
             return result
         sequel = f"; the commands after command {len(results)} did not run" * (len(results) < len(parts))
         if undo and len(results) == first_own + 1 and self._take_back(undo):
-            sequel += "; those before it were taken back"
+            sequel += _TAKEN_BACK
         return result._replace(error=end_with(result.error, sequel))
 
     def _take_back(self, undo: Undo) -> bool:
-        """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on."""
-        if self._reacted:
+        """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on.
+
+        What a handler disturbs can depend on the ranks' layout, so a group that has failed before does as it did then.
+        """
+        error = self.saved.error if self.saved and self.saved.status == "failed" else ""
+        if self._reacted or (error and _TAKEN_BACK not in error):
             return False
-        self._comm.minimum(votes := np.array([float(self._failures.held is None and undo.is_possible())]))
+        self._comm.minimum(votes := np.array([float(self._failures.held is None and undo.is_possible(bool(error)))]))
         if not votes[0]:
             return False
         try:

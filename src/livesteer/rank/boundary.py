@@ -385,7 +385,7 @@ class Boundary:
             return False
         if self._node:
             self._node.follow_agent()
-        self._objects.show(self._node)
+        self._objects.show(self._node, self._commands.step)
         return self._node is not None
 
     def _keep_frame(self, kind: Frame, step: int, time: float) -> float:

@@ -72,9 +72,9 @@ class Objects:
         kinds = {name: kind for name, (kind, _) in self._compared.items() if name not in self.own}
         return sorted(name for name, kind in kinds.items() if kind == "parameters")
 
-    def show(self, node: Node | None) -> None:
+    def show(self, node: Node | None, step: int) -> None:
         self._shown = {name: it.spec for name, it in self.own.items() if not it.compared}
         listed = {name: spec for name, (_, spec) in self._compared.items()}
         listed |= {name: codec.encode(spec) for name, spec in self._shown.items()}
-        catalogue = Catalogue(self._revision, tuple(listed.values()), tuple(self._deleted.values()))
+        catalogue = Catalogue(self._revision, tuple(listed.values()), tuple(self._deleted.values()), step)
         self.unshown = node is not None and not node.show(catalogue)

@@ -135,6 +135,10 @@ class Commands:
         return bool(self.expecting or self._effects or self._fates.unwritten or self._fates.under_way)
 
     @property
+    def step(self) -> int:
+        return int(self._step)
+
+    @property
     def log_format(self) -> int:
         return self._applier.rules
 
@@ -455,7 +459,7 @@ class Commands:
 
     def _run(self, command: Command, arrays: Arrays, saved: Outcome | None, rules: int) -> Result:
         self._outlived = saved is not None and self._repeats.was_outlived(saved)
-        command = self._for_present_objects(command, saved)
+        command, self._applier.saved = self._for_present_objects(command, saved), saved
         if not saved:
             return self._applier.run(command, arrays, rules)
         if saved.status == "failed" and rules < PRESENT_RULES:  # those releases gave large arrays read-only

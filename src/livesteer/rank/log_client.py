@@ -49,7 +49,7 @@ class LogClient:
         while not attempt:
             newest = self._call(tree.Fetch(_BEYOND_ANY_LOG)).attempt
             try:
-                attempt = self._call(tree.Begin(nonce, progress, skip, newest, abandons)).number
+                attempt = self._ask_to_begin(tree.Begin(nonce, progress, skip, newest, abandons)).number
             except UsageError:
                 self._show_the_others(progress)
                 raise
@@ -85,6 +85,13 @@ class LogClient:
 
     def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
         self._call(tree.Finish(attempt, outcomes))
+
+    def _ask_to_begin(self, request: tree.Begin) -> Any:
+        """A gateway that hears the last attempt knows best whether it still runs."""
+        for _ in self.cluster.gateways if len(self.cluster.gateways) > 1 else ():
+            with suppress(Unavailable, OSError):
+                return self._try(replace(request, if_heard=True), 2.0)
+        return self._call(request)
 
     def _show_the_others(self, progress: Progress | None) -> None:
         """A refused checkpoint may prove that the log has gone back. This begins nothing, as no attempt is so late."""

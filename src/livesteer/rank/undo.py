@@ -54,8 +54,12 @@ class Undo:
         with _hearing(owners, self._note_write if part.stock else self._note_edit):
             yield
 
-    def is_possible(self) -> bool:
-        if self._edited or not all(map(_stands, self._writes)) or self._left != self._encoded():
+    def is_possible(self, was_before: bool) -> bool:
+        if not all(map(_stands, self._writes)):
+            return False
+        if was_before:
+            return True
+        if self._edited or self._left != self._encoded():
             return False
         now = [_read(*it[:3]) for it in self._writes]
         return [[it.tobytes() for it in one] for one in now] == [[it.tobytes() for it in one] for one in self._after]

@@ -219,6 +219,7 @@ class Begin(Message):
     skip: list[int]
     after: int
     abandons: int = 0  # an attempt of the sender's own, which need not have ended
+    if_heard: bool = False  # a gateway that hears nothing of the last attempt is to leave it to the others
 
 
 class Seal(Message):
