@@ -8,6 +8,8 @@ import pytest
 from livesteer.rank import objects
 from tests.core.scene import KEY, Scene
 
+BOUNDS = np.array([np.nan, 1, 1, 1, 1, 1])  # the first patch holds a NaN
+
 
 def bounds_shown(scene, **bounds):
     scene.water.set_bounds("level", **bounds)
@@ -29,12 +31,12 @@ def make(tmp_path, monkeypatch, cells, listed=False):
 @pytest.mark.parametrize(("side", "cell"), [("high", 2), ("low", 0)])
 def test_a_bound_that_stays_untrue_is_found_within_a_lap(tmp_path, monkeypatch, side, cell, listed):
     scene, level = make(tmp_path, monkeypatch, 256, listed)
-    assert all(bounds_shown(scene, **{side: np.ones(6)}) for _ in range(8)) and not scene.frames.problem()
+    assert all(bounds_shown(scene, **{side: BOUNDS}) for _ in range(8)) and not scene.frames.problem()
     level[5, -2, -2] = cell
     for _ in range(7):
-        bounds_shown(scene, **{side: np.ones(6)})
+        bounds_shown(scene, **{side: BOUNDS})
     level[5, -2, -2] = 1
-    assert not bounds_shown(scene, **{side: np.ones(6)})
+    assert not bounds_shown(scene, **{side: BOUNDS})
     assert f"a cell of {cell}.0 in row 5" in scene.frames.problem()
 
 
@@ -42,4 +44,4 @@ def test_a_bound_that_stays_untrue_is_found_within_a_lap(tmp_path, monkeypatch, 
 def test_a_bound_that_is_not_true_is_never_used(tmp_path, monkeypatch):
     scene, level = make(tmp_path, monkeypatch, 256)
     level[5, -2, -2] = 2
-    assert not bounds_shown(scene, high=np.ones(6))
+    assert not bounds_shown(scene, high=BOUNDS)

@@ -20,10 +20,9 @@ level[0, 3, 3] = float("{cell}")
 def advance(step, effects):
     water.set_bounds("level", high=np.nanmax(level, (1, 2), where=np.isfinite(level), initial=0))
 """
-UNSEEN = pytest.mark.xfail(strict=True, reason="bug 374: the audit passes over NaN and the other infinity")
 
 
-@pytest.mark.parametrize("cell", ["inf", pytest.param("nan", marks=UNSEEN), pytest.param("-inf", marks=UNSEEN)])
+@pytest.mark.parametrize("cell", ["inf", "nan", "-inf"])
 def test_a_bound_that_hides_a_cell_which_has_blown_up(start_cluster, tmp_path, cell):
     with start_solver(start_cluster, tmp_path, BOUNDS.format(cell=cell)).connect(timeout=60) as run:
         until = run["water"].max("level").step + 300
@@ -44,11 +43,10 @@ def advance(step, effects):
     if step > 40 and solver["erode"]:
         bed[0, 1900, 777] = solver["top"] = 5.0
 """
-SPENT = pytest.mark.xfail(strict=False, reason="bug 375: a write that changes nothing ends the kernel's watch for good")
 
 
 @pytest.mark.skipif(not Tripwire.across(np.ones(1 << 17)), reason="the kernel can't tell of writes")
-@pytest.mark.parametrize("clamps", [False, pytest.param(True, marks=SPENT)])
+@pytest.mark.parametrize("clamps", [False, True])
 def test_a_small_write_to_a_static_array_is_found_at_once(start_cluster, tmp_path, clamps):
     with start_solver(start_cluster, tmp_path, STATIC.format(clamps=clamps)).connect(timeout=60) as run:
         while True:

@@ -35,10 +35,9 @@ for step in itertools.count(max(steering.step, 0) + 1):
         (part := saved.with_suffix(".part")).write_bytes(steering.checkpoint())
         part.rename(saved)
 """
-DROPPED = pytest.mark.xfail(strict=True, reason="bug 378: the checkpoint's note of the array's type fails every `set`")
 
 
-@pytest.mark.parametrize("with_table", [True, pytest.param(False, marks=DROPPED)])
+@pytest.mark.parametrize("with_table", [True, False])
 def test_a_confirmed_set_of_another_parameter_survives(start_cluster, tmp_path, with_table):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     command = [sys.executable, program, saved := tmp_path / "checkpoint"]

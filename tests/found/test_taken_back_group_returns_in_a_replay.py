@@ -7,7 +7,6 @@ import sys
 
 import pytest
 
-BY_LAYOUT = pytest.mark.xfail(strict=True, reason="bug 369: filling ghosts decides whether a group is taken back")
 SOLVER = """
 import sys
 import time
@@ -57,7 +56,7 @@ if comm.rank == 0:
 """
 
 
-@pytest.mark.parametrize("prepare", ["pass", pytest.param("exchange()", marks=BY_LAYOUT)])
+@pytest.mark.parametrize("prepare", ["pass", "exchange()"])
 @pytest.mark.parametrize("ranks, replaying_ranks", [(1, 2), (2, 1)])
 def test_a_replay_on_other_ranks_ends_as_the_run_did(start_cluster, tmp_path, prepare, ranks, replaying_ranks):
     (program := tmp_path / "solver.py").write_text(SOLVER.format(prepare=prepare))

@@ -8,10 +8,8 @@ import time
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 from tests.found.test_closings_resumes_and_replays import Job, applied, connect, patiently
-
-BUG = "bug 377: a resume applies a command before the effects of one that its sender had seen applied"
 
 # With a large field the ranks answer queries themselves, and with a small one the agents do.
 SOLVER = """
@@ -46,7 +44,7 @@ print('{"level": %s}' % level[0, 0])
 """
 
 
-@pytest.mark.parametrize("side", with_and_without(2048, 16, BUG, strict=False))
+@pytest.mark.parametrize("side", [2048, 16])
 def test_a_write_after_a_confirmed_drain_is_not_drained(tmp_path, side):
     with deployment(tmp_path) as site:
         site.init("--budget", 0.05 if side > 16 else 1)
@@ -65,7 +63,7 @@ def test_a_write_after_a_confirmed_drain_is_not_drained(tmp_path, side):
             assert (site.summary("second"), applied(fill).step > drain.wait().step) == ({"level": 5.0}, True)
 
 
-@pytest.mark.parametrize("sent_at", with_and_without(20, 70, BUG))
+@pytest.mark.parametrize("sent_at", [20, 70])
 def test_a_write_that_is_sent_while_a_resume_catches_up_is_not_drained(tmp_path, sent_at):
     with deployment(tmp_path) as site:
         site.init()

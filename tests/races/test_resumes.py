@@ -179,16 +179,16 @@ def test_a_start_with_too_few_declarations_does_not_decide_a_command_that_moves(
     assert "declare the same objects" in job.refusal and saved(user)[0].status == "applied"
 
 
-def test_only_what_closing_applied_may_move(boot):
+def test_a_new_command_comes_after_a_repeated_closing_and_spoils_no_checkpoint(boot):
     world = boot(toy=Lingering)
     user = world.user("ann").ready()
     run_to(world, 30)
     _, _, closed = close_with(world, lambda: acked(world, user.send()))
     world.launch()
     world.until(world.is_whole, "the run has not resumed")
-    assert outcome(world, user.send()).step == closed.step
+    assert outcome(world, user.send()).step == closed.step + 1
     restart_ranks(world, closed)
-    assert f"lacks command 2, applied at step {closed.step}" in world.job.refusal
+    assert not world.job.refusal
 
 
 def test_a_replay_refuses_the_checkpoints_that_a_resume_would(boot):

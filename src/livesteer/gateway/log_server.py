@@ -81,8 +81,12 @@ class LogServer:
     async def _refuse_while_running(self, attempt: int, if_heard: bool) -> None:
         """A run has one live attempt. Without proof that this one lives, the next may begin, and fences it off."""
         run_state = self._recorder.run_state
-        if if_heard and not (self._log.sealed or (run_state.attempt == attempt and run_state.heard)):
-            raise Unavailable("this gateway hears no rank of the last attempt")
+
+        def leave_unless_heard() -> None:
+            if if_heard and not (self._log.sealed or (run_state.attempt == attempt and run_state.heard)):
+                raise Unavailable("this gateway hears no rank of the last attempt")
+
+        leave_unless_heard()
         if await self._is_running(attempt):
             nodes = sorted(member.node for member in run_state.members)
             raise BadRequest(
@@ -90,6 +94,7 @@ class LogServer:
                 "A run steers one simulation, attached once: end that job or close its steering first. Give each "
                 "member of an ensemble a run of its own, and attach coupled models once, on all their ranks"
             )
+        leave_unless_heard()
 
     async def _is_running(self, attempt: int) -> bool:
         """If some ranks can't be heard, the others are watched until they finish a step or are found to be stuck."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from typing import Any
 
 import numpy as np
@@ -31,6 +32,8 @@ class Audit:
                 continue
             self._number, spent = self._number + 1, spent + max(patch[index].nbytes, CALL_BYTES)
             cell, bound = float((np.fmax if self._high else np.fmin).reduce(patch[index], None)), float(bounds[row])
+            if math.isfinite(bound) and not (finite := np.isfinite(patch[index])).all():
+                return f"has a cell of {patch[index][~finite][0]} in row {row}, beyond its bound of {bound}"
             if (cell - bound if self._high else bound - cell) > _ROUNDING * abs(bound):
                 return f"has a cell of {cell} in row {row}, beyond its bound of {bound}"
         self.due_at = now + spent / _BYTES_PER_S

@@ -101,6 +101,7 @@ class Commands:
         self._to_retime: list[tuple[Receipt, float]] = []  # otherwise as saved, with the model time that was saved
         self._first: Moment | None = None  # that had a time
         self._held_until = -math.inf  # the next entry comes after this step
+        self._repeated_at = -math.inf  # a new command's sender may have seen what ran then, effects and all
         self._skipped = {*resumed.skipped, *dropped}
         self._new_skips = [it for it in opening.skip if it > resumed.index or it in dropped]
         self._warned_of: int | None = None  # the step of a closing
@@ -165,6 +166,8 @@ class Commands:
         if self._time is not None:
             self._time_before = self._time
             self._first = self._first or Moment(self._step, self._time)
+        if self._effects and self._step == self.resumed.step:
+            self._repeated_at = step
         self._step_before, self._step, self._time, self._published = self._step, step, time, False
 
     def apply(self, last: int, reductions_max: float = math.inf, cost_us_max: float = math.inf) -> frozenset[str]:
@@ -342,7 +345,7 @@ class Commands:
         if self._attempt > 1 and self._step + self._closing > self._held_until:  # the first can't be behind a client
             after_step = decode_command(ledger.pending[0].body).after_step
             self._held_until = max(-math.inf if after_step is None else after_step, repeats.acted_step)
-        return self._step + self._closing > self._held_until
+        return self._step + self._closing > max(self._held_until, self._repeated_at)
 
     def _waits_for_publish(self) -> bool:
         """Whether closing applied the next entry to an object that the solver has yet to declare. Collective.
@@ -437,6 +440,7 @@ class Commands:
             arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
         self._count += 1
+        self._repeated_at = self._step if saved else self._repeated_at
         receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *result)
         receipt.closing = saved.closing if saved else self._closing
         self._note(receipt, saved, command)

@@ -70,7 +70,7 @@ class Parameters(Steerable):
                     self._widen(name)
             elif name in self.values:
                 self[name] = value
-        self._typed = set(saved.get(TYPED, ()))
+        self._typed = {it for it in saved.get(TYPED, ()) if it in self._array_names and self.values[it] is not None}
 
     def put_back(self, saved: dict[str, Any]) -> None:
         """Some of what `saved` has returned."""

@@ -38,7 +38,7 @@ class Tripwire:
     """Across the pages that lie wholly within one array. The bytes before and after those are compared."""
 
     def __init__(self, array: np.ndarray, start: int, end: int) -> None:
-        self._array, self._first, self._last = array, start + -start % PAGESIZE, end - end % PAGESIZE
+        self.array, self._first, self._last = array, start + -start % PAGESIZE, end - end % PAGESIZE
         self._edges = (start, self._first - start), (self._last, end - self._last)
         self._pid, self._range = os.getpid(), struct.pack("2Q", self._first, self._last - self._first)
         self._faults, self._pagemap = _files(os.getpid()) or (-1, -1)
@@ -109,20 +109,20 @@ class Tripwires:
     """Of one object's static fields, from when each is copied until it is written to.
 
     The first write to each page costs the solver a fault. So a field that is copied often has none until it has
-    rested, and one whose pages are written with no change to its cells, as by filling ghosts, never has another.
+    rested. One that keeps being tripped, as by filling ghosts, rests twice as long each time.
     """
 
     def __init__(self) -> None:
         self.laid: dict[str, Tripwire] = {}
         self.waiting: dict[str, np.ndarray] = {}
         self._copied_at: dict[str, float] = {}
-        self._spent: set[str] = set()
+        self._trips: dict[str, int] = {}
 
     def note_copy(self, field: str, array: np.ndarray, starting: bool) -> None:
         now, before = monotonic(), self._copied_at.get(field, -math.inf)
-        if array.nbytes >= _BYTES_MIN and field not in self._spent:
+        if array.nbytes >= _BYTES_MIN:
             self._copied_at[field], self.waiting[field] = now, array
-            if starting or now > before + _REST_S:
+            if starting or now > before + self._rest_s(field):
                 self._lay(field)
 
     def forget(self, field: str) -> None:
@@ -132,13 +132,20 @@ class Tripwires:
     def take_tripped(self, unchanged: set[str]) -> list[str]:
         """Those of these fields that have been written to. The memory of any other may have been freed."""
         for field in list(self.waiting):
-            if field in unchanged and monotonic() > self._copied_at[field] + _REST_S:
+            if field in unchanged and monotonic() > self._copied_at[field] + self._rest_s(field):
                 self._lay(field)
         tripped = [field for field, it in self.laid.items() if field in unchanged and it.is_tripped()]
         for field in tripped:
-            self._spent.add(field)
-            self.forget(field)
+            self._trips[field] = self._trips.get(field, 0) + 1
+            self.waiting[field] = self.laid.pop(field).array
+            if self._trips[field] == 1:
+                self._lay(field)
+            else:
+                self._copied_at[field] = monotonic()
         return tripped
+
+    def _rest_s(self, field: str) -> float:
+        return _REST_S * 2.0 ** max(self._trips.get(field, 0) - 1, 0)
 
     def _lay(self, field: str) -> None:
         if wire := Tripwire.across(self.waiting.pop(field)):
