@@ -9,6 +9,7 @@ import sys
 import threading
 from contextlib import closing, suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -27,6 +28,7 @@ CLUSTER = Cluster("run", "secret", [], [], [])
 CRASH = """
 import asyncio, os, sys
 from pathlib import Path
+from unittest.mock import Mock
 from livesteer.log import Submission, open_log
 from livesteer.model.cluster import Cluster
 
@@ -224,8 +226,8 @@ async def test_a_gateway_that_pauses_in_its_takeover_cannot_harm_the_next_ones_l
     assert len(read_script(log_path(CLUSTER, tmp_path)).entries) == 5
 
 
-@pytest.mark.parametrize("looks", [1, 2, 3])
-async def test_a_gateway_that_pauses_as_it_closes_cannot_harm_the_next_ones_log(tmp_path, monkeypatch, looks):
+@pytest.mark.parametrize(("looks", "room"), [(1, True), (2, True), (3, True), (3, False), (4, False)])
+async def test_a_gateway_that_pauses_as_it_closes_cannot_harm_the_next_ones_log(tmp_path, monkeypatch, looks, room):
     """It pauses just after it has seen, so many times, that the log is still its own."""
     monkeypatch.setattr(sqlite_files, "try_lock", lambda _: False)
     first, paused, thaw = await open_log(CLUSTER, tmp_path), threading.Event(), threading.Event()
@@ -239,6 +241,8 @@ async def test_a_gateway_that_pauses_as_it_closes_cannot_harm_the_next_ones_log(
             thaw.wait()
 
     monkeypatch.setattr(first.store, "_check", checking)
+    if not room:
+        monkeypatch.setattr(first.store._ownership, "move_to_new_file", Mock(side_effect=OSError(28, "No space left")))
     late = asyncio.create_task(first.close())
     assert await asyncio.to_thread(paused.wait, 30)
     log = await open_log(CLUSTER, tmp_path)
@@ -251,6 +255,21 @@ async def test_a_gateway_that_pauses_as_it_closes_cannot_harm_the_next_ones_log(
     again = await open_log(CLUSTER, tmp_path)
     assert again.head == 5
     await again.close()
+
+
+async def test_a_log_with_no_room_for_a_copy_closes_to_one_file_that_sqlite_did_not_delete(tmp_path, monkeypatch):
+    log, path, moved = await open_log(CLUSTER, tmp_path), log_path(CLUSTER, tmp_path), []
+    await steer(log, 3)
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite_files, "_copy", Mock(side_effect=OSError(28, "No space left")))
+        patch.setattr(os, "replace", lambda old, new: (os.rename(old, new), moved.append(old)))
+        await log.close()
+    assert moved == [f"{path}-wal"]
+    assert {it.name for it in path.parent.iterdir()} <= {path.name, marks.mark_beside(path).name}
+    assert len(read_script(shutil.copy(path, tmp_path / "copy")).entries) == 3
+    log = await open_log(CLUSTER, tmp_path)
+    assert await log.submit(command("b", 1)) == 4
+    await log.close()
 
 
 async def test_a_log_opens_on_a_full_disk_and_takes_commands_once_there_is_room(tmp_path, monkeypatch):

@@ -182,8 +182,7 @@ class SqliteStore(Store):
         """Moves the `-wal` file's pages into the log, whose header then differs from that of any older copy."""
         self._check(closely=True)
         try:
-            (folds,) = database.execute("PRAGMA user_version").fetchone()
-            database.execute(f"PRAGMA user_version = {(folds + 1) % 2**31}")
+            _count_fold(database)
             database.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
         finally:
             fingerprint.take()
@@ -247,9 +246,12 @@ class SqliteStore(Store):
             ownership.move_to_new_file(self.path, marks_of(self.path, ()))
             self._fingerprint = None
         except (OSError, sqlite3.Error):  # as when there is no room for a copy
-            self._check()
-            self._fingerprint = None
-            database.execute("PRAGMA journal_mode = DELETE")
+            with ownership.dropping_wal(self.path):
+                self._check()
+                self._fingerprint = None
+                _count_fold(database)  # so that closing has a page to fold
+                database.interrupt()  # which then fails, and deletes nothing
+                self._disconnect()
 
     def _disconnect(self) -> None:
         if self._database:
@@ -259,6 +261,11 @@ class SqliteStore(Store):
         if database:
             database.close()
         self._opened.close()
+
+
+def _count_fold(database: sqlite3.Connection) -> None:
+    (folds,) = database.execute("PRAGMA user_version").fetchone()
+    database.execute(f"PRAGMA user_version = {(folds + 1) % 2**31}")
 
 
 def _code(error: Exception) -> int:

@@ -159,11 +159,26 @@ class Ownership:
                 os.unlink(self._path)
         os.close(self._fd)
 
-    def move_to_new_file(self, path: Path, expected: dict[Path, marks.Mark]) -> None:
-        """Each change is a rename out of a folder, or into it, that the next owner deletes before it reads the log."""
+    @contextmanager
+    def _scratch(self, path: Path) -> Iterator[str]:
+        """A folder that the next owner deletes before it reads the log, so that no rename through it can be late."""
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".takeover-") as scratch:
             if self.taken:  # by one that may have looked for this folder already
                 raise BlockingIOError
+            yield scratch
+
+    @contextmanager
+    def dropping_wal(self, path: Path) -> Iterator[None]:
+        """Around closing a log that has all its records, but keeps its `-wal` file. It needs no copy."""
+        with open(path, "r+b", 0) as log, self._scratch(path) as scratch:
+            yield
+            os.pwrite(log.fileno(), _CLOSED, _MODE_AT)  # first, while a takeover would still move to a new file
+            os.fsync(log.fileno())
+            os.replace(f"{path}-wal", Path(scratch) / "old-wal")
+            sync_folder(path.parent)
+
+    def move_to_new_file(self, path: Path, expected: dict[Path, marks.Mark]) -> None:
+        with self._scratch(path) as scratch:
             copy = _copy(path, Path(scratch))
             with closing(sqlite3.connect(f"{copy.as_uri()}?vfs=unix-none&mode=rw", uri=True)) as database:
                 database.execute("PRAGMA locking_mode = EXCLUSIVE")
