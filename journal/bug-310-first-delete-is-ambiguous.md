@@ -9,7 +9,7 @@ Found by a model, testing solvers. The solver deletes and declares its parameter
 **Tried.** I dropped the values, as 8e7a9b2 does, with a warning. Within minutes the same model showed a start-up that then lost a confirmed `set` ([bug 341](bug-341-start-up-delete-loses-values.md)).
 
 **No rule gives both their values.** In the two tests the solvers delete, declare, step, save, and on resuming delete and declare. One must get the saved values and the other the defaults. Where in the source the call is, or whether the name has
-been deleted in mid-run, are only hints: one function may serve the start-up and every cycle.
+been deleted in mid-run, are only hints: one function may serve the start-up and every cycle. Nor would it help to save whether the first start-up deleted the name: both tests' did, and a solver may clear its names only when it resumes.
 
 **Fix.** The declaration raises `UsageError` if the saved values differ from the defaults, and gives the one-line change for each meaning. It comes before the first step, and the log and checkpoint are unharmed.
 

@@ -288,7 +288,7 @@ class Applier:
         if pieces != 0:
             target.commanded()
         elif command.stock or any(it.type == "region" for it in target.spec.commands[command.name].params.values()):
-            return "missed", 0, ""
+            return "missed" if self._rules > 1 else "applied", 0, ""
         return "applied", pieces or 0, ""
 
     def _share_values(self, command: Command) -> None:
