@@ -20,7 +20,6 @@ import msgspec
 
 import livesteer
 from bench.record import Logged
-from bench.waits import Steps
 from bench.workload import Grid
 from faults.clients import PATIENT_S, Crowd
 from faults.network import Network
@@ -240,8 +239,12 @@ class Stage:
                 out.unlink()
 
 
-def stalls(stepped_at: list[float]) -> list[tuple[float, float]]:
-    """The manual calls a run stalled after a second with no step, whatever holds it up."""
+def stalls(step_log: Path) -> list[tuple[float, float]]:
+    """The manual calls a run stalled after a second with no step, whatever holds it up.
+
+    Steps that a resume repeats count each time, or the time from a checkpoint to a crash would pass for a stall.
+    """
+    stepped_at = [float(line.split()[1]) for line in step_log.read_text().splitlines()]
     return [(one + 1.0, other) for one, other in pairwise(stepped_at) if other > one + 1.0]
 
 
@@ -275,6 +278,6 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None], k
             time.sleep(0.5)
         stage.trial.history = stage.history()
         stage.end_attempt()
-    stage.trial.stalls = stalls(Steps.read(folder / "steps").time.tolist())
+    stage.trial.stalls = stalls(folder / "steps")
     (folder / "trial.msgpack").write_bytes(msgspec.msgpack.encode(stage.trial))
     return stage.trial

@@ -47,6 +47,24 @@ def test_an_edit_of_one_row_costs_far_less_than_a_copy(tmp_path, every):
     assert scene.advance().pieces("wells#0")["bed"].sum() == 12 * 1000
 
 
+def test_an_edit_of_one_of_millions_of_points_costs_far_less_than_a_copy(tmp_path):
+    scene, count = Scene(tmp_path), 2_000_000
+    wells = scene.points("wells", bed=Field(static=True))
+    wells.set_rows(np.arange(count), np.zeros((count, 2)))
+    wells["bed"] = bed = np.add(np.zeros(count), 0, out=scene.publisher.empty(count, float))
+    edits_s, copies_s, other = [], [], np.ones(count)
+    for _ in range(6):
+        for _ in range(4):
+            scene.advance()
+        began = thread_time()
+        wells.edit("bed", np.array([0]))[0] = 1
+        edits_s.append(thread_time() - began)
+        began = thread_time()
+        other[...] = bed
+        copies_s.append(thread_time() - began)
+    assert min(edits_s) < min(copies_s) / 4
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_frames_hold_their_own_step_through_any_edits_layouts_and_bindings(tmp_path, seed):
     (scene, bed), random = edited(tmp_path, ghosts=seed % 2), np.random.default_rng(seed)

@@ -522,10 +522,13 @@ def test_a_variable_that_holds_a_temporary_at_some_steps_is_doubted_only_at_the_
 
 
 @pytest.mark.parametrize("copied", [False, True])
-def test_a_model_that_leaves_its_rest_shows_whether_it_copies_its_state_back(tmp_path, monkeypatch, copied):
-    monkeypatch.setitem(globals(), "STEPS", 140)
-    each_step = ["h = new() + step * (step > 100)", *["state.h[...] = h"] * copied]
-    assert set(run(tmp_path, ALIAS, each_step)[130:]) == {"right" if copied else "error"}
+@pytest.mark.parametrize(("rest", "known"), [(14, 20), (100, 130)])
+def test_a_model_that_leaves_its_rest_shows_whether_it_copies_its_state_back(
+    tmp_path, monkeypatch, copied, rest, known
+):
+    monkeypatch.setitem(globals(), "STEPS", rest + 40)
+    told = run(tmp_path, ALIAS, [f"h = new() + step * (step > {rest})", *["state.h[...] = h"] * copied])
+    assert set(told[known:]) == {"right" if copied else "error"} and set(told) <= {"right", "error"}
 
 
 @pytest.mark.parametrize("where", ["function", "module"])

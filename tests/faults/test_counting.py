@@ -20,5 +20,10 @@ def test_only_a_skipped_command_that_is_out_of_order_is_counted_at_another_step(
     assert counted_steps(Script("run", steps=saved, skipped=skipped)) == counted
 
 
-def test_only_a_second_with_no_step_is_a_stall():
-    assert stalls([0.0, 0.5, 1.5, 3.5, 3.75]) == [(2.5, 3.5)]
+@pytest.mark.parametrize("steps", [(1, 2, 3, 4, 5), (1, 2, 3, 2, 3)], ids=["once", "repeated by a resume"])
+def test_only_a_second_with_no_step_is_a_stall(tmp_path, steps):
+    times = [0.0, 0.5, 1.5, 3.5, 3.75]
+    (log := tmp_path / "steps").write_text(
+        "".join(f"{step} {at} 1 1 0\n" for step, at in zip(steps, times, strict=True))
+    )
+    assert stalls(log) == [(2.5, 3.5)]

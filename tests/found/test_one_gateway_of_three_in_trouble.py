@@ -54,12 +54,14 @@ def test_a_scatter_outlasts_one_gateways_full_disk(tmp_path, room):
 
 
 @pytest.mark.parametrize("gateway", ["restarted", "left running"])
-def test_queries_go_on_while_the_log_has_no_quorum(tmp_path, gateway):
+@pytest.mark.parametrize("commands", [0, 1])
+def test_queries_go_on_while_the_log_has_no_quorum(tmp_path, gateway, commands):
     with deployment(tmp_path) as site:
         members = _start_all_but_gateways(site)
         first = site.role("gateway", "--index", 0)
         with site.connect() as run:
-            run["plate"].set("heat", 0.0).wait()
+            if commands:
+                run["plate"].set("heat", 0.0).wait()
         site.kill(*members[1:])
         if gateway == "restarted":
             site.kill(first)
@@ -73,4 +75,4 @@ def test_queries_go_on_while_the_log_has_no_quorum(tmp_path, gateway):
         for index in (1, 2):
             site.role("log", "--index", index, name=f"log{index}-again")
         with livesteer.connect(target, timeout=90) as run:
-            assert run["plate"].set("heat", 1.0).wait().index == len(run.history()) == 2
+            assert run["plate"].set("heat", 1.0).wait().index == len(run.history()) == commands + 1

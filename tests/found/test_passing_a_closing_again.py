@@ -131,6 +131,13 @@ def test_a_replay_past_the_end_of_its_log_gives_what_a_resume_then_does(site, ch
     assert result(site, "second", start(site, "second", last=90, resume=checkpoint)) == state
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 223: since the fix of bug 268 it is a step late")
+def test_a_replay_past_the_end_gives_what_a_resume_does_if_the_last_step_had_no_other_command(site):
+    first_attempt(site, "set", 79)
+    state = replayed(site, last=90)
+    assert result(site, "second", start(site, "second", last=90, resume="first")) == state
+
+
 def test_a_replay_that_closes_and_goes_on_as_the_run_does_gives_its_result(site):
     first_attempt(site, "set", 80)
     replayed(site, last=80)

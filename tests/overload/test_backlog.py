@@ -26,6 +26,7 @@ def test_an_overload_does_not_keep_them_waiting_until_they_time_out(boot, rate, 
     excess.run(1.7 - away_s)
     # The first is due 0.04 s before the thaw. Only those that fall due before the node's first answer may be lost.
     assert away_s < 0.25 and len(hasty.waits) > 2500 * (1 - 0.04 - away_s - SWEEP_S)
+    assert len(hasty.waits) > 2000  # so the node and the queue together lose no more than a fifth
     assert not patient.errors and len(patient.waits) == 350
     excess.run(0.6)  # the gateway sheds nothing until the second tries are done
     assert any(refusal in str(error) for error in excess.errors)

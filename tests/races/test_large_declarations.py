@@ -1,9 +1,11 @@
 """The list of objects travels in one message."""
 
 import numpy as np
+import pytest
 
 from livesteer import Param
-from tests.races.test_objects import Gauged, at_next_step, usage_error
+from tests.races.test_objects import Gauged, at_next_step
+from tests.simulator.loop import Violation
 
 
 class Tabled(Gauged):
@@ -14,6 +16,9 @@ class Tabled(Gauged):
 
 
 def test_declarations_that_no_link_could_carry_are_refused(boot):
-    world = boot(toy=Tabled)
+    world = boot(toy=Tabled, checkpoint_every=10**6)  # a checkpoint has a limit of its own
+    user = world.user("ann").ready()
     at_next_step(world, Tabled.create_tables)
-    assert "declarations may take 60 MiB in all" in usage_error(world)
+    with pytest.raises(Violation, match="declarations may take 60 MiB in all"):
+        world.run(3)
+        user.call(lambda run: run["tables0"].values())  # which can't be answered, if the run was let go on

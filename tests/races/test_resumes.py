@@ -12,6 +12,7 @@ from livesteer.model.errors import Unavailable
 from tests.races.support import acked, answered, outcome, restart_ranks, steer
 from tests.races.test_schedules import Gated, Timed, actions, done, listed, run_to, widen_at
 from tests.simulator.checks import history
+from tests.simulator.loop import Violation
 
 
 class Lingering(Timed):
@@ -328,8 +329,9 @@ def test_a_cancelled_action_stays_cancelled_while_a_resume_catches_up_unless_tha
     assert last_seen(world.job) == 1 and actions(user) == [(plan.index, "applied", step)]
 
 
+@pytest.mark.parametrize("hue", [0, 2])
 @pytest.mark.parametrize("builds", [1, 2])
-def test_a_solver_that_deletes_as_it_starts_up_gets_its_commands_again(boot, builds):
+def test_a_solver_that_deletes_as_it_starts_up_gets_its_commands_again_unless_values_would_be_lost(boot, builds, hue):
     class Rebuilding(Timed):
         def declare(self):
             super().declare()
@@ -339,10 +341,15 @@ def test_a_solver_that_deletes_as_it_starts_up_gets_its_commands_again(boot, bui
 
     world = boot(toy=Rebuilding)
     user = world.user("ann").ready()
-    steer(user, "dye", "set", hue=0)
+    steer(user, "dye", "set", hue=hue)
     run_to(world, world.job.step + 10)
     checkpoint = world.job.checkpoints[-1]
     step = steer(user, "dye", "set", mass=4).step
+    if hue:
+        with pytest.raises(Violation, match="To keep them, leave out that delete"):
+            restart_ranks(world, checkpoint)
+            run_to(world, step)
+        return
     restart_ranks(world, checkpoint)
     run_to(world, step)
     assert {rank.dye["mass"] for rank in world.job.ranks} == {4}
