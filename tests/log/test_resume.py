@@ -39,6 +39,7 @@ async def test_contradicting_checkpoints_are_refused_and_change_nothing(log):
         (replace(good, hash=bytes(16)), [], "not those in the log"),
         (replace(good, recent=[(1, 10), (2, 13)]), [], "command 2 at step 13"),
         (replace(good, step=21), [], "lacks command 3"),
+        (replace(good, step=20), [], "lacks command 3"),  # only what closing applied may move
         (replace(good, skipped=[1]), [], "has skipped command 1"),
         (replace(ahead, recent=[(5, 22)]), [], "commands 4 to 5"),
         (good, [2], "has applied command 2"),
