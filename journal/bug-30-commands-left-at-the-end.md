@@ -22,7 +22,9 @@ checkpoint.
 copy for 1 s at most, and applies the entries that a mark shows to be durable, unless another attempt has begun. `test_closing_applies_what_only_a_frozen_gateways_log_file_has`, in
 `tests/examples/test_endings.py`, failed before and passes.
 
-**What is left.** The log may be on etcd or on a disk that rank 0 can't see, or the command may have a large array. Reading etcd from rank 0 was not tried. If the log can't be reached
+**A third fix.** Rank 0 reads etcd in the same way, back from the newest mark, for 3 s at most. That test's `etcd` case, with both gateways frozen, failed before and passes.
+
+**What is left.** The log may be on a disk that rank 0 can't see, or etcd's first member may hang for those 3 s. Or the command may have a large array: reading that from a gateway's data folder was not tried. If the log can't be reached
 at all, no fix is possible: closing must end, and nothing near the ranks has the command. It is reported as `not_applied`, and a resume applies it.
 `test_a_command_that_only_an_absent_gateway_knows_applies_at_the_end` shows that.
 

@@ -42,5 +42,5 @@ out at its start. So a checkpoint carries only those that no call has returned.
 
 ## Time
 
-One allowance of 8 s covers sealing, fetching, lost arrays and saving. If no gateway answers, the ranks apply what any node has staged, or rank 0 can read from a SQLite log. Only committed
+One allowance of 8 s covers sealing, fetching, lost arrays and saving. If no gateway answers, the ranks apply what any node has staged, or rank 0 can read from the log itself. Only committed
 entries are staged, and the ranks compare hashes first. If the log refuses, because another attempt has begun, they apply nothing.

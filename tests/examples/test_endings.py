@@ -20,8 +20,10 @@ from tests.support import wait_until
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with LocalCluster(tmp_path / "run", nodes=1, saltmarsh=None, budget=1.0) as cluster:
+def cluster(tmp_path, request):
+    if (gateways := getattr(request, "param", 1)) > 1 and not shutil.which("etcd"):
+        pytest.skip("etcd is not on the PATH")
+    with LocalCluster(tmp_path / "run", nodes=1, saltmarsh=None, budget=1.0, gateways=gateways) as cluster:
         yield cluster
 
 
@@ -92,7 +94,9 @@ def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkey
         assert first.wait().status == "applied"
 
 
+@pytest.mark.parametrize("cluster", [1, 2], ids=["sqlite", "etcd"], indirect=True)
 def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster):
+    gateways = [f"gateway{it}" for it in range(cluster.gateways)]
     steering = attach(cluster)
     knobs = steering.parameters("knobs", gain=Param(1.0))
     with connect(cluster, steering) as run:
@@ -100,9 +104,10 @@ def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster):
         wait_until(lambda: step(steering) or steering.index)
         cluster.signal("agent0", signal.SIGSTOP)
         _, ticket = run["knobs"].set(gain=3), run["knobs"].set(gain=4)
-        cluster.signal("gateway0", signal.SIGSTOP)
+        for name in gateways:
+            cluster.signal(name, signal.SIGSTOP)
         steering.close()
-        for name in ("agent0", "gateway0"):
+        for name in ("agent0", *gateways):
             cluster.signal(name, signal.SIGCONT)
         assert knobs["gain"] == 4
         assert (ticket.wait().status, ticket.wait().step) == ("applied", steering.step)

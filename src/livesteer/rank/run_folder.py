@@ -1,15 +1,16 @@
 """What rank 0 can learn from the run's folder, with no gateway. A folder that hangs is waited for only briefly.
 
 Each attempt leaves its number there, and the gateways leave their marks. So a job that was taken for dead finds out
-that the run has gone on, though its own agents and gateway were frozen too. One that closes finds a SQLite log.
+that the run has gone on, though its own agents and gateway were frozen too. One that closes finds the log.
 """
 
 from __future__ import annotations
 
+import asyncio
 import logging
 import os
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from contextlib import closing, suppress
 from pathlib import Path
 from threading import Thread
@@ -19,11 +20,14 @@ from livesteer.log import marks
 from livesteer.log.disk import sync_folder
 from livesteer.log.records import Damaged, decode_record
 from livesteer.log.sqlite_files import reading
+from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Entry, chain
+from livesteer.model.errors import SteeringError
 
 T = TypeVar("T")
-_GLANCE_S, _READ_S = 0.25, 1.0
+Rows = Generator[tuple[int, bytes], None, None]  # positions and records, back from a mark
+_GLANCE_S, _SQLITE_S, _ETCD_S = 0.25, 1.0, 3.0
 logger = logging.getLogger(__name__)
 
 
@@ -41,7 +45,7 @@ class RunFolder:
     def __init__(self, folder: Path, cluster: Cluster, attempt: int) -> None:
         self._started, self._attempt = started_file(folder, cluster.run_id).absolute(), attempt
         self._marks = [marks.mark_in(self._started.parent, cluster.run_id, it) for it in range(len(cluster.gateways))]
-        self._in_sqlite = not cluster.log.endpoints
+        self._cluster = cluster
         self._looking: Thread | None = None
 
     def is_taken_over(self) -> bool:
@@ -51,20 +55,41 @@ class RunFolder:
         """The entries that follow the one with this hash, as far as a mark shows them to be durable."""
 
         def read() -> list[Entry]:
-            mark = marks.read_marks(self._marks).get(self._marks[0])
-            if not (self._in_sqlite and mark and mark.head > index) or self._is_taken_over():
+            mark = max(marks.read_marks(self._marks).values(), key=lambda it: it.position, default=None)
+            if not (mark and mark.head > index) or self._is_taken_over():
                 return []
             entries: list[Entry] = []
-            query = "SELECT position, record FROM records WHERE position <= ? ORDER BY position DESC"
-            with reading(Path(os.fsdecode(mark.place)), self._marks) as log, closing(log.cursor()) as rows:
-                for position, stored in rows.execute(query, (mark.position,)):
+            with closing(self._in_etcd(mark) if self._cluster.log.endpoints else self._in_sqlite(mark)) as rows:
+                for position, stored in rows:
                     record = decode_record(stored, position)
                     entries[:0] = [it for it in record.entries() if it.index > index]
                     if record.head <= index:
                         break
             return entries if entries and entries[0].hash == chain(digest, entries[0].body) else []
 
-        return self._within(_READ_S, read) or []
+        return self._within(_ETCD_S if self._cluster.log.endpoints else _SQLITE_S, read) or []
+
+    def _in_sqlite(self, mark: marks.Mark) -> Rows:
+        query = "SELECT position, record FROM records WHERE position <= ? ORDER BY position DESC"
+        with reading(Path(os.fsdecode(mark.place)), self._marks) as log, closing(log.cursor()) as rows:
+            yield from rows.execute(query, (mark.position,))
+
+    def _in_etcd(self, mark: marks.Mark) -> Rows:
+        from livesteer.log.opening import etcd_store, with_credentials_in
+
+        async def connect() -> Store:
+            return etcd_store(with_credentials_in(self._started.parent, self._cluster), 0)
+
+        with asyncio.Runner() as runner:
+            store = runner.run(connect())
+            try:
+                for position in range(mark.position, 0, -1):
+                    stored = runner.run(store.record_at(position))
+                    if stored is None or (position == mark.position and not mark.is_of(stored)):
+                        raise Damaged("etcd lacks a marked record")
+                    yield position, stored
+            finally:
+                runner.run(store.close())
 
     def _is_taken_over(self) -> bool:
         with suppress(FileNotFoundError, ValueError):  # the first attempt leaves it empty
@@ -77,7 +102,7 @@ class RunFolder:
         def look() -> None:
             try:
                 found.append(work())
-            except (OSError, sqlite3.Error, Damaged) as error:
+            except (OSError, sqlite3.Error, SteeringError) as error:
                 logger.debug("cannot read the run's folder or its log: %s", error)
 
         if not (self._looking and self._looking.is_alive()):
