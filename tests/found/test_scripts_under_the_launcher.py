@@ -150,3 +150,8 @@ def test_the_next_line_never_starts(site, shell):
 def test_a_trap_sees_its_solver_end(site, others):
     trap = f"trap 'kill {others} $(cat pid); while kill -0 $(cat pid); do sleep 0.2; done; {COPY}' TERM"
     assert end(site, f"{trap}\nsh -c '$SOLVER & echo $! > pid; wait' &\nwait $!") == [*SAVED, "copied"]
+
+
+@pytest.mark.parametrize("consumer", ["cat", bug(400, "it is taken for a handler, and dies first", "gzip")])
+def test_a_solver_saves_though_its_output_is_compressed(site, consumer):
+    assert end(site, f"$SOLVER print | {consumer} > state\ndate") == SAVED
