@@ -155,3 +155,8 @@ def test_a_trap_sees_its_solver_end(site, others):
 @pytest.mark.parametrize("consumer", ["cat", bug(400, "it is taken for a handler, and dies first", "gzip")])
 def test_a_solver_saves_though_its_output_is_compressed(site, consumer):
     assert end(site, f"$SOLVER print | {consumer} > state\ndate") == SAVED
+
+
+@pytest.mark.parametrize("option", ["", bug(405, "only status 124 shows a time limit", "--preserve-status")])
+def test_a_solver_that_its_time_limit_told_is_not_told_again(site, option):
+    assert end(site, "$SOLVER\ndate", f"timeout {option} 1h bash", by_timer=True) == SAVED
