@@ -33,7 +33,7 @@ The check wants six of twelve replies to one connection within 0.26 s each. A ba
 And the connection is one of 300 of a single user. **No order of admission gives that within 5%.** Upkeep would have to fall to about 2.5%, and the largest part is a check against wrong answers ([164](bug-164-short-steps-exceed-when-idle.md)).
 With `--budget 0.1` on a busier machine upkeep was over 7%, and the first timing had not ended after a minute.
 
-The accounts also showed [four faults in admission](bug-167-late-service-after-faults.md), which are fixed. Two more remain in that famine. Among hundreds of connections that have all had next to nothing, the cheapest queries always go first, so a dearer one may never be served.
+The accounts also showed [three faults in admission](bug-167-late-service-after-faults.md), which are fixed. Two more remain in that famine. Among hundreds of connections that have all had next to nothing, the cheapest queries always go first, so a dearer one may never be served.
 And the clients' repeats of refused commands take all of the gateway's core, a third of it for checking their token on another thread.
 
 **Tried for the trial.** Having its clients withdraw commands after 30 s was taken back, since it didn't end with that either. The trial is unchanged.

@@ -25,17 +25,18 @@ Gateways now count with what upkeep leaves, and a debt of over a second of that 
 
 **Cost.** After a fault, one boundary may apply up to 3 s of income in commands, which is 127 ms.
 
-**Four more causes** showed in the accounts of [`abacus-timers`](bug-161-pipelining-client-starved.md), where no query was served for 20 s together.
+**Three more causes** showed in the accounts of [`abacus-timers`](bug-161-pipelining-client-starved.md), where no query was served for 20 s together.
 
 | Cause | Fix |
 |---|---|
 | Gathers share an account that was never charged, so they always went first, and took all of a small income | With over a quarter of the recent work, they must leave half of the savings |
 | Spare frames were charged to the queries, whose debt grew with none served | What their balance can't pay is the frames' loan, which makes frames rarer |
 | With over 64 callers, one that pressed stopped those behind it that didn't | It stops only those that press |
-| Queries were charged 2.5 times their estimates, for the agents' carrying, and a gateway could learn no ratio over 1. One burst spent 90 ms with 19 saved | It learns up to 4, until the savings are full again |
 
-Each has a test that failed before, in `tests/overload/test_admission.py` or `tests/grant`. In the trial the deepest debt was 21 to 44 ms in three runs before, and 14 in one after.
+Each has a test that failed before, in `tests/overload/test_admission.py` or `tests/grant`.
 
-**Tried and taken back.** A report may not yet count the last batch, so a gateway can spend the same savings twice. Carrying the shortfall over to the next period failed three tests of costly queries and overloads.
+**Tried and taken back.** Queries there are charged 2.5 times their estimates, for the agents' carrying, and a gateway learns no ratio over 1. One burst spent 90 ms with 19 saved. Letting it learn up to 4 cut the deepest debt from 21 to 44 ms to 14.
+But `timers` then served 22 to 33% of its queries, against 39 to 55% before, probably because its batches were smaller. Without it, two half-length runs served 33 and 39%.
+A report may also not yet count the last batch, so a gateway can spend the same savings twice. Carrying the shortfall over to the next period failed three tests of costly queries and overloads.
 
-**Left.** Where upkeep leaves so little, an overload still brings gaps of 5 to 15 s, since one batch or gather costs seconds of income.
+**Left.** Where upkeep leaves so little, an overload still brings gaps of 5 to 20 s, since one batch or gather costs seconds of income.

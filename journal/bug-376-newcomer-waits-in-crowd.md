@@ -16,4 +16,6 @@ Counting without a limit gave dear queries 77% of the time, and counting half of
 
 **Test.** `test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer`, in `tests/overload/test_admission.py`. It failed before.
 
+**Cost.** Not resolved. In half-length trials on a busy machine, 33 and 39% of the queries were served, against 39% before, and 43% with only this change left out. Leaving a third of the savings in place of half gained nothing.
+
 **Limit.** The savings are put by from a tenth of what upkeep leaves, which can take a minute. A newcomer that is refused before then is one of the crowd.

@@ -196,22 +196,3 @@ def test_a_query_that_will_be_a_loan_keeps_out_costly_ones_but_no_small_one():
     assert spending.affords(1e-4, 0.1, False) and not spending.affords(3.0, 0.1, False)
     spending.land(3.0, True, lent_s)
     assert spending.in_flight_s == 0
-
-
-def test_it_learns_that_queries_are_charged_more_than_they_take_and_forgets_that_when_the_savings_are_full():
-    def room_ms(ballot, queries_s):
-        spending.hear(Funds(ballot, 0.04, 0.04, queries_s, spent_s=spent_s), 0.0)
-        spending.take_off(1e-6)
-        count = sum(spending.affords(ms / 1e3, queries_s, False) for ms in range(1, 10))
-        spending.land(1e-6, False)
-        return count
-
-    spending, spent_s = pacing.Spending(1), 0.0
-    for ballot in range(1, 10):
-        spending.take_off(0.004)
-        spending.land(0.004, True)
-        spent_s += 0.012
-        room = room_ms(ballot, 0.01)
-    assert room == 3
-    room_ms(10, 0.04)
-    assert room_ms(11, 0.04) == 9 and spending.affords(0.009, 0.01, False)

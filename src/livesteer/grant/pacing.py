@@ -17,7 +17,7 @@ from livesteer.model.view import Plan
 _SAVED_TURNS = 3
 _LEAVING_SHARE, _PRESSED_S = 0.1, 1.0  # of the income is left by a crowd that presses, until it has not for so long
 _BILLED_AFTER = 2  # reports: the next may have been on its way already
-_SCALE_FIRST, _SCALE_MIN, _SCALE_MAX, _KEPT = 0.1, 0.03, 4.0, 0.75
+_SCALE_FIRST, _SCALE_MIN, _KEPT = 0.1, 0.03, 0.75
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.125
 _FRAME_BATCHES, _BOUNDARY_BATCHES, _SHARED_GAP_S = 7, 4, 0.012  # in a step, and the least gap, where agents are dear
 _DEAR_PRICE, _GAP_SHARE_MIN = 0.5, 0.25  # at lower prices the gaps shrink in proportion
@@ -30,8 +30,7 @@ class Spending:
     """Amounts are seconds of step time. Between reports the savings are taken to grow with the income.
 
     Queries' estimates add up to more than the ranks are charged, since different queries keep different cores busy,
-    and to less if other gateways spend too, or if agents on the ranks' cores carry their answers.
-    `_scale` is the charge for each second that this gateway estimates.
+    and to less if other gateways spend too. `_scale` is the charge for each second that this gateway estimates.
     """
 
     def __init__(self, gateways: int, nodes: int = 1) -> None:
@@ -55,7 +54,8 @@ class Spending:
             # A charge and its answers may come a period apart, so both are summed over several.
             self._charged_s = _KEPT * self._charged_s + max(funds.spent_s - self._funds.spent_s, 0.0)
             self._estimated_s = _KEPT * self._estimated_s + self._landed_s
-            self._learn_scale(funds)
+            if self._charged_s and self._estimated_s * self._gateways > funds.full_s / 2:  # or it is mostly fixed costs
+                self._scale = min(max(self._charged_s / self._estimated_s, _SCALE_MIN), self._gateways)
             self._funds, self._heard_at, self._unbilled = funds, now, max(self._unbilled - 1, 0)
             self._landed_s = self._stalled_s = self._repaid_s = 0.0
             if self._debtors and not self._has_loan():
@@ -165,14 +165,6 @@ class Spending:
     def learn(self, kind: object, plan: Plan, cost_s: float, size: int) -> None:
         self._times.learn(kind, plan.cost_s, cost_s)
         self._sizes.learn(kind, plan.reply_bytes, size)
-
-    def _learn_scale(self, funds: Funds) -> None:
-        """Only from work that drains the savings. A light load is mostly the fixed costs of its batches."""
-        charged_s, estimated_s = self._charged_s, self._estimated_s
-        if charged_s and estimated_s and max(charged_s, estimated_s * self._gateways) > funds.full_s / 2:
-            self._scale = min(max(charged_s / estimated_s, _SCALE_MIN), _SCALE_MAX * self._gateways)
-        if funds.queries_s >= funds.full_s:
-            self._scale = min(self._scale, self._gateways)
 
     def _is_unbilled(self) -> bool:
         return self._unbilled > 0 and not self._stalled
