@@ -24,7 +24,9 @@ copy for 1 s at most, and applies the entries that a mark shows to be durable, u
 
 **A third fix.** Rank 0 reads etcd in the same way, back from the newest mark, for 3 s at most. That test's `etcd` case, with both gateways frozen, failed before and passes.
 
-**What is left.** The log may be on a disk that rank 0 can't see, or etcd's first member may hang for those 3 s. Or the command may have a large array: reading that from a gateway's data folder was not tried. If the log can't be reached
+It takes large arrays from beside a SQLite log, or from a gateway's data folder inside the run's. `test_closing_takes_a_large_array_from_a_frozen_gateways_folder` failed before and passes.
+
+**What is left.** The log or an array may be on a disk that rank 0 can't see, or etcd's first member may hang for those 3 s. If the log can't be reached
 at all, no fix is possible: closing must end, and nothing near the ranks has the command. It is reported as `not_applied`, and a resume applies it.
 `test_a_command_that_only_an_absent_gateway_knows_applies_at_the_end` shows that.
 

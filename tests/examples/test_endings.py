@@ -113,6 +113,27 @@ def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster):
         assert (ticket.wait().status, ticket.wait().step) == ("applied", steering.step)
 
 
+@pytest.mark.parametrize("cluster", [1, 2], ids=["sqlite", "etcd"], indirect=True)
+@pytest.mark.parametrize("kept", [True, False])
+def test_closing_takes_a_large_array_from_a_frozen_gateways_folder(cluster, kept):
+    steering, gateways = attach(cluster), [f"gateway{it}" for it in range(cluster.gateways)]
+    forcing = steering.parameters("forcing", rain=Param(np.zeros(1)), gain=Param(1.0))
+    with connect(cluster, steering) as run:
+        run["forcing"].set(gain=2)
+        wait_until(lambda: step(steering) or steering.index)
+        cluster.signal("agent0", signal.SIGSTOP)
+        for values in ({"gain": 3}, {"rain": np.ones(100_000)}, {"gain": 4}):
+            run["forcing"].set(**values)
+        for name in gateways:
+            cluster.signal(name, signal.SIGSTOP)
+        for path in () if kept else cluster.folder.glob("runs/*/*/blobs/" + "?" * 64):
+            path.write_bytes(b"damaged")
+        steering.close()
+        for name in ("agent0", *gateways):
+            cluster.signal(name, signal.SIGCONT)
+        assert (forcing["rain"].sum(), forcing["gain"]) == ((100_000, 4) if kept else (0, 3))
+
+
 @pytest.mark.parametrize("arrays", [1, 12])
 def test_arrays_that_come_slowly_do_not_hold_closing_up(cluster, monkeypatch, arrays):
     def trickling(stream, part):

@@ -24,10 +24,9 @@ for _ in range(int(sys.argv[1])):
             steering.publish(step, float(step))
         saved.write_bytes(steering.checkpoint())
 """
-REFUSED = pytest.mark.xfail(strict=True, reason="bug 387: the job is said to be taken over", raises=AssertionError)
 
 
-@pytest.mark.parametrize("attempts", [9, pytest.param(10, marks=REFUSED)])
+@pytest.mark.parametrize("attempts", [9, 10])
 def test_the_only_job_can_take_a_checkpoint(tmp_path, attempts):
     with deployment(tmp_path) as site:
         site.init()

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 SOLVER = """
-import atexit, json, pathlib, sys, time
+import atexit, json, pathlib, sys, threading, time
 import livesteer
 
 saved = pathlib.Path(__file__).with_name("checkpoint")
@@ -28,15 +28,14 @@ for step in range(1, 30):
     steering.apply(step, float(step))
     steering.publish(step, float(step))
 print(json.dumps({"step": step}))
-if sys.argv[1] == "plain":
+if sys.argv[1] == "no_threads":
+    threading.stack_size(1 << 60)  # none can start, on any release
+if sys.argv[1] != "atexit":
     save()
 """
-NO_THREAD = pytest.mark.xfail(
-    (3, 12) <= sys.version_info < (3, 12, 3), strict=True, reason="bug 397: checkpoint() starts a thread"
-)
 
 
-@pytest.mark.parametrize("style", ["plain", pytest.param("atexit", marks=NO_THREAD)])
+@pytest.mark.parametrize("style", ["plain", "atexit", "no_threads"])
 def test_it_is_saved(start_cluster, tmp_path, style):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     start_cluster(command=[sys.executable, program, style], nodes=1, ranks=1).wait_simulation()

@@ -21,12 +21,11 @@ from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
-from livesteer.rank.run_folder import note_attempt, started_file
+from livesteer.rank.run_folder import COPIED_BYTES_PER_S, note_attempt, started_file
 from livesteer.wire import blobs, codec, link, secure, tree
 
 RESUME_S, CLOSE_S, FIRST_S = 60.0, 8.0, 0.5
 _FINISH_S = 1.5  # of closing's time, which a lost array must leave for saving the outcomes
-_COPIED_BYTES_PER_S = 20e6  # closing counts only the time by which arrays come slower than this
 _BEYOND_ANY_LOG = 1 << 52
 _SOME_SCHEDULE = Command("", SCHEDULE, {})
 _verdicts = codec.decoder(tree.Verdict | tree.Beat)
@@ -73,7 +72,7 @@ class LogClient:
     def download(self, blob: Blob) -> bytes:
         if not self._closing:
             return blobs.download_blob(self.cluster, blob)
-        started, copying_s = monotonic(), blobs.load_of([blob]) / _COPIED_BYTES_PER_S
+        started, copying_s = monotonic(), blobs.load_of([blob]) / COPIED_BYTES_PER_S
         try:
             return blobs.download_blob(self.cluster, blob, self._patience_s - _FINISH_S, copying_s)
         except Unavailable:

@@ -133,8 +133,7 @@ class LogSource:
         except SteeringError as error:
             logger.warning("closing without the log: %s", error)
             if self.run_folder and after is not None and isinstance(error, Unavailable):
-                logged = self.run_folder.acked_after(after, digest)  # whose large arrays only a gateway can give
-                entries = list(takewhile(lambda it: not decode_command(it.body).uploads, logged))
+                entries = list(takewhile(self._finds_arrays, self.run_folder.acked_after(after, digest)))
             return Ending(entries, cut_short=last is not None or isinstance(error, Unavailable))
         return Ending(entries)
 
@@ -167,6 +166,20 @@ class LogSource:
                 self.read_blob(blob)
             elif blob.digest not in self._spooled:
                 self._keep(blob.digest, self._client.download(blob))
+
+    def _finds_arrays(self, entry: Entry) -> bool:
+        """With no gateway."""
+        assert self.run_folder
+        for blob in () if entry.index in self._skipped else decode_command(entry.body).uploads:
+            if blob.digest in self._spooled:
+                continue
+            if (data := self.run_folder.array(blob)) is None:
+                return False
+            try:
+                self._keep(blob.digest, data)
+            except UsageError:
+                return False
+        return True
 
     def _keep(self, digest: str, data: bytes) -> None:
         try:

@@ -14,6 +14,7 @@ from collections.abc import Callable, Generator
 from contextlib import closing, suppress
 from pathlib import Path
 from threading import Thread
+from time import monotonic
 from typing import TypeVar
 
 from livesteer.log import marks
@@ -22,12 +23,14 @@ from livesteer.log.records import Damaged, decode_record
 from livesteer.log.sqlite_files import reading
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Entry, chain
+from livesteer.model.entries import Blob, Entry, chain
 from livesteer.model.errors import SteeringError
+from livesteer.wire import blobs
 
 T = TypeVar("T")
 Rows = Generator[tuple[int, bytes], None, None]  # positions and records, back from a mark
-_GLANCE_S, _SQLITE_S, _ETCD_S = 0.25, 1.0, 3.0
+_GLANCE_S, _SQLITE_S, _ETCD_S, _ARRAYS_S = 0.25, 1.0, 3.0, 1.0
+COPIED_BYTES_PER_S = 20e6  # closing counts only the time by which arrays come slower than this
 logger = logging.getLogger(__name__)
 
 
@@ -36,7 +39,7 @@ def started_file(folder: Path, run_id: str) -> Path:
 
 
 def note_attempt(folder: Path, run_id: str, attempt: int) -> None:
-    with open(os.open(started_file(folder, run_id), os.O_CREAT | os.O_WRONLY, 0o600), "w") as file:
+    with open(os.open(started_file(folder, run_id), os.O_CREAT | os.O_WRONLY | os.O_TRUNC, 0o600), "w") as file:
         file.write(str(attempt))
     sync_folder(folder)
 
@@ -45,7 +48,7 @@ class RunFolder:
     def __init__(self, folder: Path, cluster: Cluster, attempt: int) -> None:
         self._started, self._attempt = started_file(folder, cluster.run_id).absolute(), attempt
         self._marks = [marks.mark_in(self._started.parent, cluster.run_id, it) for it in range(len(cluster.gateways))]
-        self._cluster = cluster
+        self._cluster, self._arrays_s = cluster, _ARRAYS_S
         self._looking: Thread | None = None
 
     def is_taken_over(self) -> bool:
@@ -68,6 +71,19 @@ class RunFolder:
             return entries if entries and entries[0].hash == chain(digest, entries[0].body) else []
 
         return self._within(_ETCD_S if self._cluster.log.endpoints else _SQLITE_S, read) or []
+
+    def array(self, blob: Blob) -> bytes | None:
+        """From a gateway's data folder. All arrays share one allowance, and each adds its time for copying."""
+
+        def read() -> bytes:
+            mark = None if self._cluster.log.endpoints else marks.read_marks(self._marks).get(self._marks[0])
+            log = Path(os.fsdecode(mark.place)) if mark else self._started.with_name("no-log-file")
+            return blobs.read_blob_beside(log, blob)
+
+        started, limit_s = monotonic(), self._arrays_s + blobs.load_of([blob]) / COPIED_BYTES_PER_S
+        data = self._within(limit_s, read)
+        self._arrays_s = limit_s - (monotonic() - started)
+        return data
 
     def _in_sqlite(self, mark: marks.Mark) -> Rows:
         query = "SELECT position, record FROM records WHERE position <= ? ORDER BY position DESC"
@@ -102,11 +118,15 @@ class RunFolder:
         def look() -> None:
             try:
                 found.append(work())
-            except (OSError, sqlite3.Error, SteeringError) as error:
+            except (OSError, sqlite3.Error, SteeringError, RuntimeError) as error:
                 logger.debug("cannot read the run's folder or its log: %s", error)
 
         if not (self._looking and self._looking.is_alive()):
             self._looking = Thread(target=look, daemon=True)
-            self._looking.start()
-            self._looking.join(limit_s)
+            try:
+                self._looking.start()
+            except RuntimeError:  # at the limit of threads, or as Python 3.12.2 exits
+                look()
+            else:
+                self._looking.join(limit_s)
         return found[0] if found else None
