@@ -14,11 +14,9 @@ from urllib.parse import urlparse
 import psutil
 import pytest
 
-from tests.found.deployment_support import Deployment, deployment, until, with_and_without
+from tests.found.deployment_support import Deployment, deployment, until
 
-slow_and_quick = pytest.mark.parametrize(
-    "delay_ms", with_and_without(200, 0, "bug 381: a call is dropped while the last is under way", False)
-)
+slow_and_quick = pytest.mark.parametrize("delay_ms", [200, 0])
 
 
 def _start(site: Deployment, delay_ms: int) -> tuple[Any, Any, Any]:

@@ -6,11 +6,12 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
 T = TypeVar("T")
+_WAITING_MAX = 1 << 14
 _Calls = SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None]
 
 
@@ -35,6 +36,17 @@ class Impatient:
         self._last, self._last_due = Future(), time.monotonic() + self._wait_s
         self._calls.put((function, self._last))
         return self._last.result(wait_s)
+
+    def order(self, function: Callable[[], Any]) -> None:
+        """As `call`, but it runs in its turn however late, unless very many wait. Its result and errors are dropped."""
+        if self._calls.qsize() < _WAITING_MAX:
+            behind = self._last is not None and not self._last.done()
+            self._last, self._last_due = Future(), time.monotonic() + self._wait_s
+            self._calls.put((function, self._last))
+            wait([self._last], 0 if behind else self._wait_s)
+
+    def finish(self, wait_s: float) -> None:
+        wait([self._last] if self._last else [], wait_s)
 
 
 def _work(calls: _Calls) -> None:

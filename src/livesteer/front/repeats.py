@@ -40,13 +40,12 @@ class Unanswered:
 
     def begin(self, key: bytes, name: Name) -> None:
         if self._folder:
-            with suppress(OSError):
-                self._disk.call(_file(self._folder, key, name).touch)
+            self._disk.order(_file(self._folder, key, name).touch)
 
     def end(self, key: bytes, name: Name) -> None:
         """Once the answer is on its way."""
         if self._folder:
-            self._loop.call_soon(self._remove, _file(self._folder, key, name))
+            self._loop.call_soon(self._disk.order, _file(self._folder, key, name).unlink)
 
     def add(self, key: bytes, name: Name) -> None:
         self._names[name] = key
@@ -60,9 +59,8 @@ class Unanswered:
             del self._names[name]
         return name
 
-    def _remove(self, file: Path) -> None:
-        with suppress(OSError):
-            self._disk.call(file.unlink)
+    def close(self) -> None:
+        self._disk.finish(START_WAIT_S)
 
 
 def _file(folder: Path, key: bytes, name: Name) -> Path:

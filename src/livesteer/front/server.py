@@ -76,6 +76,7 @@ class Front:
             for connection in list(self.connections.open):
                 connection.drop()
         await self._runner.cleanup()
+        self.connections.unanswered.close()
 
     def _choose(self, connection: Connection, magic: bytes) -> Inner:
         if magic == link.MAGIC:
