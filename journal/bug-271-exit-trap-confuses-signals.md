@@ -17,8 +17,7 @@ A `sleep` beside a background command is left to end by itself.
 run our code in every bash that the solver starts, and not in `sh`.
 
 **Limits.** Beside a trap on EXIT, a trap that is set in a sourced file isn't seen, so a solver that handles the signal gets it instead; after SIGTERM the trap still runs, last.
-A script isn't stopped if it was started by a program such as the user's own `mpiexec`, which would take its death for a crash. Nor is a dash script with a trap on EXIT,
-which dash skips when a signal kills it. The first form of the fix got that and Python drivers wrong. Those scripts run on for up to a second, as before.
+A script isn't stopped if it is a rank of the user's own `mpiexec`, which would kill the others when it died. Further exceptions were tried, and became bugs 349 and 394.
 
 **Tests.** `tests/found/test_scripts_that_clean_up_or_use_ampersand.py`. The three that were expected to fail pass, and six new cases failed before.
 

@@ -19,10 +19,9 @@ def advance(step, effects):
         patches[:] = np.hstack(patches), {emptied}
         water.set_layout([0], [(0, 0)], [(8, 8)], row=[0])
 """
-REFUSED = pytest.mark.xfail(strict=True, reason="bug 388: the unused slot's type is checked")
 
 
-@pytest.mark.parametrize("emptied", ["np.empty(0, 'float32')", pytest.param("np.empty(0)", marks=REFUSED)])
+@pytest.mark.parametrize("emptied", ["np.empty(0, 'float32')", "np.empty(0)"])
 def test_the_field_is_still_read_and_written(start_cluster, tmp_path, emptied):
     with start_solver(start_cluster, tmp_path, SOLVER.format(emptied=emptied)).connect(timeout=60) as run:
         assert run["water"].sum("level").value == 64

@@ -8,10 +8,7 @@ import sys
 import pytest
 
 SOLVER = "import livesteer; livesteer.attach().close(); print('the solver ran')"
-LACKING = pytest.param(
-    "vars(fcntl).pop('F_SETPIPE_SZ', None)",
-    marks=pytest.mark.xfail(strict=True, reason="bug 396: AttributeError", raises=AssertionError),
-)
+LACKING = "vars(fcntl).pop('F_SETPIPE_SZ', None)"
 
 
 @pytest.mark.parametrize("change", ["pass", LACKING])

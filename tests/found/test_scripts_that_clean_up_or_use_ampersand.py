@@ -173,19 +173,3 @@ def test_a_warning_goes_to_a_trap_of_its_own_beside_one_on_exit(site, trap, told
     job = start(site, f"trap 'touch cleaned' EXIT\n{trap}\n$PYTHON solver.py TERM USR1 &\nwait; wait\n")
     job.send_signal(signal.SIGUSR1)
     assert (happens((site.home / told).exists), job.poll()) == (True, None)
-
-
-@pytest.mark.skipif(not shutil.which("dash"), reason="it needs dash")
-def test_a_shell_that_would_skip_its_trap_on_exit_is_left_to_end_by_itself(site):
-    (site.home / "inner.sh").write_text("trap 'cp scratch/saved copied' EXIT\n$PYTHON solver.py TERM\n")
-    job = start(site, "exec dash inner.sh\n")
-    job.send_signal(signal.SIGINT)
-    assert (job.wait(90), (site.home / "copied").exists()) == (0, True)
-
-
-def test_a_program_that_waits_for_a_script_sees_no_failure(site):
-    driver = "import subprocess; subprocess.run('$PYTHON solver.py TERM; exit $?', shell=True, check=True)"
-    (site.home / "driver.py").write_text(driver)
-    job = start(site, "exec $PYTHON driver.py\n")
-    job.send_signal(signal.SIGINT)
-    assert job.wait(90) == 0

@@ -82,9 +82,7 @@ def end(site: Deployment, script: str, shell: str = "bash", by_timer: bool = Fal
                 process.kill()
 
 
-@pytest.mark.parametrize(
-    "solver", ["$SOLVER", bug(389, "a stopped group that loses its script gets SIGHUP", "timeout 1h $SOLVER")]
-)
+@pytest.mark.parametrize("solver", ["$SOLVER", "timeout 1h $SOLVER"])
 def test_a_solver_saves_though_its_script_leaves_at_once(site, solver):
     assert end(site, f"trap exit TERM\n{solver} &\nwait $!") == SAVED
 
@@ -93,10 +91,9 @@ def test_a_solver_saves_though_its_script_leaves_at_once(site, solver):
     "start",
     [
         "$SOLVER &",
-        *(
-            bug(390, "it is taken for a foreground command", it)
-            for it in ("$SOLVER | tee log &", "set -m\n$SOLVER &", "(cd .; exec $SOLVER) &")
-        ),
+        "$SOLVER | tee log &",
+        "(cd .; exec $SOLVER) &",
+        bug(390, "it is taken for a foreground command", "set -m\n$SOLVER &"),
     ],
 )
 def test_a_background_solver_that_a_trap_tells_is_told_once(site, start):
@@ -108,10 +105,8 @@ def test_a_background_solver_that_a_trap_tells_is_told_once(site, start):
     "line",
     [
         "$SOLVER",
-        *(
-            bug(391, "the outer script is awaited, and waits for the paused one", it)
-            for it in ("bash -c '$SOLVER; date'", "(cd .; $SOLVER; date)")
-        ),
+        "bash -c '$SOLVER; date'",
+        "(cd .; $SOLVER; date)",
     ],
 )
 def test_a_trap_runs_after_an_inner_script(site, line):
@@ -122,17 +117,15 @@ def test_a_trap_runs_after_an_inner_script(site, line):
     ("shell", "solver"),
     [
         ("timeout 1h bash", "$SOLVER"),
-        bug(392, "it is taken to have been told", "timeout --foreground 1h bash", "$SOLVER"),
-        bug(392, "it is taken to have been told", "timeout 1h bash", "timeout 1h $SOLVER"),
+        ("timeout --foreground 1h bash", "$SOLVER"),
+        ("timeout 1h bash", "timeout 1h $SOLVER"),
     ],
 )
 def test_a_solver_that_its_time_limit_missed_is_told(site, shell, solver):
     assert end(site, f"{solver}\ndate", shell, by_timer=True) == SAVED
 
 
-@pytest.mark.parametrize(
-    "line", ["$SOLVER print | cat", bug(393, "the launcher reads the same pipe", "cat <($SOLVER print)")]
-)
+@pytest.mark.parametrize("line", ["$SOLVER print | cat", "cat <($SOLVER print)"])
 def test_a_consumer_gets_all_that_the_solver_saves(site, line):
     assert end(site, f"{line} > state\ndate") == SAVED
     assert len((site.home / "state").read_text().split()) == LINES
@@ -140,13 +133,14 @@ def test_a_consumer_gets_all_that_the_solver_saves(site, line):
 
 @pytest.mark.parametrize(
     "shell",
-    ["bash", *(bug(394, "the script is not paused", it) for it in ("dash", "/usr/bin/time bash", "flock lock bash"))],
+    ["bash", "dash", "/usr/bin/time bash", "flock lock bash"],
 )
 def test_the_next_line_never_starts(site, shell):
-    assert end(site, f"trap 'sleep 3; {COPY}' EXIT\n$SOLVER\n{NEXT}", shell) == [*SAVED, "copied"]
+    copied = ["copied"] * (shell != "dash")  # which never runs a trap on EXIT when a signal kills it
+    assert end(site, f"trap 'sleep 3; {COPY}' EXIT\n$SOLVER\n{NEXT}", shell) == [*SAVED, *copied]
 
 
-@pytest.mark.parametrize("others", ["", bug(395, "the launcher adopts orphans and never reaps them", "$!")])
+@pytest.mark.parametrize("others", ["", "$!"])
 def test_a_trap_sees_its_solver_end(site, others):
     trap = f"trap 'kill {others} $(cat pid); while kill -0 $(cat pid); do sleep 0.2; done; {COPY}' TERM"
     assert end(site, f"{trap}\nsh -c '$SOLVER & echo $! > pid; wait' &\nwait $!") == [*SAVED, "copied"]

@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, takewhile
 from pathlib import Path
 
 import psutil
@@ -35,7 +35,6 @@ _MPI_LAUNCHERS = {
     "prted",
     "srun",
 }
-_SCRIPT_BYTES_MAX = 1 << 20
 _TRAP = re.compile(  # the signals that follow a trap's action, outside comments
     r"""(?<!\S)#.*|\btrap[ \t]+(?:--[ \t]+)?(?!-\s)(?:'[^']*'|"(?:\\[\s\S]|[^"\\])*"|\\.|[^\s'"\\])+"""
     r"""((?:(?:[ \t]|\\\n)+["']?\w+["']?)+)"""
@@ -110,13 +109,12 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
     found = Recipients()
 
     def handlers_from(process: psutil.Process, may_die: bool) -> list[psutil.Process]:
-        """Only a shell may see a script die of the signal. MPI, or another program, would take it for a crash."""
+        """MPI kills all ranks if a signal ends one, unless our own shell stands between."""
         kind, below = kind_of(process), children.get(process.pid, [])
         catches = _has(process, "SigCgt", number)
-        is_timer = name_of(process) == TIMER
-        if kind == "program" and catches and not is_timer:
+        if kind == "program" and catches and name_of(process) != TIMER:
             return [process]
-        may_die = kind == RANK_SHELL or (may_die and (kind == "shell" or is_timer))
+        may_die = kind == RANK_SHELL or (may_die and kind != "launcher")
 
         def within(commands: list[psutil.Process]) -> dict[psutil.Process, list[psutil.Process]]:
             return {it: handlers for it in commands if (handlers := handlers_from(it, may_die))}
@@ -126,7 +124,6 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
         foreground = [child for child in below if _is_foreground(child, process)]  # a trap waits for these
         first = within(foreground)
         can_wait = number == signal.SIGTERM and may_die
-        can_wait = can_wait and (catches or not _names_trap(process, 0))  # dash would die without running it
         # A trap on EXIT makes bash catch every fatal signal, if only to run that trap and die.
         in_doubt = catches and _has(process, "SigCgt", signal.SIGVTALRM)
         traps = _names_trap(process, number) and not (first and can_wait) if in_doubt else catches
@@ -152,14 +149,32 @@ def handling(processes: list[psutil.Process], number: int) -> list[psutil.Proces
     return [it for it in processes if _has(it, "SigCgt", number)]
 
 
-def left_to_trap(script: psutil.Process, told: set[psutil.Process]) -> dict[psutil.Process, psutil.Process]:
-    """The handlers of SIGTERM that only a script's trap would tell, each with the command that it is a part of."""
+def left_to_trap(script: psutil.Process) -> dict[psutil.Process, psutil.Process]:
+    """The handlers of SIGTERM that a script's trap may tell, each with the command that it is a part of.
+
+    A command with a process group of its own is left out. If it were stopped as the script ended, it would get SIGHUP.
+    """
     found: dict[psutil.Process, psutil.Process] = {}
     with suppress(psutil.Error):
         for command in script.children() if kind_of(script) == "shell" else ():
-            if told.isdisjoint(parts := [command, *descendants(command)]):
-                found |= {it: command for it in handling(parts, signal.SIGTERM) if kind_of(it) in ("program", "shell")}
+            if group_of(command) == group_of(script):
+                parts = handling([command, *descendants(command)], signal.SIGTERM)
+                found |= {it: command for it in parts if kind_of(it) in ("program", "shell")}
     return found
+
+
+def signals_its_group(timer: psutil.Process) -> bool:
+    """Whether a `timeout` sends SIGTERM to its whole group, as it does with neither --foreground nor --signal."""
+    with suppress(psutil.Error):
+        options = takewhile(lambda it: it.startswith("-") or it[:1].isdigit(), timer.cmdline()[1:])
+        return not any(it.lstrip("-").startswith(("f", "s")) for it in options)
+    return True
+
+
+def ancestors(process: psutil.Process) -> list[psutil.Process]:
+    with suppress(psutil.Error):
+        return process.parents()
+    return []
 
 
 def group_of(process: psutil.Process) -> int | None:
@@ -169,31 +184,37 @@ def group_of(process: psutil.Process) -> int | None:
 
 
 def _names_trap(shell: psutil.Process, number: int) -> bool:
-    """Whether the script's text sets one, for a signal or for 0. bash reads it by descriptor 255, and dash by 10."""
+    """Whether the script's text sets one. bash keeps its script open as descriptor 255."""
     with suppress(OSError, psutil.Error):
-        script = Path(f"/proc/{shell.pid}/fd/{255 if Path(shell.exe()).name == 'bash' else 10}")
-        text = "\n".join(shell.cmdline())
-        if script.is_file():
-            with script.open(encoding="latin-1") as file:
-                text += "\n" + file.read(_SCRIPT_BYTES_MAX)
-        name = signal.Signals(number).name if number else "EXIT"
+        script = Path(f"/proc/{shell.pid}/fd/255")
+        text = script.read_text("latin-1") if script.is_file() else "\n".join(shell.cmdline())
+        name = signal.Signals(number).name
         named = {word.upper() for words in _TRAP.findall(text) for word in re.findall(r"\w+", words)}
         return bool(named & {name, name.removeprefix("SIG"), str(int(number))})
     return False
 
 
 def open_what_it_reads(shell: psutil.Process) -> list[int]:
-    """The pipes by which it reads its commands' output, as in `result=$(solver)`. If it is stopped, they soon fill."""
-    written = {_pipe(it, number) for it in descendants(shell) for number in (1, 2)}
-    written -= {None, _pipe(shell, 1), _pipe(shell, 2)}
+    """The pipes by which it reads its commands' output, as in `result=$(solver)`. Nothing else empties them."""
+    below = descendants(shell)
+    written = {_pipe(it, number) for it in below for number in (1, 2)} - {None, _pipe(shell, 1), _pipe(shell, 2)}
+    written -= {pipe for it in below for pipe in _read_by(it).keys() - {_pipe(it, 1), _pipe(it, 2)}}
     opened = []
-    with suppress(OSError):
-        for path in Path(f"/proc/{shell.pid}/fd").iterdir():
-            if (pipe := _pipe(shell, int(path.name))) in written and path.lstat().st_mode & stat.S_IRUSR:
-                written.remove(pipe)
+    for pipe, path in _read_by(shell).items():
+        if pipe in written:
+            with suppress(OSError):
                 opened.append(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
                 os.set_blocking(opened[-1], True)
     return opened
+
+
+def _read_by(process: psutil.Process) -> dict[tuple[int, int], Path]:
+    found = {}
+    with suppress(OSError):
+        for path in Path(f"/proc/{process.pid}/fd").iterdir():
+            if (pipe := _pipe(process, int(path.name))) and path.lstat().st_mode & stat.S_IRUSR:
+                found[pipe] = path
+    return found
 
 
 def _pipe(process: psutil.Process, descriptor: int) -> tuple[int, int] | None:

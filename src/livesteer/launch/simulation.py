@@ -3,7 +3,7 @@
 A signal goes to the outermost processes that handle it. The rest, such as a script, a `tee` or the solver's workers,
 would die of it while the solver still needs them. They get SIGTERM only if they outlast the handlers. Meanwhile
 a script is kept stopped, so that it starts no next stage. If a scheduler has signalled them all, none is told again.
-Nor is one that a script's trap has told. To see that, it is held for a moment, so that the signal stays pending.
+Nor is one that a script's trap has told. It is held for a moment, so that the signal stays pending, and two are one.
 """
 
 from __future__ import annotations
@@ -17,6 +17,7 @@ import threading
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 
 import psutil
@@ -25,6 +26,7 @@ from livesteer.launch import family
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.output import Outlet
 from livesteer.launch.sentinel import Sentinel
+from livesteer.wire.splice import F_SETPIPE_SZ
 
 SALTMARSH = (sys.executable, "-P", "-m", "saltmarsh")
 ENDED_AS_ASKED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # as we and a shell report it
@@ -67,7 +69,7 @@ class Simulation:
         self._log = Outlet(os.open(output, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600))
         reader, writer = os.pipe()
         with suppress(OSError):
-            fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+            fcntl.fcntl(writer, F_SETPIPE_SZ, _PIPE_BYTES)
         self._carrier = threading.Thread(target=self._carry, args=(reader,), name="simulation output", daemon=True)
         self._carrier.start()
         own_cores = os.sched_getaffinity(0)
@@ -89,7 +91,7 @@ class Simulation:
             os.close(writer)
         assert self._process.stdin
         self._process.stdin.close()
-        self._is_timed = False
+        self._is_timed: bool | None = None
         self._sentinel = Sentinel()
         self._watcher = threading.Thread(target=self._watch, name="simulation", daemon=True)
         self._watcher.start()
@@ -126,10 +128,13 @@ class Simulation:
         return family.members(self._mark, self._process.pid) if self.exit_code is None else []
 
     def _ask_to_end(self, found: list[psutil.Process]) -> None:
-        if found and self._present is None and (told := self._told_already(found)) is not None:
-            self._present, self._told = set(found), set(found)
+        if found and self._present is None and (told := self._told_already(found)):
+            self._present = set(found)
+            self._told.update(told)
             self._awaited.update(told)
-            return family.send(found, signal.SIGCONT)
+            family.send(found, signal.SIGCONT)
+            reached = {*told, *chain(*map(family.descendants, told))}
+            found = [it for it in found if it not in reached]
         first = family.recipients(found, signal.SIGTERM)
         handlers, in_the_way = first.handlers, first.in_the_way
         self._pause({it: commands for it, commands in first.scripts.items() if it not in self._told})
@@ -141,14 +146,14 @@ class Simulation:
         self._tell(handlers + in_the_way or [it for it in found if kinds[it] != "launcher"] or found, handlers)
         family.send([it for it in found if it not in self._paused and it not in self._held], signal.SIGCONT)
 
-    def _told_already(self, found: list[psutil.Process]) -> list[psutil.Process] | None:
+    def _told_already(self, found: list[psutil.Process]) -> list[psutil.Process]:
         """Those to wait for, if a scheduler or `timeout` has ended it. A saving solver may have no handler left."""
         self._job_is_ending = self._sentinel.has_had(signal.SIGTERM)
         if self._job_is_ending:
             return found
         if self._is_timed and self._process.returncode == family.TIMED_OUT:
-            return [it for it in found if family.group_of(it) == self.pid] + family.handling(found, signal.SIGTERM)
-        return None
+            return [it for it in found if family.group_of(it) == self.pid]
+        return []
 
     def _pause(self, scripts: dict[psutil.Process, list[psutil.Process]]) -> None:
         """What they would have read from their commands goes to the run's output."""
@@ -180,32 +185,47 @@ class Simulation:
         self._told.update(processes)
         self._awaited.update(handlers)
         for script in handlers:
-            family.pause(left := family.left_to_trap(script, self._told))
+            left = {it: command for it, command in family.left_to_trap(script).items() if it not in self._paused}
+            family.pause(left)
             self._held |= {it: (command, time.monotonic() + STRAGGLE_S) for it, command in left.items()}
         family.send(processes, signal.SIGTERM)
 
     def _release_held(self) -> None:
         for process, (command, until) in list(self._held.items()):
-            if is_told := signal.SIGTERM in family.pending(process.pid):
+            if signal.SIGTERM in family.pending(process.pid):
                 self._told.add(process)
                 self._awaited.add(process)
                 self._told_by_trap.add(command)
-            if is_told or time.monotonic() > until:
+            if time.monotonic() > until:
                 family.send([process], signal.SIGCONT)
                 del self._held[process]
+
+    def _reap_orphans(self) -> None:
+        """Those that the owner has adopted. To a script that waits for one to end, a zombie is still there."""
+        for process in self._present or ():
+            with suppress(psutil.Error, OSError):
+                if (
+                    process.pid != self.pid
+                    and process.status() == psutil.STATUS_ZOMBIE
+                    and process.ppid() == os.getpid()
+                ):
+                    self._note_failures({process} & self._told_by_trap)
+                    os.waitpid(process.pid, os.WNOHANG)
 
     def _watch(self) -> None:
         needed_at, command = time.monotonic(), psutil.Process(self.pid)
         while True:
-            self._is_timed |= family.name_of(command) == family.TIMER  # `env` or a script may become it
-            with suppress(subprocess.TimeoutExpired):
-                self._process.wait(_POLL_S)
+            time.sleep(_POLL_S)
+            if self._is_timed is None and family.name_of(command) == family.TIMER:  # `env` or a script may become it
+                self._is_timed = family.signals_its_group(command)
             with self._turn:
                 code, overdue = self._process.poll(), time.monotonic() > needed_at + STRAGGLE_S
                 if self._killed or code == -signal.SIGKILL:
                     family.kill(self._mark, self._process.pid)
                 self._release_held()
-                needed = (code is None and self._present is None) or any(map(family.is_alive, self._awaited))
+                self._reap_orphans()
+                awaited = self._awaited.difference(*map(family.ancestors, self._paused))  # those wait for the paused
+                needed = (code is None and self._present is None) or any(map(family.is_alive, awaited))
                 if needed or self._tell_scripts(overdue):
                     needed_at = time.monotonic()
                 elif code is not None and not self._members():
@@ -213,8 +233,6 @@ class Simulation:
                 elif overdue:
                     self._end_stragglers(self._members(), orphans=code is not None)
                     needed_at = time.monotonic()
-            if code is not None:
-                time.sleep(_POLL_S)
         with self._turn:
             self._job_is_ending |= code == -signal.SIGTERM and self._sentinel.has_had(signal.SIGTERM)
             self._sentinel.close()

@@ -400,7 +400,7 @@ class Fielded(Steerable):
             self._check_dtype(field, array)
             array = array[None] if array.ndim == self.lone_ndim else array
         else:
-            self._check_patches(field, array)
+            self._check_patches(field, array, in_use=False)  # the layout may be yet to come
             self.fitting.pop(field, None)
         if field not in self.functions or field not in self.unchanged or not _is_same(array, self.arrays.get(field)):
             self.unchanged.discard(field)
@@ -604,14 +604,15 @@ class Fielded(Steerable):
             return is_list_held(self.arrays, field)
         return is_held(self.arrays, field, [owner.arrays for owner in self._publisher.owners.values()])
 
-    def _check_patches(self, field: str, patches: Any) -> None:
+    def _check_patches(self, field: str, patches: Any, in_use: bool = True) -> None:
         """A solver may bind many thousands at every step. None is for a slot that the layout doesn't use."""
         kinds = set(map(type, patches)) if isinstance(patches, Sequence) else {object}
         if not all([issubclass(it, np.ndarray | None) for it in kinds]):
             raise self.misfit(field, "must be a NumPy array or a list of them, so that commands can write to it")
         used = [it for it in patches if it is not None] if NoneType in kinds else patches
         if kinds - {np.ndarray, NoneType} or countOf(map(_dtype_of, used), self.dtypes[field]) < len(used):
-            for patch in used:
+            rows = self.owned_rows().tolist() if in_use else range(len(patches))
+            for patch in [patches[row] for row in rows if row < len(patches) and patches[row] is not None]:
                 self._check_dtype(field, patch)
 
     def _check_dtype(self, field: str, array: np.ndarray) -> None:

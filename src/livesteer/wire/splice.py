@@ -19,6 +19,7 @@ import numpy as np
 
 from livesteer.wire import bulk
 
+F_SETPIPE_SZ = 1031  # from linux/fcntl.h; a Python that was built against old headers lacks it
 _PIPE_BYTES = 1 << 20
 _FLAGS = os.SPLICE_F_MOVE | os.SPLICE_F_NONBLOCK
 _vmsplice = ctypes.CDLL(None).vmsplice
@@ -30,7 +31,7 @@ class Pipe:
     def __init__(self, bytes_max: int = _PIPE_BYTES) -> None:
         self._outlet, self.inlet = os.pipe()
         with contextlib.suppress(OSError):  # a user may have only so many large pipes
-            fcntl.fcntl(self.inlet, fcntl.F_SETPIPE_SZ, min(bytes_max, _PIPE_BYTES))
+            fcntl.fcntl(self.inlet, F_SETPIPE_SZ, min(bytes_max, _PIPE_BYTES))
 
     def pass_on(self, source: socket.socket, sink: socket.socket) -> int:
         count = os.splice(source.fileno(), self.inlet, _PIPE_BYTES, flags=_FLAGS)
