@@ -53,17 +53,12 @@ def applies(send) -> bool:
         return False
 
 
-def bug(number: int, reason: str, value: Any):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {number}: {reason}")
-    return pytest.param(value, marks=mark)
-
-
-@pytest.mark.parametrize("attrs", [{}, bug(403, "it must also be in the mesh's unit", {"units": "m/s"})])
+@pytest.mark.parametrize("attrs", [{}, {"units": "m/s"}])
 def test_a_point_may_be_in_its_parameters_own_unit(soil, attrs):
     assert applies(lambda: soil.flow(xarray.DataArray([3.0, 4.0, 0.0], attrs=attrs)))
 
 
-@pytest.mark.parametrize("attrs", [{}, bug(404, "it is refused, with no step given", {"positive": "down"})])
+@pytest.mark.parametrize("attrs", [{}, {"positive": "down"}])
 def test_depths_reach_a_mesh_whose_z_is_depth_or_the_changelog_says_how(soil, attrs):
     centres = np.arange(4) + 0.5
     coords = {"z": ("z", centres, attrs), "y": centres, "x": centres}

@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import pytest
 
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 
 
-@pytest.mark.parametrize("host", with_and_without("localhost", "127.0.0.1", "bug 399: two roles get one port"))
+@pytest.mark.parametrize("host", ["localhost", "127.0.0.1"])
 def test_the_gateway_starts_beside_the_station(tmp_path, host):
     with deployment(tmp_path) as site:
         site.init("--gateway-hosts", host)

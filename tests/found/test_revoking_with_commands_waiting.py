@@ -10,12 +10,12 @@ import numpy as np
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, with_and_without
+from tests.found.deployment_support import deployment
 
 ROUNDS = 6
 
 
-@pytest.mark.parametrize("is_waiting", with_and_without(True, False, "bug 398: the queue doesn't ask again", False))
+@pytest.mark.parametrize("is_waiting", [True, False])
 def test_nothing_is_logged_for_a_token_once_revoke_has_returned(tmp_path, is_waiting):
     with deployment(tmp_path) as site, ThreadPoolExecutor(1) as thread:
         site.init()

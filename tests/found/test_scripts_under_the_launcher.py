@@ -146,7 +146,7 @@ def test_a_trap_sees_its_solver_end(site, others):
     assert end(site, f"{trap}\nsh -c '$SOLVER & echo $! > pid; wait' &\nwait $!") == [*SAVED, "copied"]
 
 
-@pytest.mark.parametrize("consumer", ["cat", bug(400, "it is taken for a handler, and dies first", "gzip")])
+@pytest.mark.parametrize("consumer", ["cat", "gzip"])
 def test_a_solver_saves_though_its_output_is_compressed(site, consumer):
     assert end(site, f"$SOLVER print | {consumer} > state\ndate") == SAVED
 

@@ -7,9 +7,8 @@ import sys
 import pytest
 
 from livesteer.launch import LocalCluster
-from tests.found.deployment_support import SOLVER, until, with_and_without
+from tests.found.deployment_support import SOLVER, until
 
-BUG = "bug 402: with an agent down, a long step passes for a stopped job"
 BUSY = """
 import time
 from mpi4py import MPI
@@ -27,7 +26,7 @@ for step in range(1, 10**6):
 """
 
 
-@pytest.mark.parametrize("agent_is_down", with_and_without(True, False, BUG))
+@pytest.mark.parametrize("agent_is_down", [True, False])
 def test_a_second_job_is_refused_while_the_first_is_busy(tmp_path, agent_is_down):
     command = [sys.executable, "-c", BUSY]
     with (

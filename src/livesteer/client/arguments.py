@@ -100,7 +100,7 @@ def _sendable(spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any
         if kind == "region":
             args[name] = region(spec, value)
         elif type(value) is not str:
-            if kind == "point":
+            if kind == "point" and not params[name].unit:
                 axes.check_position(spec, name, value)
             meanings.check(name, value, params[name].unit if name in params else "")
             args[name] = _plain(name, value, kind == "array")

@@ -14,6 +14,7 @@ import socket
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
@@ -296,6 +297,7 @@ class Connections:
             self._give_place(connection)
         if permit != connection.permit:
             connection.permit, connection.caller = permit, Caller(permit.user, permit.can_steer, connection.memory)
+            connection.caller.is_revoked = partial(self.keyring.revoked, permit)
         return connection.caller
 
     def welcome(self, id: int, caller: Caller) -> api.Session:

@@ -212,7 +212,7 @@ class CommandQueue:
         callers, turns, now = list(self._queued), self._user_turns, self._loop.time()
         while callers := [it for it in callers if it in self._queued and self._has_room(self._queued[it])]:
             caller = min(callers, key=lambda it: (turns.get(it.user, 0), self._queued[it].recent.read(now)))
-            if caller.gone:
+            if caller.gone or caller.is_revoked():
                 self._turn_away(caller)
             else:
                 self._let_in(caller, self._queued[caller])

@@ -111,7 +111,7 @@ class LogServer:
                 if heard and answered == run_state.everyone:
                     return True
                 if not heard or run_state.stuck:
-                    return False
+                    return bool(heard) and run_state.at_work
                 step = run_state.step if step is None else step  # an earlier report may merely have been late
                 if run_state.step != step or watched_s > min(
                     2 * tree.stall_s(run_state.vitals.step_s) + _WATCH_S, _WATCH_S_MAX

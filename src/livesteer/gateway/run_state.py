@@ -99,6 +99,11 @@ class RunState:
         return self.stuck and "answering" in self._stalls
 
     @property
+    def at_work(self) -> bool:
+        """Of a run that is stuck: whether some rank that can be heard is merely in a long step."""
+        return not self._stalls.isdisjoint(("working", "answering", "commanded"))
+
+    @property
     def settled(self) -> bool:
         """Whether every node that is there has had the time to report to this gateway."""
         now, silence_s = self._clock(), self._cluster.silence_s

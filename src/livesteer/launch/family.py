@@ -142,7 +142,21 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
     for parent in children.keys() - {process.pid for process in processes}:
         for process in children[parent]:
             found.handlers += handlers_from(process, True)
+    fed = _fed_by(found.handlers, processes)
+    found.handlers = [it for it in found.handlers if it not in fed or kind_of(it) != "program"] or found.handlers
     return found
+
+
+def _fed_by(sources: list[psutil.Process], processes: list[psutil.Process]) -> set[psutil.Process]:
+    """Those further down their pipelines. A `gzip` there handles a signal only to tidy up and die."""
+    inputs = {it: pipe for it in processes if (pipe := _pipe(it, 0))}
+    writers = [*sources, *[it for it in chain(*map(ancestors, sources)) if it in processes]]
+    fed: set[psutil.Process] = set()
+    while writers:
+        outputs = {_pipe(it, 1) for it in writers}
+        writers = [it for it, pipe in inputs.items() if pipe in outputs and it not in fed]
+        fed.update(writers)
+    return fed
 
 
 def handling(processes: list[psutil.Process], number: int) -> list[psutil.Process]:

@@ -22,8 +22,9 @@ def count_up_from(port: int) -> Allocate:
     taken: dict[str, dict[str, int]] = {}  # each spelling's last port, by the name's first part
 
     def allocate(host: str) -> str:
-        alike = taken.setdefault(host.lower().partition(".")[0], {})
-        chosen = alike[host] = max((last + 1 for name, last in alike.items() if same_host(name, host)), default=port)
+        own = "127.0.0.1" if host.lower() == "localhost" else host
+        alike = taken.setdefault(own.lower().partition(".")[0], {})
+        chosen = alike[own] = max((last + 1 for name, last in alike.items() if same_host(name, own)), default=port)
         if chosen > 65_535:
             raise UsageError(f"{host} needs more ports than there are from {port} up; choose a lower --port")
         return f"{host}:{chosen}"

@@ -251,6 +251,7 @@ class Simulation:
         handlers, in_the_way = first.handlers, first.in_the_way
         spared = {it for handler in handlers for it in family.descendants(handler)}
         own = [it for it in self._present.intersection(found) - spared if family.kind_of(it) in ("program", "shell")]
+        own = [it for it in own if not (handlers and family.name_of(it) == family.TIMER)]  # it would tell them again
         own += self._present.intersection(in_the_way)
         if untold := [it for it in (found if self._aborted else {*handlers, *own}) if it not in self._told]:
             self._tell(untold, handlers)

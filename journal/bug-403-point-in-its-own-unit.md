@@ -1,0 +1,9 @@
+# Bug 403: a point in its parameter's own unit, such as m/s, was refused
+
+State: fixed
+
+Found by a model, trying to break the fix of bug 300, which caused it.
+
+**Fix.** A point is compared with the mesh's unit only if its parameter names none.
+
+**Test.** `tests/found/test_arguments_that_used_to_work.py`, which its finder saw fail.

@@ -1,0 +1,9 @@
+# Bug 404: three new refusals had no step in the changelog
+
+State: fixed
+
+Found by a model, trying to break the fixes of bugs 363 to 365: depths for a mesh with no coordinate system, a quantity for a parameter with no unit, and `150,050` in the shell.
+
+**Fix.** Each has its row. They stay refused, since the same input gave a wrong result for another solver or user, and nothing says which is meant.
+
+**Test.** `tests/found/test_arguments_that_used_to_work.py`, which its finder saw fail.
