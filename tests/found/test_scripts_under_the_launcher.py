@@ -151,6 +151,6 @@ def test_a_solver_saves_though_its_output_is_compressed(site, consumer):
     assert end(site, f"$SOLVER print | {consumer} > state\ndate") == SAVED
 
 
-@pytest.mark.parametrize("option", ["", bug(405, "only status 124 shows a time limit", "--preserve-status")])
+@pytest.mark.parametrize("option", ["", "--preserve-status"])
 def test_a_solver_that_its_time_limit_told_is_not_told_again(site, option):
     assert end(site, "$SOLVER\ndate", f"timeout {option} 1h bash", by_timer=True) == SAVED

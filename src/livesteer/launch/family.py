@@ -20,7 +20,7 @@ import psutil
 
 MARK = "LIVESTEER_SIMULATION"
 RANK_SHELL = "livesteer-rank"  # the name of the shell that stands between mpiexec and a rank
-TIMER, TIMED_OUT = "timeout", 124  # it passes a signal to its whole group, and waits only for its own child
+TIMER = "timeout"  # it passes a signal to its whole group, and waits only for its own child
 
 _SHELLS = {"sh", "ash", "bash", "dash", "ksh", "zsh", "csh", "tcsh", "fish", "busybox"}
 _MPI_LAUNCHERS = {
@@ -177,12 +177,15 @@ def left_to_trap(script: psutil.Process) -> dict[psutil.Process, psutil.Process]
     return found
 
 
-def signals_its_group(timer: psutil.Process) -> bool:
-    """Whether a `timeout` sends SIGTERM to its whole group, as it does with neither --foreground nor --signal."""
+def statuses_at_limit(timer: psutil.Process) -> tuple[int, ...]:
+    """Those by which a `timeout` shows that it has sent SIGTERM to its whole group."""
+    options = []
     with suppress(psutil.Error):
-        options = takewhile(lambda it: it.startswith("-") or it[:1].isdigit(), timer.cmdline()[1:])
-        return not any(it.lstrip("-").startswith(("f", "s")) for it in options)
-    return True
+        words = takewhile(lambda it: it.startswith("-") or it[:1].isdigit(), timer.cmdline()[1:])
+        options = [it.lstrip("-")[:1] for it in words]
+    if "f" in options or "s" in options:  # --foreground and --signal
+        return ()
+    return (128 + signal.SIGTERM, -signal.SIGTERM) if "p" in options else (124,)  # --preserve-status
 
 
 def ancestors(process: psutil.Process) -> list[psutil.Process]:

@@ -91,7 +91,7 @@ class Simulation:
             os.close(writer)
         assert self._process.stdin
         self._process.stdin.close()
-        self._is_timed: bool | None = None
+        self._timed_out: tuple[int, ...] | None = None  # the statuses that mean so, if the command is a `timeout`
         self._sentinel = Sentinel()
         self._watcher = threading.Thread(target=self._watch, name="simulation", daemon=True)
         self._watcher.start()
@@ -151,7 +151,7 @@ class Simulation:
         self._job_is_ending = self._sentinel.has_had(signal.SIGTERM)
         if self._job_is_ending:
             return found
-        if self._is_timed and self._process.returncode == family.TIMED_OUT:
+        if self._process.returncode in (self._timed_out or ()):
             return [it for it in found if family.group_of(it) == self.pid]
         return []
 
@@ -212,12 +212,17 @@ class Simulation:
                     self._note_failures({process} & self._told_by_trap)
                     os.waitpid(process.pid, os.WNOHANG)
 
+    def _notice_timer(self, command: psutil.Process) -> None:
+        """`env` or a script may become one."""
+        if self._timed_out is None and family.name_of(command) == family.TIMER:
+            self._timed_out = family.statuses_at_limit(command)
+
     def _watch(self) -> None:
         needed_at, command = time.monotonic(), psutil.Process(self.pid)
         while True:
+            self._notice_timer(command)
             time.sleep(_POLL_S)
-            if self._is_timed is None and family.name_of(command) == family.TIMER:  # `env` or a script may become it
-                self._is_timed = family.signals_its_group(command)
+            self._notice_timer(command)  # before it is reaped
             with self._turn:
                 code, overdue = self._process.poll(), time.monotonic() > needed_at + STRAGGLE_S
                 if self._killed or code == -signal.SIGKILL:
