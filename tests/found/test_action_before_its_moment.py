@@ -25,10 +25,9 @@ for step in itertools.count(1):
         gate["at"] = now
     steering.publish(step, now)
 """
-EARLY = pytest.mark.xfail(strict=True, reason="bug 383: whole numbers are taken for float32", raises=AssertionError)
 
 
-@pytest.mark.parametrize("offset", [0.1, pytest.param(0, marks=EARLY)])
+@pytest.mark.parametrize("offset", [0.1, 0])
 def test_an_action_for_a_minute_past_midnight_does_not_run_at_midnight(start_cluster, tmp_path, offset):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     cluster = start_cluster(command=[sys.executable, program, offset], nodes=1, ranks=1, budget=0.5)

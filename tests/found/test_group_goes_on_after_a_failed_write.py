@@ -1,4 +1,4 @@
-"""A group whose first stock write fails, since its field's function refills one buffer at each call."""
+"""A group whose stock write fails, since its field's function refills one buffer at each call."""
 
 from __future__ import annotations
 
@@ -13,16 +13,16 @@ water["level"] = lambda: {function}
 pump = steering.parameters("pump", rate=Param(0.0))
 pump.command(lambda target: target.__setitem__("rate", 1.0), name="start")
 """
-REFILLING = pytest.param(
-    "np.positive(state, out=buffer)",
-    marks=pytest.mark.xfail(strict=True, reason="bug 384: the rest of the group runs", raises=AssertionError),
-)
 
 
-@pytest.mark.parametrize("function", ["state.copy()", "state", REFILLING])
+@pytest.mark.parametrize("function", ["state.copy()", "state", "np.positive(state, out=buffer)"])
 @pytest.mark.parametrize("second", [("pump", "set", {"rate": 1}), ("pump", "start", {})], ids=["stock", "own"])
-def test_it_applies_whole_or_not_at_all(start_cluster, tmp_path, function, second):
+@pytest.mark.parametrize("order", [1, -1], ids=["write first", "write last"])
+def test_it_applies_whole_or_not_at_all(start_cluster, tmp_path, function, second, order):
     with start_solver(start_cluster, tmp_path, SOLVER.format(function=function)).connect(timeout=60) as run:
-        outcome = run.command_all([("water", "add", {"field": "level", "value": 1}), second]).wait()
+        outcome = run.command_all([("water", "add", {"field": "level", "value": 1}), second][::order]).wait()
         found = run["water"].sum("level").value, run["pump"].values().value["rate"]
-        assert found == ((64, 1) if outcome.status == "applied" else (0, 0))
+        ran_first = outcome.status == "failed" and order < 0
+        stays = ran_first and second[1] == "start"  # a solver's own command is never taken back
+        assert found == ((64, 1) if outcome.status == "applied" else (0, int(stays)))
+        assert ("taken back" in outcome.error) == (ran_first and not stays)

@@ -50,19 +50,8 @@ with livesteer.connect("run", timeout=60) as run:
 """
 
 
-def spanning(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.parametrize(
-    ("upgrades", "compared"),
-    [
-        (False, "bed"),
-        (False, "table"),
-        pytest.param(True, "bed", marks=spanning("bug 379: an old scatter first runs by the new rule for edges")),
-        pytest.param(True, "table", marks=spanning("bug 380: an old checkpoint lacks the type that the solver chose")),
-    ],
-)
+@pytest.mark.parametrize("compared", ["bed", "table"])
+@pytest.mark.parametrize("upgrades", [False, True])
 def test_the_replay_ends_as_the_run_did(tmp_path, release, upgrades, compared):  # noqa: F811
     with deployment(tmp_path) as site:
         (site.home / "model.py").write_text(MODEL)
@@ -83,3 +72,62 @@ def test_the_replay_ends_as_the_run_did(tmp_path, release, upgrades, compared): 
         site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
         site.start("replay", sys.executable, "model.py", "commands.sqlite", ran["step"]).wait(120)
         assert ran["bed"] and site.summary("replay")[compared] == ran[compared]
+        assert (ran["table"] == [0.1, 0.2]) == upgrades  # that release rounded nothing to the solver's float32
+
+
+HALTING = """
+import json, os, pathlib, sys, time
+import numpy as np
+import livesteer
+
+replay, total, step = sys.argv[1:], np.zeros(1), 0
+steering = livesteer.attach(replay=replay[0] if replay else None)
+
+@steering.parameters("rain").command
+def fall(target, millimetres: np.ndarray):
+    millimetres /= 1000
+    total[0] += millimetres.sum()
+    raise ValueError("the gauge is full")
+
+while step < int(replay[1]) if replay else not pathlib.Path("stop").exists():
+    time.sleep(0 if replay else 0.01)
+    if pathlib.Path("halt").exists():
+        pathlib.Path("halted").touch()
+        while pathlib.Path("halt").exists():
+            time.sleep(0.01)
+        os._exit(1)
+    step += 1
+    steering.apply(step)
+    steering.publish(step, step)
+steering.close()
+print(json.dumps({"step": step, "total": total[0]}))
+"""
+FALL = """
+import pathlib, time, numpy as np, livesteer
+with livesteer.connect("run", timeout=60) as run:
+    rain = run["rain"]
+    pathlib.Path("halt").touch()
+    while not pathlib.Path("halted").exists():
+        time.sleep(0.01)
+    rain.command("fall", millimetres=np.ones(100_000))
+"""
+
+
+def test_an_old_command_that_first_runs_after_the_upgrade_fails_alike_in_the_replay(tmp_path, release):  # noqa: F811
+    with deployment(tmp_path) as site:
+        (site.home / "model.py").write_text(HALTING)
+        job = site.start("solver", *running(site, "--", sys.executable, "model.py"), env=release)
+        status = ("livesteer", "status", "--dir", site.folder)
+        until(lambda: "running" in site.call(*status, env=release)[1], "the run to start")
+        site.must(sys.executable, "-c", FALL, env=release)
+        (site.home / "halt").unlink()
+        job.wait(90)
+
+        job = site.start("solver", *running(site, "--resume", "--", sys.executable, "model.py"))
+        until(lambda: "failed" in site.call("livesteer", "history", "--dir", site.folder)[1], "the command to run")
+        (site.home / "stop").touch()
+        job.wait(90)
+        ran = site.summary()
+        site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
+        site.start("replay", sys.executable, "model.py", "commands.sqlite", ran["step"]).wait(120)
+        assert site.summary("replay") == ran

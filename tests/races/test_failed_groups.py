@@ -92,3 +92,21 @@ def test_a_long_error_leaves_room_to_say_what_became_of_the_group(boot, after):
     error = group(boot(toy=Site).user("ann").ready(), *STOCK, failing, *STOCK[:after]).error
     assert "ValueError: på grund af" in error and error.endswith("; those before it were taken back")
     assert ("the commands after command 6 did not run" in error) == bool(after)
+
+
+class Guarded(Site):
+    def declare(self):
+        super().declare()
+        silt = self.steering.points("silt", domain=BOX, fields={"mass": "kg"})
+        silt.set_rows([self.rank], [(self.rank, 0.5)])
+        silt["mass"] = self.silt = np.ones(1)
+        if self.rank == 2:
+            silt.on_edit = lambda field, rows: 1 / 0
+
+
+@pytest.mark.parametrize("rest", [[], [("dike", "set", {"inflow": 13})], [("dike", "heighten", {"failing": 9})]])
+def test_a_stock_write_that_fails_on_one_rank_is_taken_back_with_those_before_it(boot, rest):
+    world = boot(toy=Guarded)
+    ended = group(world.user("ann").ready(), *STOCK, ("silt", "add", {"field": "mass", "value": 1}), *rest)
+    assert ended.status == "failed" and "command 6 of" in ended.error and "taken back" in ended.error
+    assert states(world) == [(5.0, None, 1, 4)] * 4 and [it.silt[0] for it in world.job.ranks] == [1] * 4

@@ -215,6 +215,10 @@ class CommandLog:
     def unsure(self) -> tuple[int, int]:
         return self._state.unsure
 
+    @property
+    def upgraded(self) -> bool:
+        return self._state.upgraded
+
     def actions_from(self, step: int) -> dict[int, Outcome]:
         """The newest actions that ran, or were cancelled, at this step or later."""
         return {index: it for index, it in self._state.actions.items() if it.step is not None and it.step >= step}

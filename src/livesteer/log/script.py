@@ -80,7 +80,7 @@ class WholeLog:
         script = Script.of(self.run_id, self._entries[after : len(self._outcomes)], outcomes, state.control.skipped)
         script.actions = {index: it for index, it in self._actions.items() if it.step is not None}
         script.attempt, script.earlier, script.last_step = self._control.attempt, self._earlier, self._control.last_step
-        script.of_format_1, script.unsure = self._of_format_1, state.unsure
+        script.of_format_1, script.unsure, script.upgraded = self._of_format_1, state.unsure, state.upgraded
         script.last_actions = sorted(script.actions.keys() - self._earlier_actions)
         return script
 

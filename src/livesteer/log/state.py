@@ -89,6 +89,7 @@ class State(Struct):
     unmarked: int = 0  # outcomes that were saved before format 3, and so don't say whether closing gave them
     first_old_skip: int = 0  # of the skips that were made before format 3
     last_closing: int = 0  # the last entry that a `close()` applied
+    upgraded: bool = False  # the log began before format 3
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # finding a plain dict's first key slows down as keys are dropped
@@ -136,6 +137,7 @@ class State(Struct):
 
     def _note_older_format(self) -> None:
         self.unmarked, self.first_old_skip = self.saved, min(self.control.skipped, default=0)
+        self.upgraded = True
 
     @property
     def unsure(self) -> tuple[int, int]:

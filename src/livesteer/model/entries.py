@@ -150,6 +150,7 @@ class Script(Struct):
     of_format_1: int = 0  # the last entry whose step was saved in that format
     times: list[float | None] = []  # with each of `steps`, if there are skips, which may have changed them
     unsure: tuple[int, int] = (0, -1)  # the entries that an earlier release may have decided again, after a skip
+    upgraded: bool = False  # an earlier release began the run
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:

@@ -3,7 +3,7 @@
 Whatever the library knows can go wrong is decided on all ranks before the first write. Only the solver's own functions
 can still fail after that. A rank may lack a command's object, so no collective depends on what kind of object it is.
 
-A command keeps the rules of the log format that it first ran under, so that an old log replays as it ran.
+A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
 
 from __future__ import annotations
@@ -63,7 +63,7 @@ class Applier:
         self._found: set[str] = set()  # keys that some rank has, unless they have been deleted since
         self._holders: dict[str, int] = {}  # the first rank with each parameters object that some rank lacks
         self._writable: set[tuple[str, str]] = set()  # fields that all ranks have found fit for a stock write
-        self._watched: set[str] = set()  # keys that some rank has been seen to give an `on_edit`, which may raise
+        self._watched: set[str] = set()  # keys whose stock writes may fail on some rank, in `on_edit` or a function
         self._rules = PRESENT_RULES
         self.saved: Outcome | None = None  # what an earlier attempt made of the command that is running
         self._reacted = False  # since the last group began; the same on all ranks
@@ -71,22 +71,27 @@ class Applier:
     def run(self, command: Command, arrays: Arrays, rules: int = PRESENT_RULES) -> Result:
         """Collective."""
         self._rules = rules
-        if command.parts:
-            return self._run_group(command.parts, arrays)
-        if refusal := self._admit(command, arrays, command.checked):
-            return refusal
-        return self._perform(command, arrays)
+        owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < PRESENT_RULES else []
+        try:
+            for owner in owners:
+                owner.old_rules = True
+            if command.parts:
+                return self._run_group(command.parts, arrays)
+            return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
+        finally:
+            for owner in owners:
+                owner.old_rules = False
 
     def repeat(self, command: Command, arrays: Arrays, rules: int) -> Result:
         """For one that has run before. Doubts about bindings begin afresh in each attempt, so they have no say here."""
         owners = [it for it in self.targets.values() if isinstance(it, Fielded)]
         try:
             for owner in owners:
-                owner.repeating, owner.old_rules = True, rules < PRESENT_RULES
+                owner.repeating = True
             return self.run(command, arrays, rules)
         finally:
             for owner in owners:
-                owner.repeating = owner.old_rules = False
+                owner.repeating = False
             self.doubt_bindings()
 
     def retry(self, command: Command, arrays: Arrays, rules: int, saved: Outcome) -> Result:
@@ -125,7 +130,7 @@ class Applier:
         reasons = [None if it is None else objection(place) for place, it in enumerate(targets)]
         fates: list[Fate] = ["deleted" if it is None else "rejected" if it else "applied" for it in reasons]
         kinds = [[-(it is None) for it in targets], [-isinstance(it, Parameters) for it in targets]]
-        kinds.append([-(isinstance(it, Fielded) and it.on_edit is not None) for it in targets])
+        kinds.append([-(isinstance(it, Fielded) and (it.on_edit is not None or bool(it.functions))) for it in targets])
         votes = np.array([[vote_for(it, comm.rank) for it in fates], *kinds], np.float64).ravel()
         comm.minimum(votes)
         for place, (vote, lacked, of_parameters, watched) in enumerate(votes.reshape(4, -1).T.tolist()):
@@ -182,8 +187,9 @@ class Applier:
         if refusal := self._vet_to_run(parts, arrays, checking=True):
             return refusal
         results: list[Result] = []
-        first_own = next((place for place, it in enumerate(parts) if not it.stock), 0) * stops
-        undo, self._reacted = Undo(self.targets) if first_own else None, False
+        first_own = next((place for place, it in enumerate(parts) if not it.stock), len(parts))
+        may_undo = stops and any([self._may_fail(it) for it in parts[1 : first_own + 1]])
+        undo, self._reacted = Undo(self.targets) if may_undo else None, False
         for place, part in enumerate(parts):
             refusal = self._admit(part, arrays[place], checking=False) if place else None  # a handler may rebind
             if refusal and refusal.fate == "rejected":
@@ -192,18 +198,20 @@ class Applier:
                 )
                 break
             results.append(refusal or self._perform(part, arrays[place], undo if place <= first_own else None))
-            may_fail = (
-                stops and place + 1 < len(parts) and (part.effects or not part.stock or part.key in self._watched)
-            )
+            may_fail = stops and place + 1 < len(parts) and (part.effects or self._may_fail(part))
             if may_fail and any([fate == "failed" for fate, _ in self._compare(results)]):
                 break
         result = self._sum_up(parts, results)
         if result.fate != "failed":
             return result
         sequel = f"; the commands after command {len(results)} did not run" * (len(results) < len(parts))
-        if undo and len(results) == first_own + 1 and self._take_back(undo):
+        if undo and 1 < len(results) <= first_own + 1 and self._take_back(undo):
             sequel += _TAKEN_BACK
         return result._replace(error=end_with(result.error, sequel))
+
+    def _may_fail(self, part: Command) -> bool:
+        """Whether it runs any of the solver's code, once it has been vetted. The same on all ranks."""
+        return not part.stock or part.key in self._watched
 
     def _take_back(self, undo: Undo) -> bool:
         """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on.

@@ -464,11 +464,11 @@ class Commands:
     def _run(self, command: Command, arrays: Arrays, saved: Outcome | None, rules: int) -> Result:
         self._outlived = saved is not None and self._repeats.was_outlived(saved)
         command, self._applier.saved = self._for_present_objects(command, saved), saved
-        if not saved:
-            return self._applier.run(command, arrays, rules)
-        if saved.status == "failed" and rules < PRESENT_RULES:  # those releases gave large arrays read-only
+        if rules < PRESENT_RULES and (not saved or saved.status == "failed"):  # those releases gave them read-only
             for array in arrays:
                 array.flags.writeable = False
+        if not saved:
+            return self._applier.run(command, arrays, rules)
         if met_no_refusal(saved):
             return self._applier.repeat(command, arrays, rules)
         return self._applier.retry(command, arrays, rules, saved)

@@ -39,6 +39,7 @@ class Parameters(Steerable):
         self._declared = spec.params  # in which arrays still have their types
         self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
         self._typed: set[str] = set()
+        self.keeps_chosen_types = True  # not in a run whose earlier checkpoints don't say who chose them
         self.is_running: Callable[[], bool] = bool  # whether the run has passed a boundary, and so has work to lose
         for name, param in spec.params.items():
             self[name] = copy(param.default)
@@ -117,7 +118,7 @@ class Parameters(Steerable):
     def _in_own_type(self, name: str, sent: np.ndarray) -> np.ndarray:
         """With no default, it stays as it came, unless the solver has chosen a type and that can hold it."""
         default, held = self._declared[name].default, self.values[name]
-        if default is None and name not in self._typed:
+        if default is None and not (self.keeps_chosen_types and name in self._typed):
             return sent
         for dtype in [it.dtype for it in (held, default) if it is not None]:
             with np.errstate(all="ignore"):

@@ -13,9 +13,9 @@ from livesteer.model.entries import SCHEDULES_MAX, Command
 _ROUNDING, _SINGLE_ROUNDING, _OF_A_STEP = 1e-9, 2**-21, 1e-3
 
 
-def _is_single(time: float) -> bool:
-    """Whether it may come from a float32 clock, whose significand has 24 bits."""
-    return (math.frexp(time)[0] * 2**24).is_integer()
+def _is_rounded_to_single(time: float) -> bool:
+    """Whether it has a float32's 24 bits and the long decimal that rounding to them leaves, as 0.699999988... has."""
+    return (math.frexp(time)[0] * 2**24).is_integer() and bool(time % 1) and float(f"{time:.10g}") != time
 
 
 class Moment(NamedTuple):
@@ -30,7 +30,7 @@ class Moment(NamedTuple):
         """A clock that adds up its steps rounds, so that ten steps of 0.1 come to less than 1."""
         if time is None or before.time is None:
             return cls(step, time)
-        rounding = _SINGLE_ROUNDING if _is_single(time) else _ROUNDING
+        rounding = _SINGLE_ROUNDING if _is_rounded_to_single(time) else _ROUNDING
         return cls(step, time, max(min(rounding * abs(time), _OF_A_STEP * (time - before.time)), 0.0))
 
     def reaches(self, schedule: Command) -> bool:

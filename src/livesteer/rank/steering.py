@@ -88,7 +88,7 @@ class Steering:
         self._doubted_values: dict[str, dict[str, Any]] = {}  # the same, if they were deleted before the first step
         self._time = 0.0
         self._begun = self._closed = False
-        self._unsaved, self._pid = opening.unsaved, os.getpid()
+        self._unsaved, self._pid, self._upgraded = opening.unsaved, os.getpid(), opening.script.upgraded
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
 
@@ -171,6 +171,7 @@ class Steering:
         with declaring(f"the parameters {name!r}"), self._boundary.upkeep():
             made, steering = self._declare(Parameters, spec), ref(self)
             made.is_running = lambda: (it := steering()) is not None and it.step >= 0
+            made.keeps_chosen_types = not self._upgraded
             if doubted := self._doubted_values.pop(made.key, None):
                 _refuse_unless_defaults(made, doubted)
             made.restore(self._saved_values.pop(made.key, {}) | self._commands.values_elsewhere.pop(made.key, {}))

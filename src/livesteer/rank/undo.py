@@ -1,4 +1,4 @@
-"""Takes back a group's stock commands, if the solver's own command that follows them fails.
+"""Takes back a group's stock commands, if one of them fails, or the solver's own command that follows them.
 
 To the solver that is as if further stock commands had put the values back. It is right only if nothing has been built
 on them since, so no reaction may have run. The ranks also agree that the handler has edited no field, and that what was
@@ -20,6 +20,8 @@ from livesteer.rank.objects import Fielded, Steerable
 from livesteer.rank.parameters import TYPED, Parameters
 from livesteer.wire import codec
 
+_OnEdit = Callable[[str, Any], object]
+
 
 class _Write(NamedTuple):
     owner: Fielded
@@ -36,9 +38,9 @@ class Undo:
         self.parts: list[Command] = []
         self._targets, self._edited = targets, False
         self._writes: list[_Write] = []
-        self._after: list[list[np.ndarray]] = []  # for each of those, once all have run
+        self._after: list[list[np.ndarray]] | None = None  # for each of those, as the solver's own command begins
         self._values: dict[Parameters, dict[str, Any]] = {}  # as they were at first
-        self._left: list[bytes] = []  # and once all had run
+        self._left: list[bytes] = []  # and as it began
 
     @contextmanager
     def recording(self, part: Command) -> Iterator[None]:
@@ -57,9 +59,9 @@ class Undo:
     def is_possible(self, was_before: bool) -> bool:
         if not all(map(_stands, self._writes)):
             return False
-        if was_before:
+        if was_before or (self._after is None and not self._edited):
             return True
-        if self._edited or self._left != self._encoded():
+        if self._after is None or self._edited or self._left != self._encoded():
             return False
         now = [_read(*it[:3]) for it in self._writes]
         return [[it.tobytes() for it in one] for one in now] == [[it.tobytes() for it in one] for one in self._after]
@@ -79,13 +81,17 @@ class Undo:
         for target, values in self._values.items():
             target.put_back(values)
 
-    def _note_write(self, owner: Fielded, field: str, rows: Any) -> None:
+    def _note_write(self, owner: Fielded, theirs: _OnEdit | None, field: str, rows: Any) -> None:
         self._edited |= rows is None
-        if rows is not None:
-            self._writes.append(_Write(owner, field, rows, owner.table, _read(owner, field, rows)))
+        writes = [] if rows is None else [_Write(owner, field, rows, owner.table, _read(owner, field, rows))]
+        if theirs:
+            theirs(field, rows)  # if it raises, nothing is written
+        self._writes += writes
 
-    def _note_edit(self, owner: Fielded, field: str, rows: Any) -> None:
+    def _note_edit(self, owner: Fielded, theirs: _OnEdit | None, field: str, rows: Any) -> None:
         self._edited = True
+        if theirs:
+            theirs(field, rows)
 
     def _encoded(self) -> list[bytes]:
         return [codec.encode([it.saved()[name] for name in values]) for it, values in self._values.items()]
@@ -110,14 +116,8 @@ def _read(owner: Fielded, field: str, rows: np.ndarray) -> list[np.ndarray]:
 
 
 @contextmanager
-def _hearing(owners: Iterable[Fielded], note: Callable[[Fielded, str, Any], None]) -> Iterator[None]:
-    """Of each `edit`, before the solver's `on_edit` does."""
-
-    def hear(owner: Fielded, theirs: Callable[[str, Any], object] | None, field: str, rows: Any) -> None:
-        note(owner, field, rows)
-        if theirs:
-            theirs(field, rows)
-
+def _hearing(owners: Iterable[Fielded], hear: Callable[[Fielded, _OnEdit | None, str, Any], None]) -> Iterator[None]:
+    """Of each `edit`, in place of the solver's `on_edit`."""
     hooks = [(it, it.on_edit, partial(hear, it, it.on_edit)) for it in owners]
     for owner, _, ours in hooks:
         owner.on_edit = ours
