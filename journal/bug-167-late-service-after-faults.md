@@ -36,7 +36,7 @@ Gateways now count with what upkeep leaves, and a debt of over a second of that 
 Each has a test that failed before, in `tests/overload/test_admission.py` or `tests/grant`.
 
 **Tried and taken back.** Queries there are charged 2.5 times their estimates, for the agents' carrying, and a gateway learns no ratio over 1. One burst spent 90 ms with 19 saved. Letting it learn up to 4 cut the deepest debt from 21 to 44 ms to 14.
-But `timers` then served 22 to 33% of its queries, against 39 to 55% before, probably because its batches were smaller. Without it, two half-length runs served 33 and 39%.
+It was taken out when `timers` served fewer queries. But that loss stayed, and is [probably another change's](bug-376-newcomer-waits-in-crowd.md), so this may be worth trying again.
 A report may also not yet count the last batch, so a gateway can spend the same savings twice. Carrying the shortfall over to the next period failed three tests of costly queries and overloads.
 
 **Left.** Where upkeep leaves so little, an overload still brings gaps of 5 to 20 s, since one batch or gather costs seconds of income.
