@@ -10,7 +10,7 @@ Found by a model, following up old leads. On shared cores, one view of 0.3 s mad
 
 A second user's untimed view, during that loan, was still a debt. It is now lent too. A gateway then holds back everybody's untimed slow views until the loan is repaid, so forty users can't overdraw forty times, and small queries go on.
 
-**Tests.** In `tests/grant/test_grant.py`, one for the grant and one for the gateway, and `test_two_slow_views_in_a_row_leave_credit_for_small_queries`. All failed before.
+**Tests.** In `tests/grant/test_grant.py`, one for the grant and one for the gateway, and `test_slow_views_in_a_row_leave_credit_for_small_queries`. All failed before. The last is expected to fail with three views.
 
 **Cost.** A third user's first call of a view waits for both loans. On real processes, three users called a view of 0.3 s, 2 s apart. They waited 0.3, 0.3 and 26 s, and the longest of 322 probes took 0.09 s.
 

@@ -20,4 +20,4 @@ Counting without a limit gave dear queries 77% of the time, and counting half of
 **Cost.** Fewer queries are served in that overload: 23% in one whole trial, against 37% in one with only this change left out, and 51 to 55% in three before the [fixes to admission](bug-167-late-service-after-faults.md). With no faults, two pairs of runs showed no difference.
 The cause was not traced. More gathers and streams finish, so they may be taking the income, but leaving only a quarter of the savings gained nothing.
 
-**Limit.** The savings are put by from a tenth of what upkeep leaves, which can take a minute. A newcomer that is refused before then is one of the crowd.
+**Limit.** The savings are put by from a tenth of what upkeep leaves, which can take a minute. A newcomer that is refused before then is one of the crowd. Sixty callers that each seldom ask still leave nothing, and that case of the test is expected to fail.

@@ -230,10 +230,14 @@ def test_where_upkeep_leaves_little_a_burst_that_was_underpriced_stops_nobody_fo
     assert min(map(sum, pairwise(served))) > 3
 
 
+SPARSE = pytest.mark.xfail(strict=True, reason="bug 376: callers that seldom ask don't press, and so leave nothing")
+
+
 @pytest.mark.parametrize("lane", PAID)
-def test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer(lane):
-    model, (newcomer, *crowd) = Model(lane), callers(41)
-    model.upkeep, load = 0.7 * SHARE, (crowd, 200, 3e-4)
+@pytest.mark.parametrize(("number", "rate"), [(40, 200), pytest.param(60, 100, marks=SPARSE)])
+def test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer(lane, number, rate):
+    model, (newcomer, *crowd) = Model(lane), callers(1 + number)
+    model.upkeep, load = 0.7 * SHARE, (crowd, rate, 3e-4)
     model.run(55, load)  # in which they put half of the savings by
     assert model.grant.queries_us > 0.4 * model.grant.full_us
     for _ in range(4):
