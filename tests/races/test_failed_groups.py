@@ -110,3 +110,28 @@ def test_a_stock_write_that_fails_on_one_rank_is_taken_back_with_those_before_it
     ended = group(world.user("ann").ready(), *STOCK, ("silt", "add", {"field": "mass", "value": 1}), *rest)
     assert ended.status == "failed" and "command 6 of" in ended.error and "taken back" in ended.error
     assert states(world) == [(5.0, None, 1, 4)] * 4 and [it.silt[0] for it in world.job.ranks] == [1] * 4
+
+
+class Refreshed(Site):
+    """Its true state is elsewhere, as on an accelerator, and is fetched at the first `edit`."""
+
+    def declare(self):
+        super().declare()
+        self.fetched, self.host = set(), {it: np.zeros(1) for it in ("fixed", "moved")}
+        silt = self.steering.points("silt", domain=BOX, fields={"fixed": "kg", "moved": "kg"})
+        silt.set_rows([self.rank], [(self.rank, 0.5)])
+        silt["fixed"], silt["moved"], silt.on_edit = self.host["fixed"], lambda: self.host["moved"], self.fetch
+
+    def fetch(self, field, rows):
+        if field not in self.fetched:
+            self.fetched.add(field)
+            self.host["moved"] = self.host["moved"].copy()
+            self.host[field][...] = 40
+
+
+@pytest.mark.parametrize("field", ["fixed", "moved"])
+def test_what_on_edit_has_fetched_is_not_taken_back(boot, field):
+    world = boot(toy=Refreshed)
+    parts = ("silt", "add", {"field": field, "value": 1}), ("dike", "heighten", {"failing": 0})
+    assert "taken back" in group(world.user("ann").ready(), *parts).error
+    assert [it.host[field][0] for it in world.job.ranks] == [40] * 4

@@ -83,10 +83,13 @@ class Undo:
 
     def _note_write(self, owner: Fielded, theirs: _OnEdit | None, field: str, rows: Any) -> None:
         self._edited |= rows is None
-        writes = [] if rows is None else [_Write(owner, field, rows, owner.table, _read(owner, field, rows))]
+        table = owner.table
         if theirs:
-            theirs(field, rows)  # if it raises, nothing is written
-        self._writes += writes
+            theirs(field, rows)  # first, since it may bring the array up to date, or raise
+            if field in owner.functions:
+                owner.ask(field)
+        if rows is not None:
+            self._writes.append(_Write(owner, field, rows, table, _read(owner, field, rows)))
 
     def _note_edit(self, owner: Fielded, theirs: _OnEdit | None, field: str, rows: Any) -> None:
         self._edited = True
