@@ -1,0 +1,83 @@
+"""Under `livesteer run`, a solver saves though a decompressor feeds it, or `timeout` stands before it."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+
+import pytest
+
+from tests.found.deployment_support import Deployment, deployment
+from tests.found.test_scripts_under_the_launcher import COPY, SAVED, bug, end
+
+SOLVER = """
+import signal, sys, time
+def note(event):
+    with open("events", "a") as file:
+        file.write(event + "\\n")
+def end(*_):
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # for a moment, since timeout itself sends two
+    note("TERM")
+    sys.exit(0)
+signal.signal(signal.SIGTERM, end)
+try:
+    if "read" in sys.argv:
+        sys.stdin.buffer.read(1)
+    note("ready")
+    while True:
+        time.sleep(0.01)
+        if "read" in sys.argv and len(sys.stdin.buffer.read(8192)) < 8192:
+            raise EOFError
+except SystemExit:
+    time.sleep(0.2)
+    signal.signal(signal.SIGTERM, end)
+    for line in range(30):
+        time.sleep(0.1)
+        print(line, flush=True)
+    note("saved")
+"""
+
+
+@pytest.fixture
+def site(tmp_path) -> Iterator[Deployment]:
+    with deployment(tmp_path) as site:
+        (site.home / "solver.py").write_text(SOLVER)
+        (site.home / "events").touch()
+        (site.home / "input").touch()
+        yield site
+
+
+@pytest.mark.parametrize("feeder", ["cat /dev/zero", bug(411, "only the feeder is told", "zcat forcing.gz")])
+def test_a_solver_that_reads_a_pipe_saves(site, feeder):
+    assert end(site, f"head -c 50M /dev/zero | gzip -1 > forcing.gz\n{feeder} | $SOLVER read\ndate") == SAVED
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "start"),
+    [
+        ("0.6", "timeout 1h $SOLVER"),
+        ("2", "$SOLVER"),
+        bug(412, "it is taken for a foreground command", "0.6", "timeout 1h $SOLVER < input"),
+        bug(412, "it is taken for a foreground command", "0.6", "timeout 1h $SOLVER | tee log"),
+        bug(412, "it is taken for a foreground command", "2", "$SOLVER | tee log"),
+    ],
+)
+def test_a_background_solver_is_told_only_by_its_trap(site, delay_s, start):
+    trap = f"trap 'sleep {delay_s}; kill $(jobs -p); wait; {COPY}' TERM"
+    assert end(site, f"{trap}\n{start} &\nwait") == [*SAVED, "copied"]
+
+
+@pytest.mark.parametrize(
+    "solver", ["$SOLVER", bug(413, "a stopped group that loses its parent gets SIGHUP", "timeout 1h $SOLVER")]
+)
+def test_a_solver_saves_though_a_trap_ends_its_subshell(site, solver):
+    assert end(site, f"trap 'kill $!' TERM\n(cd .; {solver}; date) &\nwait") == SAVED
+
+
+@pytest.mark.parametrize("option", ["", bug(414, "any named signal is taken for another", "-s TERM")])
+def test_a_time_limit_that_names_sigterm_is_not_repeated(site, option):
+    assert end(site, "$SOLVER\ndate", f"timeout {option} 1h bash", by_timer=True) == SAVED
+
+
+@pytest.mark.parametrize("consumer", ["cat", bug(415, "gzip is told with the solver", "gzip")])
+def test_a_solver_saves_though_a_copy_of_its_output_is_compressed(site, consumer):
+    assert end(site, f"$SOLVER | tee >({consumer} > log)\ndate") == SAVED
