@@ -1,0 +1,40 @@
+"""Once a skip has moved a timed action to an earlier step, new commands must not wait for the step that it had."""
+
+from __future__ import annotations
+
+import pytest
+
+from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.test_closings_resumes_and_replays import Job, applied, connect, patiently
+
+
+@pytest.fixture
+def site(tmp_path):
+    with deployment(tmp_path) as made:
+        made.init("--budget", 0.5)
+        made.roles()
+        yield made
+
+
+def action_steps(run):
+    return [it.outcome.step for it in patiently(run.history) if it.outcome and it.outcome.action]
+
+
+@pytest.mark.parametrize("dt", with_and_without(0.1, 1.0, "bug 409: commands wait for an action's old step"))
+def test_a_command_applies_once_the_last_saved_action_has_run_again(site, dt):
+    job = Job(site, "first", last=300, pauses=[10, 280], checkpoints=[10])
+    job.reach(10)
+    with connect(site) as run:
+        run.schedule("job", "drain", {}, at_time=30.0)
+        mistake = run["tide"].set(dt=dt)
+        job.leave(10)
+        applied(mistake)
+        job.reach(280)
+        until(lambda: any(action_steps(run)), "the action to be saved")
+        site.kill(job.process)
+        job = Job(site, "second", last=150, resume="step10", pauses=[60], skip=[mistake.index])
+        job.reach(60)
+        until(lambda: action_steps(run) == [30] and run.status().attempt == 2, "the action to run again")
+        patiently(lambda: run["water"].add("level", 1000.0))
+        job.leave(60)
+        assert job.state()["level"] == 1135

@@ -1,0 +1,76 @@
+"""No rank of a job that was taken over may replace its part of the live job's checkpoint, even after `close()`."""
+
+from __future__ import annotations
+
+import os
+import signal
+import sys
+
+import pytest
+
+from livesteer.launch import LocalCluster
+from tests.found.deployment_support import until, with_and_without
+
+FILE_FOR_EACH_RANK = """
+import os, sys, time
+from pathlib import Path
+from mpi4py import MPI
+import livesteer
+
+home, job, after_closing, rank = Path(sys.argv[1]), sys.argv[2], sys.argv[3] == "True", MPI.COMM_WORLD.rank
+file = home / f"checkpoint{rank}"
+steering = livesteer.attach(MPI.COMM_WORLD, resume=file.read_bytes() if job == "new" else None)
+steering.parameters("tally", level=livesteer.Param(0.0))
+
+def save():
+    try:
+        file.write_bytes(steering.checkpoint())
+    except livesteer.UsageError as error:
+        print(error)
+
+for step in range(max(steering.step, 0) + 1, 100 if job == "new" else 60):
+    time.sleep(0.02)
+    steering.agree(1.0)
+    steering.apply(step, float(step))
+    steering.publish(step, float(step))
+    if step == 10:
+        save()
+    if step == 40 and job == "old":
+        (home / f"pid{rank}").write_text(str(os.getpid()))
+        while not (home / "go").exists():
+            time.sleep(0.01)
+if after_closing:
+    steering.close()
+save()
+steering.close()
+"""
+
+
+@pytest.mark.parametrize("after_closing", with_and_without(True, False, "bug 410: only rank 0 raises after close()"))
+def test_the_live_jobs_checkpoint_is_kept_on_every_rank(tmp_path, after_closing):
+    def start(job):
+        argv = [sys.executable, "-c", FILE_FOR_EACH_RANK, str(tmp_path), job, str(after_closing)]
+        cluster.start_command(argv, name=job, ranks=2)
+
+    def pid_of(rank):
+        file = tmp_path / f"pid{rank}"
+        return int(until(lambda: file.exists() and file.read_text(), "step 40"))
+
+    def checkpoints():
+        return [(tmp_path / f"checkpoint{rank}").read_bytes() for rank in (0, 1)]
+
+    with LocalCluster(tmp_path / "run", nodes=2, ranks=2, saltmarsh=None) as cluster:
+        start("old")
+        pids = pid_of(0), pid_of(1)
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            start("new")
+            cluster.wait_simulation(name="new")
+            live = checkpoints()
+        finally:
+            (tmp_path / "go").touch()
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        cluster.wait_simulation(name="old")
+        assert checkpoints() == live
