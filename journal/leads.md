@@ -8,6 +8,10 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 - Saltmarsh's own links between machines aren't encrypted.
 - Solvers with no reduction are overcharged for an agent on their cores, since their slack [can't be read](agent-placement.md).
 
+## The log
+
+- A gateway opens a log that was copied without its `-wal` file and every mark, since that looks like an operator [giving commands up](bug-416-parted-folder-exports-short.md).
+
 ## The budget
 
 - The table of recovery times hasn't been measured again.

@@ -55,4 +55,4 @@ would lose one or double the other.
 ## A fault test that failed
 
 `test_a_damaged_disk_loses_no_command[14-5]` failed once, with three trials on three cores of a busy machine, and is bug 401. All five members had become voters, but the last wait found no leader for 60 s.
-The log's slow calls took up to 4.2 s, and the harness wants ten calls in 2 s, so the cause is probably a lack of CPU. One run by itself passed in 30 s, which fits that and doesn't prove it. The test is unchanged.
+The log's slow calls took up to 4.2 s, and the harness wants ten calls in 2 s, and [the cause is a lack of CPU](bug-401-no-leader-seen-after-damage.md). One run by itself passed in 30 s. The test is unchanged.

@@ -4,6 +4,7 @@ import resource
 import subprocess
 import sys
 
+import click
 import numpy as np
 import pyproj
 import pytest
@@ -113,3 +114,15 @@ def test_to_vtkhdf_replaces_a_file_only_if_told_to(tmp_path):
         mesh().to_vtkhdf(path)
     mesh().to_vtkhdf(path, overwrite=True)
     assert path.stat().st_size > VALUES.nbytes
+
+
+@pytest.mark.parametrize("name", ["step", "time", "attempt", "complete", "file", "allow_pickle"])
+def test_a_result_never_takes_the_place_of_the_replys_own_figures(name, tmp_path):
+    client_output.save(window(VALUES, "", **{name: 99}), tmp_path / "a.npz")
+    with np.load(tmp_path / "a.npz") as file:
+        assert [file[it] for it in ("step", "time", "attempt", "complete", f"result.{name}")] == [7, 3.5, 1, True, 99]
+
+
+def test_two_results_of_one_name_are_refused(tmp_path):
+    with pytest.raises(click.ClickException, match=r"two results would be named a\.b"):
+        client_output.save(window(VALUES, "", **{"a.b": 1, "a": {"b": 2}}), tmp_path / "a.npz")

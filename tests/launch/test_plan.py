@@ -20,6 +20,14 @@ from livesteer.model.errors import Unauthorized, UsageError
 from tests.system.support import LIVESTEER
 
 
+@pytest.fixture(autouse=True)
+def made_up_hosts_are_never_dialled(monkeypatch):
+    def refuse(*_):
+        raise ConnectionRefusedError
+
+    monkeypatch.setattr("livesteer.wire.secure.connect_blocking", refuse)
+
+
 def livesteer(*words):
     return CliRunner().invoke(main, list(map(str, words)))
 

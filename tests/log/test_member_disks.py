@@ -362,3 +362,28 @@ async def test_two_sound_members_reopen_the_log_after_all_have_stopped(start):
     members.close()
     members.start(0, 1)
     await until(lambda: members.ask(0, "kv/range", {"key": b"none"}), 8)
+
+
+THIRD_IS_LATE = pytest.mark.xfail(strict=False, reason="bug 420: the log opens with two voters, and needs both")
+
+
+@pytest.mark.parametrize("is_late", [pytest.param(True, marks=THIRD_IS_LATE), False])
+async def test_after_a_restart_one_member_may_stop(start, is_late):
+    members = start()
+    await steer(members, 1)
+    members.close()
+    members.start(*members.all)
+    founders = await happens(lambda: [it for it in members.all if "has the furthest disk" in members.said(it)])
+    second, third = [it for it in members.all if it != founders[0]]
+    if is_late:
+        members.supervisors[third].send_signal(signal.SIGSTOP)  # which stands in for a long copy
+    else:
+        await members.whole()
+    log = await asyncio.wait_for(open_log(members.cluster, members.folder), 120)
+    try:
+        await until(lambda: acked(log, 2))
+        members.kill(second)
+        members.supervisors[third].send_signal(signal.SIGCONT)
+        assert await until(lambda: acked(log, 3), 20 if is_late else 120) == 3
+    finally:
+        await log.close()

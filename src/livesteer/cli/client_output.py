@@ -152,12 +152,20 @@ def fate(outcome: Outcome | None) -> str:
 
 
 def save(reply: Reply, path: Path) -> None:
-    """Every result under its own name, with the columns of a table as `value.NAME`."""
+    """Every result under its own name, with the columns of a table as `value.NAME`.
+
+    One whose name is taken, by the reply or by NumPy, is `result.NAME`.
+    """
     from livesteer.export.files import same_numbers, write_whole
 
     arrays = {"step": reply.step, "time": reply.time, "attempt": reply.attempt, "complete": reply.complete}
+    taken = {*arrays, "file", "allow_pickle"}
     for name, item in reply.result.items():
-        arrays |= {f"{name}.{key}": part for key, part in item.items()} if isinstance(item, dict) else {name: item}
+        parts = {f"{name}.{key}": part for key, part in item.items()} if isinstance(item, dict) else {name: item}
+        parts = {f"result.{key}" if key in taken else key: part for key, part in parts.items()}
+        if twice := parts.keys() & arrays.keys():
+            raise click.ClickException(f"two results would be named {min(twice)} in the file; use --json")
+        arrays |= parts
     try:
         kept: dict[str, Any] = {name: _without_objects(name, item) for name, item in arrays.items() if item is not None}
     except ValueError as error:

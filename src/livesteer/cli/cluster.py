@@ -22,7 +22,6 @@ from livesteer.launch.folder import (
     check_replaceable,
     issue_owner_token,
     private_folder,
-    run_folder,
     write_cluster,
     write_connection,
     write_private,
@@ -73,7 +72,7 @@ def init(folder: Path, https: bool | None, ca: Path | None, resume: bool, force:
         if https is None and not ca and (folder / CONNECTION).exists():
             before = load_connection(folder)
             https, ca = before.gateways[0].startswith("https:"), Path(before.ca) if before.ca else None
-        _check_not_running(folder, old, cluster)
+        _check_not_running(old, cluster)
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
     # Named after the run, so that no file of the user's has the name.
@@ -110,14 +109,10 @@ def _moved(old: Cluster, new: Cluster) -> Cluster:
     return replace(new, budget_id=options.budget_id(old), **{name: getattr(old, name) for name in kept})
 
 
-def _check_not_running(folder: Path, old: Cluster, new: Cluster) -> None:
+def _check_not_running(old: Cluster, new: Cluster) -> None:
     """A job that is submitted twice would otherwise take the log from the first, and its clients' addresses too."""
-    from livesteer.log import log_path
-    from livesteer.log.sqlite_files import owner_path
     from livesteer.wire import secure
 
-    if not (old.log.endpoints or owner_path(log_path(old, run_folder(folder, old) / "gateway0")).exists()):
-        return
     for address in (was.tree for was, now in zip(old.gateways, new.gateways, strict=True) if was.tree != now.tree):
         with suppress(OSError), secure.connect_blocking(secure.run_keys(old), address, 2.0):
             raise UsageError(f"the run's gateway is still running at {address}; end it, and its job, first")

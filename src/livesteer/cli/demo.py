@@ -167,7 +167,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     click.echo("Starting the steering processes.")
     with suppress(_Interrupted), _started(cluster, outlasts_hangup=True) as terminal:
         _follow(cluster, command, terminal)
-        terminal.say(f"The command log is {cluster.log_path}")
+        _name_log(cluster, terminal)
         failed = not cluster.ended_as_asked() if terminal.ending else cluster.exit_code() != 0
         if stay and not terminal.ending:
             terminal.say(f"The simulation has {'failed' if failed else 'ended'}. Its last step is served until Ctrl-C.")
@@ -273,11 +273,15 @@ def _finish(cluster: LocalCluster, terminal: _Terminal) -> None:
     try:
         summary = cluster.wait_simulation()
     finally:
-        try:
-            terminal.say(f"The command log is {cluster.export_log(EXPORT_S)}")
-        except (SteeringError, TimeoutError) as error:
-            terminal.say(f"The command log stays in etcd, which gave no copy: {error or 'no answer'}", err=True)
+        _name_log(cluster, terminal)
     terminal.say(json.dumps(summary))
+
+
+def _name_log(cluster: LocalCluster, terminal: _Terminal) -> None:
+    try:
+        terminal.say(f"The command log is {cluster.export_log(EXPORT_S)}")
+    except (SteeringError, TimeoutError) as error:
+        terminal.say(f"The command log stays in etcd, which gave no copy: {error or 'no answer'}", err=True)
 
 
 COMMANDS = [demo, run]

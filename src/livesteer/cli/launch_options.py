@@ -60,7 +60,7 @@ def etcd(command: Callable[..., None]) -> Callable[..., None]:
 
 
 def is_given(name: str) -> bool:
-    return click.get_current_context().get_parameter_source(name) is not ParameterSource.DEFAULT
+    return click.get_current_context().get_parameter_source(name) not in (None, ParameterSource.DEFAULT)
 
 
 def budget_id(old: Cluster) -> str:

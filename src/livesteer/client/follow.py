@@ -36,10 +36,10 @@ class Follower:
         if isinstance(every, bool) or not isinstance(every, int) or not 1 <= every <= 1 << 40:
             raise BadRequest(f"every must be a whole number of steps, at least 1, not {every!r}")
         self._ask, self._every, self._timeout_s, self._status = ask, every, timeout_s, status
-        self._last: tuple[int, int, int] | None = None  # attempt, step and ordinal
+        self._last: tuple[int, int, int, int] | None = None  # attempt, step, ordinal and index
         self._missing: set[int] = set()  # the ranks that the last update lacked
         self._repeat_last = repeat_last
-        self._before: tuple[tuple[int, int, int] | None, set[int]] = None, set()
+        self._before: tuple[tuple[int, int, int, int] | None, set[int]] = None, set()
         self.ended = False
         self._away: asyncio.TimerHandle | None = None
         self._ending: asyncio.Task[api.Reply | None] | None = None
@@ -99,13 +99,13 @@ class Follower:
                 await asyncio.sleep(again_at - clock())
                 continue
             self.ended = reply.ended
-            attempt, step, ordinal = self._last or (None, 0, 0)
+            attempt, step, ordinal, index = self._last or (None, 0, 0, 0)
             steps = reply.step - step
             missing = {rank for gap in reply.missing for rank in gap.ranks}
-            due = steps >= self._every or (reply.ended and (steps > 0 or self._repeat_last))
+            due = steps >= self._every or (reply.ended and (steps > 0 or reply.index > index or self._repeat_last))
             if due or reply.attempt != attempt or missing != self._missing:
                 self._before = self._last, self._missing
-                self._last, self._missing = (reply.attempt, reply.step, reply.ordinal), missing
+                self._last, self._missing = (reply.attempt, reply.step, reply.ordinal, reply.index), missing
                 return reply, _skipped(steps, reply.ordinal - ordinal, self._every) if reply.attempt == attempt else 0
             if not self.ended:
                 await asyncio.sleep(again_at - clock())

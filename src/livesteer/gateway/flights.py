@@ -312,7 +312,7 @@ class Flights:
         gaps = [run_state.gaps(lacking, it.spec, mark.serial) for it in asked.items] if lacking else [[]] * len(results)
         for flight in to:
             request = flight.request
-            if not (flight.accepts(attempt, mark, ended) or (request.last_kept and run_state.stuck)):
+            if not (flight.accepts(attempt, mark, ended) or (request.last_kept and run_state.stops_at(mark))):
                 self._owner.readmit(flight)
                 continue
             self._counters["queries_incomplete" if lacking else "queries_answered"] += 1

@@ -115,7 +115,7 @@ class Gathers:
             msgspec.structs.replace(request, seen=self._confirmed.added_to(request.seen)),
         )
         reply, offers = await self._ask_until_ready(caller, request, gather)
-        seen = api.Seen() if request.last_kept and self._run_state.stuck else request.seen
+        seen = api.Seen() if request.last_kept and (reply.ended or self._run_state.stuck) else request.seen
         if full := [offer for offer in offers if offer.portion is None]:
             step_min = seen.step if seen.attempt == reply.attempt else -1
             usable = [mark for mark in full[0].pinned if mark.step >= step_min and mark.index >= seen.index]

@@ -24,7 +24,7 @@ class Lanes:
         run_state, seen = self._run_state, flight.request.seen
         if not run_state.is_current or run_state.attempt < seen.attempt:
             return False
-        return run_state.applied >= seen.index or (flight.request.last_kept and run_state.stuck)
+        return run_state.applied >= seen.index or (flight.request.last_kept and run_state.stops_at(run_state.mark))
 
     def choose(self, flight: Flight, now: float) -> tree.Mark | None:
         """A frame, NEXT_BOUNDARY, or None if the query has to wait."""
@@ -34,7 +34,7 @@ class Lanes:
             self._want(now)
         if ended or run_state.stuck:
             mark = self._last_kept(flight)
-            if mark and flight.request.last_kept and run_state.stuck:
+            if mark and flight.request.last_kept and run_state.stops_at(mark):
                 return mark
         elif run_state.regular and flight.losses < _LOSSES_MAX and not flight.path:
             if mark and (mark.serial <= flight.lost_serial or mark.serial == self.gone_serial):

@@ -127,6 +127,10 @@ class RunState:
     def ends_with(self, mark: tree.Mark) -> bool:
         return self.vitals.ended and mark.serial >= self.vitals.proved
 
+    def stops_at(self, mark: tree.Mark | None) -> bool:
+        """Whether no later frame is to be expected, so that `last_kept` accepts this one."""
+        return self.stuck or (mark is not None and self.ends_with(mark))
+
     def spec(self, name: str) -> ObjectSpec:
         if name in self.disputed:
             raise BadRequest(f"ranks have declared {name!r} differently; they must all declare it alike")
