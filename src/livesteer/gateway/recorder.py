@@ -62,7 +62,7 @@ class Recorder:
     @property
     def held_until(self) -> int:
         """The step that a resumed run must pass before it applies the next command, or -1."""
-        return self._next[1] if self._next[0] == self._log.saved + 1 else -1
+        return max(self._next[1], self._log.acted_step) if self._next[0] == self._log.saved + 1 else -1
 
     def take(self, receipts: Receipts) -> None:
         self.receipts.take(receipts)
@@ -192,7 +192,7 @@ class Recorder:
             return
         if attempt > 1 and log.head > log.saved >= self._next[0]:
             (entry,) = await log.entries(log.saved, 1)
-            self._next = entry.index, max(codec.decoder(Command).decode(entry.body).after_step or -1, log.acted_step)
+            self._next = entry.index, codec.decoder(Command).decode(entry.body).after_step or -1
         receipts, outcomes = self.receipts.ready()
         self.receipts.watch()
         if receipts and self._is_my_turn(receipts[-1]):

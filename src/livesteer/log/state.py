@@ -123,10 +123,12 @@ class State(Struct):
         self.saved += len(record.outcomes)
         self.last_closing = max([it.index for it in record.outcomes if it.closing], default=self.last_closing)
         self.revised.update({it.index: it for it in record.revisions})
+        ran_again = any(it.index in self.actions for it in record.actions)
         for action in record.actions:
             self._note_action(action)
-        if record.control:  # a fork may have undone some
-            self.control, self.acted_step = record.control, _latest(self.actions.values())
+        self.control = record.control or self.control
+        if record.control or ran_again:  # a fork may have undone some, or moved them
+            self.acted_step = _latest(self.actions.values())
         self.acted_step = max(self.acted_step, _latest(record.actions))
         if stored[0] < records.MARKED_FORMAT:
             self._note_older_format()

@@ -291,7 +291,7 @@ class Commands:
         if (steps or (self._sealed and ledger.pending)) and self._comm.rank == 0:
             logger.warning(
                 "the run ends before step %d, so its state lacks command %d and those after; resume it to apply them",
-                steps[0] if steps else self._held_until,
+                steps[0] if steps else max(self._held_until, self._repeats.acted_step),
                 ledger.applied + 1,
             )
 
@@ -344,8 +344,8 @@ class Commands:
             return False
         if self._attempt > 1 and self._step + self._closing > self._held_until:  # the first can't be behind a client
             after_step = decode_command(ledger.pending[0].body).after_step
-            self._held_until = max(-math.inf if after_step is None else after_step, repeats.acted_step)
-        return self._step + self._closing > max(self._held_until, self._repeated_at)
+            self._held_until = -math.inf if after_step is None else after_step
+        return self._step + self._closing > max(self._held_until, self._repeated_at, repeats.acted_step)
 
     def _waits_for_publish(self) -> bool:
         """Whether closing applied the next entry to an object that the solver has yet to declare. Collective.
@@ -605,6 +605,9 @@ class Commands:
                 self._count += 1
                 saved, rules = self._repeats.actions.get(index), self._rules_of(index, schedule)
                 action = schedule.parts[0]
+                if saved:
+                    self._repeats.note_run(index)
+                    self._repeated_at = self._step
                 if not saved or saved.status not in FINAL:
                     self._note_action(index, self._run(action, (), saved, rules), saved, action)
                 elif saved.status != "cancelled":  # which its cancellation will say

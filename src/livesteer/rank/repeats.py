@@ -36,11 +36,22 @@ class Repeats:
         self._index, self._outcomes = applied + 1, script.outcomes
         self._times, self._unsure = deque(script.times), range(script.unsure[0], script.unsure[1] + 1)
         self._ran = deque(sorted((it.step or 0, it.index) for it in self.actions.values() if it.status in RAN))
-        # No command that is still to be decided had applied by then, or its outcome would have been saved first.
-        self.acted_step = max([step for step, index in self._ran if index not in script.skipped], default=-math.inf)
+        skipped = set(script.skipped)
+        self._awaited = [it for it in self._ran if it[1] not in skipped]
+        self._done: set[int] = set()  # the actions that have run in this attempt
         self._earlier, self._last_actions = script.earlier, frozenset(script.last_actions)
         self._last_step = script.last_step
         self._reached: int | None = None  # the last boundary that was some entry's saved step
+
+    @property
+    def acted_step(self) -> float:
+        """The last saved step of an action that has yet to run again. No undecided command had applied by then."""
+        while self._awaited and self._awaited[-1][1] in self._done:
+            self._awaited.pop()
+        return self._awaited[-1][0] if self._awaited else -math.inf
+
+    def note_run(self, index: int) -> None:
+        self._done.add(index)
 
     def peek(self) -> Outcome | None:
         """The saved outcome of the next entry, if it has one."""
