@@ -13,7 +13,8 @@ import time
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import chain, takewhile
+from getopt import GetoptError, getopt
+from itertools import chain
 from pathlib import Path
 
 import psutil
@@ -22,6 +23,19 @@ MARK = "LIVESTEER_SIMULATION"
 RANK_SHELL = "livesteer-rank"  # the name of the shell that stands between mpiexec and a rank
 TIMER = "timeout"  # it passes a signal to its whole group, and waits only for its own child
 
+_TIMER_OPTIONS = ["foreground", "kill-after=", "preserve-status", "signal=", "verbose"]
+_FILTERS = (
+    "gzip",
+    "pigz",
+    "unpigz",
+    "bzip2",
+    "bzcat",
+    "xz",
+    "xzcat",
+    "zstd",
+    "zstdcat",
+    "sort",
+)  # they catch it to die
 _SHELLS = {"sh", "ash", "bash", "dash", "ksh", "zsh", "csh", "tcsh", "fish", "busybox"}
 _MPI_LAUNCHERS = {
     "mpiexec",
@@ -112,7 +126,7 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
         """MPI kills all ranks if a signal ends one, unless our own shell stands between."""
         kind, below = kind_of(process), children.get(process.pid, [])
         catches = _has(process, "SigCgt", number)
-        if kind == "program" and catches and name_of(process) != TIMER:
+        if kind == "program" and catches and name_of(process) not in (TIMER, *_FILTERS):
             return [process]
         may_die = kind == RANK_SHELL or (may_die and kind != "launcher")
 
@@ -137,26 +151,14 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
             for child in foreground:  # which grows
                 foreground += children.get(child.pid, [])
             found.in_the_way += foreground
-        return [process, *handlers]
+        # Once a `timeout` has passed SIGTERM on, it ignores another, as from the trap.
+        timed = {it: timer for timer in foreground if name_of(timer) == TIMER for it in children.get(timer.pid, [])}
+        return [process, *[timed.get(it, it) if number == signal.SIGTERM else it for it in handlers]]
 
     for parent in children.keys() - {process.pid for process in processes}:
         for process in children[parent]:
             found.handlers += handlers_from(process, True)
-    fed = _fed_by(found.handlers, processes)
-    found.handlers = [it for it in found.handlers if it not in fed or kind_of(it) != "program"] or found.handlers
     return found
-
-
-def _fed_by(sources: list[psutil.Process], processes: list[psutil.Process]) -> set[psutil.Process]:
-    """Those further down their pipelines. A `gzip` there handles a signal only to tidy up and die."""
-    inputs = {it: pipe for it in processes if (pipe := _pipe(it, 0))}
-    writers = [*sources, *[it for it in chain(*map(ancestors, sources)) if it in processes]]
-    fed: set[psutil.Process] = set()
-    while writers:
-        outputs = {_pipe(it, 1) for it in writers}
-        writers = [it for it, pipe in inputs.items() if pipe in outputs and it not in fed]
-        fed.update(writers)
-    return fed
 
 
 def handling(processes: list[psutil.Process], number: int) -> list[psutil.Process]:
@@ -166,32 +168,46 @@ def handling(processes: list[psutil.Process], number: int) -> list[psutil.Proces
 def left_to_trap(script: psutil.Process) -> dict[psutil.Process, psutil.Process]:
     """The handlers of SIGTERM that a script's trap may tell, each with the command that it is a part of.
 
-    A command with a process group of its own is left out. If it were stopped as the script ended, it would get SIGHUP.
+    Other process groups of its session are left out. One that was stopped as its parent ended would get SIGHUP.
     """
     found: dict[psutil.Process, psutil.Process] = {}
     with suppress(psutil.Error):
+        session = _session_of(script)
         for command in script.children() if kind_of(script) == "shell" else ():
-            if group_of(command) == group_of(script):
-                parts = handling([command, *descendants(command)], signal.SIGTERM)
-                found |= {it: command for it in parts if kind_of(it) in ("program", "shell")}
+            parts = [
+                it
+                for it in (command, *descendants(command))
+                if group_of(it) == group_of(script) or _session_of(it) != session
+            ]
+            found |= {it: command for it in handling(parts, signal.SIGTERM) if kind_of(it) in ("program", "shell")}
     return found
 
 
 def statuses_at_limit(timer: psutil.Process) -> tuple[int, ...]:
     """Those by which a `timeout` shows that it has sent SIGTERM to its whole group."""
-    options = []
+    words = []
     with suppress(psutil.Error):
-        words = takewhile(lambda it: it.startswith("-") or it[:1].isdigit(), timer.cmdline()[1:])
-        options = [it.lstrip("-")[:1] for it in words]
-    if "f" in options or "s" in options:  # --foreground and --signal
+        words = timer.cmdline()[1:]
+    try:
+        options = dict(getopt(words, "fk:ps:v", _TIMER_OPTIONS)[0])
+    except GetoptError:
         return ()
-    return (128 + signal.SIGTERM, -signal.SIGTERM) if "p" in options else (124,)  # --preserve-status
+    name = (options.get("-s") or options.get("--signal") or "TERM").upper().removeprefix("SIG")
+    if name not in ("TERM", str(int(signal.SIGTERM))) or options.keys() & {"-f", "--foreground"}:
+        return ()
+    return (128 + signal.SIGTERM, -signal.SIGTERM) if options.keys() & {"-p", "--preserve-status"} else (124,)
 
 
 def ancestors(process: psutil.Process) -> list[psutil.Process]:
     with suppress(psutil.Error):
         return process.parents()
     return []
+
+
+def _session_of(process: psutil.Process) -> int | None:
+    with suppress(OSError):
+        return os.getsid(process.pid)
+    return None
 
 
 def group_of(process: psutil.Process) -> int | None:

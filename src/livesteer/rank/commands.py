@@ -111,6 +111,7 @@ class Commands:
         self._effects = set(resumed.effects) - {STOP}  # that the solver has yet to be given
         self.applying = self._batch_full = self._sealed = self._closing = self._outlived = False
         self._published = False  # at this boundary
+        self._closed_too_late = False  # another attempt had begun
         self._actions = self._count = 0
         self._cpu_s = self._held_s = self._lapped_at = 0.0
         self.pace, self._waits = Pace(), ((-1, -1), False)
@@ -277,6 +278,7 @@ class Commands:
         """Seal the log, and apply at the last boundary what has been acked. Collective."""
         if self._astray:
             return
+        self._closed_too_late = bool(self._attempt) and self._is_so_anywhere(self._is_taken_over())
         self._closing, ledger, steps = True, self.ledger, self._repeats.steps
         if self._attempt and self._step > self.resumed.step:
             self._seal()
@@ -303,7 +305,7 @@ class Commands:
     def _is_taken_over(self) -> bool:
         """Whether another attempt is known to have begun. Ranks may differ in this."""
         box, folder = None if self._closing else self._mailbox, self._source.run_folder
-        return bool((box and box.superseded) or (folder and folder.is_taken_over()))
+        return bool(self._closed_too_late or (box and box.superseded) or (folder and folder.is_taken_over()))
 
     def _seal(self) -> None:
         """Afterwards all ranks hold the same entries. An attempt that has not caught up takes no more."""
