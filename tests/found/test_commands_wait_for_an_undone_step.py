@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 from tests.found.test_closings_resumes_and_replays import Job, applied, connect, patiently
 
 
@@ -20,7 +20,7 @@ def action_steps(run):
     return [it.outcome.step for it in patiently(run.history) if it.outcome and it.outcome.action]
 
 
-@pytest.mark.parametrize("dt", with_and_without(0.1, 1.0, "bug 409: commands wait for an action's old step"))
+@pytest.mark.parametrize("dt", [0.1, 1.0])
 def test_a_command_applies_once_the_last_saved_action_has_run_again(site, dt):
     job = Job(site, "first", last=300, pauses=[10, 280], checkpoints=[10])
     job.reach(10)

@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from livesteer.launch import LocalCluster
-from tests.found.deployment_support import until, with_and_without
+from tests.found.deployment_support import until
 
 FILE_FOR_EACH_RANK = """
 import os, sys, time
@@ -46,7 +46,7 @@ steering.close()
 """
 
 
-@pytest.mark.parametrize("after_closing", with_and_without(True, False, "bug 410: only rank 0 raises after close()"))
+@pytest.mark.parametrize("after_closing", [True, False])
 def test_the_live_jobs_checkpoint_is_kept_on_every_rank(tmp_path, after_closing):
     def start(job):
         argv = [sys.executable, "-c", FILE_FOR_EACH_RANK, str(tmp_path), job, str(after_closing)]

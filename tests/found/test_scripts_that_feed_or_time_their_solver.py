@@ -46,7 +46,7 @@ def site(tmp_path) -> Iterator[Deployment]:
         yield site
 
 
-@pytest.mark.parametrize("feeder", ["cat /dev/zero", bug(411, "only the feeder is told", "zcat forcing.gz")])
+@pytest.mark.parametrize("feeder", ["cat /dev/zero", "zcat forcing.gz"])
 def test_a_solver_that_reads_a_pipe_saves(site, feeder):
     assert end(site, f"head -c 50M /dev/zero | gzip -1 > forcing.gz\n{feeder} | $SOLVER read\ndate") == SAVED
 
@@ -56,8 +56,8 @@ def test_a_solver_that_reads_a_pipe_saves(site, feeder):
     [
         ("0.6", "timeout 1h $SOLVER"),
         ("2", "$SOLVER"),
-        bug(412, "it is taken for a foreground command", "0.6", "timeout 1h $SOLVER < input"),
-        bug(412, "it is taken for a foreground command", "0.6", "timeout 1h $SOLVER | tee log"),
+        ("0.6", "timeout 1h $SOLVER < input"),
+        ("0.6", "timeout 1h $SOLVER | tee log"),
         bug(412, "it is taken for a foreground command", "2", "$SOLVER | tee log"),
     ],
 )
@@ -66,18 +66,16 @@ def test_a_background_solver_is_told_only_by_its_trap(site, delay_s, start):
     assert end(site, f"{trap}\n{start} &\nwait") == [*SAVED, "copied"]
 
 
-@pytest.mark.parametrize(
-    "solver", ["$SOLVER", bug(413, "a stopped group that loses its parent gets SIGHUP", "timeout 1h $SOLVER")]
-)
+@pytest.mark.parametrize("solver", ["$SOLVER", "timeout 1h $SOLVER"])
 def test_a_solver_saves_though_a_trap_ends_its_subshell(site, solver):
     assert end(site, f"trap 'kill $!' TERM\n(cd .; {solver}; date) &\nwait") == SAVED
 
 
-@pytest.mark.parametrize("option", ["", bug(414, "any named signal is taken for another", "-s TERM")])
+@pytest.mark.parametrize("option", ["", "-s TERM"])
 def test_a_time_limit_that_names_sigterm_is_not_repeated(site, option):
     assert end(site, "$SOLVER\ndate", f"timeout {option} 1h bash", by_timer=True) == SAVED
 
 
-@pytest.mark.parametrize("consumer", ["cat", bug(415, "gzip is told with the solver", "gzip")])
+@pytest.mark.parametrize("consumer", ["cat", "gzip"])
 def test_a_solver_saves_though_a_copy_of_its_output_is_compressed(site, consumer):
     assert end(site, f"$SOLVER | tee >({consumer} > log)\ndate") == SAVED
