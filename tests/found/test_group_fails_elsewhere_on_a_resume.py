@@ -7,7 +7,7 @@ import sys
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 from tests.found.test_closings_resumes_and_replays import patiently
 
 TWO_HANDLERS = """
@@ -45,7 +45,7 @@ print(json.dumps({"level": level.max()}))
 """
 
 
-@pytest.mark.parametrize("broken", with_and_without("survey", "dredge", "bug 423: the old failure stays on record"))
+@pytest.mark.parametrize("broken", ["survey", "dredge"])
 def test_the_history_says_whether_the_group_was_taken_back(tmp_path, broken):
     with deployment(tmp_path) as site:
         site.init("--budget", 0.5)

@@ -134,7 +134,10 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
             return {it: handlers for it in commands if (handlers := handlers_from(it, may_die))}
 
         if kind != "shell":
-            return [*chain(*within(below).values())]
+            inner = within(below)
+            if inner and number == signal.SIGTERM and may_die and _is_waiting_driver(process):
+                found.scripts[process] = list(inner)
+            return [*chain(*inner.values())]
         foreground = [child for child in below if _is_foreground(child, process)]  # a trap waits for these
         first = within(foreground)
         can_wait = number == signal.SIGTERM and may_die
@@ -255,6 +258,14 @@ def _pipe(process: psutil.Process, descriptor: int) -> tuple[int, int] | None:
         status = os.stat(f"/proc/{process.pid}/fd/{descriptor}")
         return (status.st_dev, status.st_ino) if stat.S_ISFIFO(status.st_mode) else None
     return None
+
+
+def _is_waiting_driver(process: psutil.Process) -> bool:
+    """A Python script that does nothing until its command has ended. One that feeds or serves it must run on."""
+    with suppress(OSError, psutil.Error):
+        is_waiting = Path(f"/proc/{process.pid}/wchan").read_text() == "do_wait" and process.num_threads() == 1
+        return is_waiting and Path(process.exe()).name.startswith("python")
+    return False
 
 
 def _is_sleep(process: psutil.Process) -> bool:

@@ -66,11 +66,12 @@ class Applier:
         self._watched: set[str] = set()  # keys whose stock writes may fail on some rank, in `on_edit` or a function
         self._rules = PRESENT_RULES
         self.saved: Outcome | None = None  # what an earlier attempt made of the command that is running
+        self.failed_elsewhere = False  # the last command was a group, and has failed at another part than it did then
         self._reacted = False  # since the last group began; the same on all ranks
 
     def run(self, command: Command, arrays: Arrays, rules: int = PRESENT_RULES) -> Result:
         """Collective."""
-        self._rules = rules
+        self._rules, self.failed_elsewhere = rules, False
         owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < PRESENT_RULES else []
         try:
             for owner in owners:
@@ -218,7 +219,7 @@ class Applier:
 
         What a handler disturbs can depend on the ranks' layout, so a group that has failed before does as it did then.
         """
-        error = self.saved.error if self.saved and self.saved.status == "failed" else ""
+        error = "" if self.failed_elsewhere else self._saved_error()
         if self._reacted or (error and _TAKEN_BACK not in error):
             return False
         self._comm.minimum(votes := np.array([float(self._failures.held is None and undo.is_possible(bool(error)))]))
@@ -235,10 +236,15 @@ class Applier:
                 self._share_values(part)
         return bool(votes[0])
 
+    def _saved_error(self) -> str:
+        return self.saved.error if self.saved and self.saved.status == "failed" else ""
+
     def _sum_up(self, parts: Sequence[Command], results: list[Result]) -> Result:
         pieces, decided = sum(it.pieces for it in results), self._compare(results)
         for place, (fate, rank) in enumerate(decided):
             if fate == "failed":
+                if self._rules == PRESENT_RULES and (error := self._saved_error()):
+                    self.failed_elsewhere = _name_of(parts, place) not in error
                 own = results[place].error if results[place].fate == "failed" else ""
                 raised = (self._comm.rank, rank) if own else (rank,)
                 return Result(fate, True, pieces, raised, own and _name_of(parts, place) + own)

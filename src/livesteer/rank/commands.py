@@ -98,6 +98,7 @@ class Commands:
         self._repeated: list[tuple[Receipt, Outcome, Command]] = []  # in this batch, with what the log has saved
         self._step = self._step_before = resumed.step
         self._time = self._time_before = resumed.time  # the second is the last that was given
+        self._failed_elsewhere: set[int] = set()  # groups whose saved outcome blames another part
         self._to_retime: list[tuple[Receipt, float]] = []  # otherwise as saved, with the model time that was saved
         self._first: Moment | None = None  # that had a time
         self._held_until = -math.inf  # the next entry comes after this step
@@ -441,6 +442,8 @@ class Commands:
         else:
             arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
+            if self._applier.failed_elsewhere:
+                self._failed_elsewhere.add(index)
         self._count += 1
         self._repeated_at = self._step if saved else self._repeated_at
         receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *result)
@@ -501,7 +504,8 @@ class Commands:
         """Tell the log where this attempt has differed. It finds that out by itself for actions."""
         repeated, self._repeated = self._repeated, []
         for receipt, saved, command in repeated:
-            if (receipt.fate, receipt.step) == (saved.status, saved.step) and not saved.is_provisional:
+            as_saved = (receipt.fate, receipt.step) == (saved.status, saved.step) and not saved.is_provisional
+            if as_saved and saved.index not in self._failed_elsewhere:
                 if self._skipped and not saved.action and saved.time is not None:
                     self._to_retime.append((receipt, saved.time))
                 continue
