@@ -105,6 +105,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [The crowd, and the soak](crowd.md)
 - [A newcomer's review](review.md)
 - [Second review: lent pages, header kernels, the budget and batched writes](review-second.md)
+- [Third review: tests that were changed](review-third.md)
 
 ## Saltmarsh
 

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 282: 246 fixed, 26 partly fixed, 4 not reached, 3 tried and failed, 3 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 426: 377 fixed, 37 partly fixed, 4 not reached, 1 tried and failed, 7 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -20,12 +20,12 @@ some of them. Of 282: 246 fixed, 26 partly fixed, 4 not reached, 3 tried and fai
 | [110](bug-110-nameless-http-command-applies-twice.md) | partly fixed | A repeated HTTP command with no name applied twice |
 | [121](bug-121-plain-http-gives-token-to-port-holder.md) | partly fixed | Plain HTTP gave a token to whoever held the port, or to the network |
 | [140](bug-140-nested-windows-and-reductions-refused.md) | partly fixed | Nested windows within the limits failed, and reductions are refused at 50,000 boxes |
-| [148](bug-148-set-up-fails-among-many-starts.md) | tried and failed | With many clusters starting at once, a test's set-up failed twice |
-| [153](bug-153-schedules-ignore-budget.md) | partly fixed | Schedules added 41 to 74%, and their debt blocked `cancel` |
+| [148](bug-148-set-up-fails-among-many-starts.md) | shown to be impossible | With many clusters starting at once, a test's set-up failed twice |
+| [153](bug-153-schedules-ignore-budget.md) | shown to be impossible | Schedules added 41 to 74%, and their debt blocked `cancel` |
 | [157](bug-157-binding-and-copies-free.md) | partly fixed | Binding, declaring and static copies were not charged |
 | [161](bug-161-pipelining-client-starved.md) | partly fixed | A client that pipelines commands was starved for good |
 | [163](bug-163-commands-time-out-with-drift.md) | partly fixed | With no `agree`, commands outwaited their timeout |
-| [164](bug-164-short-steps-exceed-when-idle.md) | shown to be impossible | Very short steps exceed 5% when idle |
+| [164](bug-164-short-steps-exceed-when-idle.md) | tried and failed | Very short steps exceed 5% when idle |
 | [165](bug-165-traffic-not-charged.md) | partly fixed | An ordinary code on separate machines added 6 to 11%, and was charged 4 |
 | [166](bug-166-high-rates-and-drift-exceed.md) | partly fixed | High query rates exceed 5%, and drifting ranks are made to wait |
 | [167](bug-167-late-service-after-faults.md) | partly fixed | At the default budget, service comes back late after a fault |
@@ -35,14 +35,27 @@ some of them. Of 282: 246 fixed, 26 partly fixed, 4 not reached, 3 tried and fai
 | [223](bug-223-closing-overtakes-the-solver.md) | partly fixed | Replays and resumes applied closing's commands before the solver's work of the last boundary |
 | [224](bug-224-with-block-effects-come-late.md) | shown to be impossible | With a `with` block, a resumed run gets closing's effects a step later than its replay |
 | [244](bug-244-timed-schedule-makes-ranks-meet.md) | partly fixed | A schedule that waits for a model time made ranks with no `agree` meet at every step |
-| [265](bug-265-distant-schedule-keeps-looking.md) | not reached | A distant schedule for a field keeps `looking` true |
-| [266](bug-266-cheap-call-prices-dear-burst.md) | partly fixed | One cheap call of a handler priced a burst of dear ones |
-| [268](bug-268-replay-closes-before-last-output.md) | tried and failed | A replay applies closing's commands before what the solver reads after `publish` |
-| [271](bug-271-exit-trap-confuses-signals.md) | not reached | Under `livesteer run`, a bash script's trap on EXIT is taken for a handler, or hides one |
+| [265](bug-265-distant-schedule-keeps-looking.md) | partly fixed | A distant schedule for a field keeps `looking` true |
 | [276](bug-276-array-fetched-on-an-effect.md) | partly fixed | A solver that fetches a handler's array on an effect saw the command fail, and its replay differed |
-| [280](bug-280-large-arrays-acked-without-limit.md) | not reached | Commands with large arrays are acked faster than they apply |
-| [281](bug-281-tuned-case-loses-its-frames.md) | tried and failed | The tuned case at 25 ms fell back to the ranks' answers |
-| [282](bug-282-upkeep-starves-commands-at-short-steps.md) | not reached | At steps of 2 ms, upkeep leaves commands too little of the budget |
+| [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
+| [287](bug-287-in-place-array-taken-for-swapped.md) | partly fixed | An array that was only updated in place was refused for good |
+| [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
+| [328](bug-328-closing-deletes-next-owners-journal.md) | partly fixed | Without shared locks, a gateway that paused as it closed deleted the next owner's `-wal` file |
+| [330](bug-330-slow-view-stops-queries.md) | partly fixed | One slow view stopped everybody's queries for 14 s |
+| [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
+| [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
+| [340](bug-340-device-copy-fails-its-command.md) | partly fixed | A handler that changed a device and bound a new host copy was `failed` |
+| [361](bug-361-second-sigterm-after-inner-timeout.md) | not reached | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
+| [362](bug-362-equal-nameless-commands.md) | partly fixed | Nameless commands that were never answered applied twice |
+| [376](bug-376-newcomer-waits-in-crowd.md) | partly fixed | Forty callers' overload left nothing for a newcomer |
+| [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
+| [390](bug-390-background-taken-for-foreground.md) | partly fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
+| [401](bug-401-no-leader-seen-after-damage.md) | not reached | A fault trial saw no leader for 60 s after two of five disks were damaged |
+| [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
+| [412](bug-412-timed-background-solver-told-twice.md) | partly fixed | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
+| [420](bug-420-two-voters-after-a-restart.md) | not reached | After a restart, losing one of the first two voters stops commands |
+| [424](bug-424-python-driver-runs-on.md) | partly fixed | After SIGTERM, a Python driver went on to its next case |
+| [426](bug-426-standard-load-adds-over-five-percent.md) | not reached | At 25 ms steps, the standard load adds over 5% |
 
 ## Fixed
 
@@ -265,7 +278,7 @@ some of them. Of 282: 246 fixed, 26 partly fixed, 4 not reached, 3 tried and fai
 | [242](bug-242-local-run-loses-its-folder.md) | fixed | A local run took no more commands after a logout |
 | [243](bug-243-four-voters-cannot-rejoin.md) | fixed | With four voters of five members, one that restarted could not rejoin |
 | [245](bug-245-array-rounded-to-earlier-clients-type.md) | fixed | An array parameter was rounded to the type that an earlier client had sent |
-| [246](bug-246-fraction-for-whole-parameter.md) | fixed | A solver that halved its own `dt=Param(60)` was ended at 7.5, with no word of why |
+| [246](bug-246-fraction-for-whole-parameter.md) | fixed | A solver that halved its own `dt=Param(60)` was ended at 7.5 |
 | [247](bug-247-write-rejected-before-on-edit.md) | fixed | A write to a read-only array was rejected before `on_edit` could replace it |
 | [248](bug-248-uncaught-reaction-error-no-outcome.md) | fixed | A reaction's uncaught error left its command with no outcome |
 | [249](bug-249-moved-step-is-made-up.md) | fixed | Before a resumed run's first boundary, a moved command was given a step that it never had |
@@ -284,9 +297,12 @@ some of them. Of 282: 246 fixed, 26 partly fixed, 4 not reached, 3 tried and fai
 | [262](bug-262-no-frame-is-kept-again.md) | fixed | With dear upkeep, no frame was ever kept again |
 | [263](bug-263-removed-member-called-damaged.md) | fixed | A member that had heard of its own removal had its sound disk called damaged |
 | [264](bug-264-large-untimed-actions.md) | fixed | An untimed scheduled write was priced at 25 ms at most |
+| [266](bug-266-cheap-call-prices-dear-burst.md) | fixed | One cheap call of a handler priced a burst of dear ones |
 | [267](bug-267-closing-repeated-inside-publish.md) | fixed | Closing's commands were repeated inside `publish`, which lost a confirmed write |
+| [268](bug-268-replay-closes-before-last-output.md) | fixed | A replay applies closing's commands before what the solver reads after `publish` |
 | [269](bug-269-background-solver-killed-unsaved.md) | fixed | A script's background `mpiexec` or gfortran solver was killed unsaved |
 | [270](bug-270-timed-solver-never-told.md) | fixed | Behind a trap and GNU `time`, Ctrl-C never reached the solver |
+| [271](bug-271-exit-trap-confuses-signals.md) | fixed | Under `livesteer run`, a bash script's trap on EXIT was taken for a handler, or hid one |
 | [272](bug-272-console-needs-raw-json.md) | fixed | The console needed `JSON.rawJSON`, which some of the documented browsers lack |
 | [273](bug-273-slow-gateway-called-a-stranger.md) | fixed | The console called a gateway that was slow to read its tokens a stranger |
 | [274](bug-274-plot-erased-when-point-moves.md) | fixed | A plot erased its trace when a point at rest started to move |
@@ -294,3 +310,131 @@ some of them. Of 282: 246 fixed, 26 partly fixed, 4 not reached, 3 tried and fai
 | [277](bug-277-on-edit-copy-passed-over.md) | fixed | A write missed the copy that `on_edit` made, if the field was bound to a function |
 | [278](bug-278-output-dropped-on-nonblocking-pipe.md) | fixed | Output to a non-blocking pipe or terminal was dropped |
 | [279](bug-279-array-takes-earlier-clients-type.md) | fixed | An array parameter with no default took the type that an earlier client had sent |
+| [280](bug-280-large-arrays-acked-without-limit.md) | fixed | Commands with large arrays are acked faster than they apply |
+| [281](bug-281-tuned-case-loses-its-frames.md) | fixed | The tuned case at 25 ms fell back to the ranks' answers |
+| [283](bug-283-bounds-outlive-a-command-elsewhere.md) | fixed | A command ended `set_bounds` only on the ranks that it touched |
+| [284](bug-284-free-slot-ends-a-sharing-run.md) | fixed | A static list with a `None` slot ended a run that shared any array |
+| [285](bug-285-other-ranks-checkpoint-lacks-parameters.md) | fixed | With parameters on rank 0 only, another rank's checkpoint lost a confirmed `set` |
+| [286](bug-286-seterr-fails-a-scatter.md) | fixed | The solver's `np.seterr` failed a stock scatter halfway |
+| [288](bug-288-patches-bound-one-by-one-forgotten.md) | fixed | A release, or a second bind of one patch, forgot a field's other patches |
+| [289](bug-289-open-mpi-program-starts-as-copies.md) | fixed | `livesteer run --ranks 2` started a program built with Open MPI as two separate copies |
+| [290](bug-290-withdrawal-timeout-promises-too-much.md) | fixed | A `withdraw()` that timed out said both "not known" and "will never apply" |
+| [291](bug-291-certificate-lacks-full-name.md) | fixed | `ca.pem` didn't cover a gateway's full name |
+| [292](bug-292-distant-link-never-opens.md) | fixed | A link with a round trip of over about 470 ms never opened |
+| [293](bug-293-listing-drops-ranks-lock.md) | fixed | A rank that listed the run's processes counted as dead from then on |
+| [294](bug-294-dead-run-acks-unpriced.md) | fixed | Commands sent to a dead run were acked whatever they cost |
+| [295](bug-295-one-full-disk-refuses-arrays.md) | fixed | One gateway's full disk refused its clients' large arrays for good |
+| [296](bug-296-no-listening-without-quorum.md) | fixed | A gateway that started while etcd had no quorum never listened |
+| [297](bug-297-closed-terminal-ends-solver.md) | fixed | Closing the terminal ended the solver under `livesteer run` |
+| [298](bug-298-large-whole-numbers-in-lists.md) | fixed | A list with a whole number of 2^63 or more was rounded |
+| [299](bug-299-misspelt-parameter-becomes-a-value.md) | fixed | The shell took a misspelt parameter's name for a value |
+| [300](bug-300-box-in-kilometres.md) | fixed | A box or point in km was taken for metres |
+| [301](bug-301-table-with-unnamed-axes.md) | fixed | A table's positions were ignored if its axes had no names |
+| [302](bug-302-scatter-on-edges.md) | fixed | Rounding chose a scatter's column where centres lay on its edges |
+| [303](bug-303-stale-statistics-beside-netcdf.md) | fixed | A replaced NetCDF file kept the old one's statistics |
+| [304](bug-304-websocket-follows-another-object.md) | fixed | A WebSocket subscription went on with an object that was declared in another way |
+| [305](bug-305-help-becomes-the-last-run.md) | fixed | `livesteer run -- model.py --help` became the folder's last run |
+| [306](bug-306-revocation-misses-a-moved-gateway.md) | fixed | `token revoke` reported success for a gateway that had moved to its own folder |
+| [307](bug-307-old-failed-command-applies.md) | fixed | A command that had failed under 8e7a9b2, on its read-only array, applied in a replay |
+| [308](bug-308-export-is-no-way-back.md) | fixed | The changelog's way back to 8e7a9b2 didn't work |
+| [310](bug-310-first-delete-is-ambiguous.md) | fixed | A resumed solver's first `delete` was ignored, so new parameters got the old ones' values |
+| [311](bug-311-fortran-locals-saved.md) | fixed | Under `-fno-automatic` the Fortran module kept its local arrays |
+| [312](bug-312-whole-default-array-in-c.md) | fixed | In C and Fortran an array with a default of whole numbers refused fractions |
+| [313](bug-313-float32-clock-runs-actions-late.md) | fixed | With a float32 clock, an action for time 0.7 ran a step late |
+| [314](bug-314-python-keywords-in-c.md) | fixed | A C or Fortran command could not have an argument named `lambda` |
+| [315](bug-315-old-job-overwrites-checkpoints.md) | fixed | A job that was taken over overwrote the live job's checkpoint with one that lacked a command |
+| [316](bug-316-plain-copy-replays-nothing.md) | fixed | A plain copy of a live or crashed log replayed with no commands and no error |
+| [317](bug-317-old-disk-lists-stale-schedules.md) | fixed | A lone gateway on an old disk listed a cancelled schedule until the nodes reported |
+| [318](bug-318-gateway-killed-as-the-job-ends.md) | fixed | A gateway that was killed as the job got SIGTERM stayed down, so the last steps weren't saved |
+| [319](bug-319-slow-arrays-hold-closing.md) | fixed | Arrays that came slowly held closing far beyond its 8 s |
+| [320](bug-320-one-gateway-distrusts.md) | fixed | With three gateways, only the one that was shown a checkpoint from beyond the log distrusted it |
+| [321](bug-321-polygon-silences-agent.md) | fixed | A gather's polygon could silence an agent for seconds |
+| [322](bug-322-space-won-back-once.md) | fixed | Log members at their quota won back space only once |
+| [323](bug-323-mistaken-start-rejects-for-good.md) | fixed | One start that lacked a command or a field turned a confirmed command into `rejected` for good |
+| [324](bug-324-forked-child-closes-the-run.md) | fixed | A forked child's `sys.exit(0)` closed its parent's run |
+| [325](bug-325-replay-after-chdir.md) | fixed | A replay lost its large arrays when the solver changed its folder |
+| [326](bug-326-first-steps-skip-overload.md) | fixed | Schedules that applied as an attempt began skipped the check for overload |
+| [327](bug-327-crowd-refuses-newcomer.md) | fixed | A crowd's overload left nothing for a newcomer |
+| [329](bug-329-skipped-step-hides-closing.md) | fixed | A skipped command's old step could hide from a resume the commands that its checkpoint lacked |
+| [331](bug-331-watching-a-rhythm-costs-too-much.md) | fixed | Watching compiled fields that change at every fourth step added 13 to 16% |
+| [332](bug-332-second-sigterm-in-a-job.md) | fixed | A scheduler's SIGTERM to the whole job reached the solver twice |
+| [333](bug-333-scatter-through-a-slow-tunnel.md) | fixed | A scatter through a slow tunnel started over without end |
+| [334](bug-334-default-fill-is-scattered.md) | fixed | NetCDF's default fill was scattered as data |
+| [335](bug-335-shell-gather-lacks-last-kept.md) | fixed | The shell couldn't gather a dead run's last kept step |
+| [336](bug-336-console-history-misses-a-revision.md) | fixed | The console's history kept an outcome that a resume had revised |
+| [337](bug-337-group-taken-back-after-a-reaction.md) | fixed | A failed group's stock write was taken back, though a reaction had spread it |
+| [341](bug-341-start-up-delete-loses-values.md) | fixed | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
+| [342](bug-342-old-log-replays-short.md) | fixed | A log of 8e7a9b2 that lacked a command's step replayed to another state, with only a warning |
+| [343](bug-343-giving-up-needs-a-restart.md) | fixed | Deleting the marks, as the manual said, didn't let a run go back to an older log |
+| [344](bug-344-hung-step-lost-after-a-logout.md) | fixed | A hung run's last step was lost if shared memory was emptied and its agent restarted |
+| [345](bug-345-unfit-array-rejects-for-good.md) | fixed | One start with a read-only array rejected a confirmed write for good |
+| [346](bug-346-second-sigterm-behind-timeout.md) | fixed | Behind `timeout`, a script's solver got SIGTERM twice |
+| [347](bug-347-paused-reader-hangs-the-solver.md) | fixed | A script that was paused while it read a named pipe hung its solver |
+| [348](bug-348-job-outlives-a-killed-rank.md) | fixed | When a rank was killed under MPICH, the other ranks sometimes ran on for ever |
+| [349](bug-349-script-goes-on-after-a-failed-save.md) | fixed | Some scripts went on after their solver had failed to save, and the status was 0 |
+| [350](bug-350-state-in-a-temporary.md) | fixed | A solver whose state was in a temporary at every other step got stale replies |
+| [351](bug-351-replaced-patch-not-checked.md) | fixed | A patch that was put in a bound list escaped the checks of binding |
+| [352](bug-352-long-error-hides-fate-of-group.md) | fixed | A handler's long error hid that its group was taken back |
+| [353](bug-353-trap-and-launcher-both-signal.md) | fixed | A script's trap told its solver and ended, and the launcher told it again |
+| [354](bug-354-solver-without-handler-killed-while-saving.md) | fixed | As a whole job ended, a solver that had dropped its handler was killed while it saved |
+| [355](bug-355-warning-comes-twice.md) | fixed | A warning to a whole job reached the solver twice |
+| [356](bug-356-killed-script-counts-as-success.md) | fixed | When a scheduler's SIGTERM killed the script and the save failed, the status was 0 |
+| [357](bug-357-large-declarations-never-shown.md) | fixed | A run with very large declarations was never shown |
+| [358](bug-358-late-command-overtakes-a-saved-action.md) | fixed | In a resume, a command that had come too late undid a saved action |
+| [359](bug-359-old-job-with-a-skipped-command.md) | fixed | A job that was taken over with a `skip` replaced the live job's checkpoint |
+| [360](bug-360-dead-run-shuts-out-others.md) | fixed | One client's commands filled a dead run's allowance, and shut out the others |
+| [363](bug-363-other-positions-in-kilometres.md) | fixed | More positions in kilometres were taken for metres |
+| [364](bug-364-typed-numbers-misread.md) | fixed | The shell misread `1e-400` and `1,000` |
+| [365](bug-365-depths-scattered-as-heights.md) | fixed | Depths were scattered as heights |
+| [366](bug-366-watch-silent-after-a-death.md) | fixed | `watch` said nothing after a rank died |
+| [367](bug-367-skipped-counts-steps-that-never-were.md) | fixed | `skipped` counted steps that never were |
+| [368](bug-368-figures-of-an-unread-log.md) | fixed | A gateway that hadn't read its log gave an empty log's budget and counts |
+| [369](bug-369-taken-back-on-other-ranks.md) | fixed | A replay on other ranks kept a write that the run had taken back, or the reverse |
+| [370](bug-370-command-for-a-new-object.md) | fixed | A resume applied a command before its new object was declared |
+| [371](bug-371-takeover-behind-a-cut-gateway.md) | fixed | A gateway that was cut off from the stations let a second job take a live run over |
+| [372](bug-372-http-gather-goes-back.md) | fixed | A gather over HTTP went back in time |
+| [373](bug-373-dropped-answer-counts-as-sent.md) | fixed | A nameless command applied twice across a clean restart |
+| [374](bug-374-audit-passes-over-nan.md) | fixed | Bounds that passed over NaN hid a blow-up from `max` for good |
+| [375](bug-375-idle-write-ends-the-watch.md) | fixed | A write that changed nothing ended the kernel's watch on a static field for good |
+| [377](bug-377-write-overtakes-a-confirmed-effect.md) | fixed | A resume applied a write before the effect of a command that its sender had seen applied |
+| [378](bug-378-dropped-array-parameter.md) | fixed | A resume that no longer declared an array parameter failed every `set` of the others |
+| [379](bug-379-old-scatter-first-ran-by-the-new-rule.md) | fixed | A scatter that 8e7a9b2 had scheduled ran by the new rule for edges, and replayed by the old |
+| [380](bug-380-upgraded-run-and-replay-gave-an-array-other-types.md) | fixed | After the upgrade, a run and its replay gave an array parameter different types |
+| [381](bug-381-nameless-commands-on-a-slow-folder.md) | fixed | On a slow folder, a nameless command applied twice after a restart, or a new one was refused |
+| [382](bug-382-resume-without-an-array-parameter.md) | fixed | A resume that no longer declared an array parameter failed every `set` |
+| [383](bug-383-action-ran-a-step-early-on-a-whole-clock.md) | fixed | With a clock in whole seconds, an action ran a step before its moment |
+| [384](bug-384-group-went-on-after-a-failed-write.md) | fixed | A group went on after its stock write had failed |
+| [385](bug-385-old-write-becomes-missed.md) | fixed | A resume changed the outcome of an old write from `applied` to `missed` |
+| [387](bug-387-attempt-number-is-misread.md) | fixed | After going back to an older log, the only job could take no checkpoint |
+| [388](bug-388-unused-slot-of-another-type.md) | fixed | A list's unused slot of another dtype made its field fail |
+| [389](bug-389-held-group-gets-sighup.md) | fixed | A solver behind `timeout` died of SIGHUP when its script ended |
+| [391](bug-391-trap-waits-for-a-paused-script.md) | fixed | `run` hung when a script with a trap ran its solver through an inner script |
+| [392](bug-392-time-limit-misses-the-solver.md) | fixed | A solver that `timeout` hadn't reached ran on for good |
+| [393](bug-393-launcher-steals-a-pipe.md) | fixed | The launcher took half of what a solver wrote to `<(...)` |
+| [394](bug-394-next-line-behind-a-program.md) | fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
+| [395](bug-395-adopted-solver-stays-a-zombie.md) | fixed | A trap that polled for its solver's end waited for good |
+| [396](bug-396-python-without-pipe-sizes.md) | fixed | `livesteer run` failed on a Python that lacks `F_SETPIPE_SZ` |
+| [397](bug-397-checkpoint-needs-a-thread.md) | fixed | `checkpoint()` raised where no thread could start, and nothing was saved |
+| [398](bug-398-queued-command-outlives-its-token.md) | fixed | A command that was waiting for its turn was logged after its token's revocation |
+| [399](bug-399-localhost-shares-a-port.md) | fixed | `init --gateway-hosts localhost` gave the gateway the station's port |
+| [400](bug-400-gzip-dies-before-the-solver.md) | fixed | In `solver \| gzip`, Ctrl-C killed gzip, and so the solver's save |
+| [402](bug-402-takeover-during-a-long-step.md) | fixed | With an agent down, a second job took over one that was only in a long step |
+| [403](bug-403-point-in-its-own-unit.md) | fixed | A point in its parameter's own unit, such as m/s, was refused |
+| [404](bug-404-refusals-with-no-upgrade-step.md) | fixed | Three new refusals had no step in the changelog |
+| [405](bug-405-timeout-that-preserves-status.md) | fixed | Behind `timeout --preserve-status`, a script's solver got a second SIGTERM at the limit |
+| [406](bug-406-old-command-failed-otherwise-in-its-replay.md) | fixed | An old command that first ran after the upgrade failed at another line in its replay |
+| [407](bug-407-taking-back-wrote-stale-values.md) | fixed | Taking a group back wrote stale values over those that `on_edit` had fetched |
+| [409](bug-409-commands-wait-for-an-undone-step.md) | fixed | After a `skip` had moved an action earlier, new commands waited for its old step |
+| [410](bug-410-old-job-saves-after-closing.md) | fixed | After `close()`, only rank 0 of a job that was taken over refused its checkpoint |
+| [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz \| solver`, only zcat got SIGTERM |
+| [413](bug-413-held-group-further-down.md) | fixed | A solver behind a `timeout` in a subshell died of SIGHUP |
+| [414](bug-414-timeout-that-names-sigterm.md) | fixed | Behind `timeout -s TERM`, a script's solver got a second SIGTERM at the limit |
+| [415](bug-415-gzip-behind-tee.md) | fixed | In `solver \| tee >(gzip)`, gzip died with the solver's signal |
+| [416](bug-416-parted-folder-exports-short.md) | fixed | A folder copied without its `-wal` file and marks exported with no error |
+| [417](bug-417-result-replaces-step-in-npz.md) | fixed | A view's result named `step` replaced the reply's in an `.npz` |
+| [418](bug-418-move-misses-a-gateway-with-data.md) | fixed | `init --resume` moved a run whose gateway was running with `--data` |
+| [419](bug-419-run-after-a-demo-on-etcd.md) | fixed | `run --resume` refused a demo on etcd, and would have named a stale log |
+| [421](bug-421-last-kept-of-an-ended-run.md) | fixed | `last_kept` was ignored on a resume that ended before catching up |
+| [422](bug-422-subscriber-misses-closings-commands.md) | fixed | A subscriber that had the last step never saw closing's commands |
+| [423](bug-423-group-fails-elsewhere.md) | fixed | A group that failed at another of its commands on a resume kept its old outcome |
+| [425](bug-425-driver-sees-its-shell-die.md) | fixed | A Python driver reported a good save as a failure |

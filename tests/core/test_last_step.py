@@ -76,7 +76,8 @@ def test_closing_commands_are_not_shown_on_a_later_state_than_their_steps(tmp_pa
 
 
 @pytest.mark.parametrize(
-    "anew", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="bug 51: only a sample is kept"))]
+    "anew",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="bugs 51 and 216: only a sample is kept"))],
 )
 def test_a_change_of_one_cell_in_thousands_before_closing_is_noticed(tmp_path, monkeypatch, anew):
     run, level = Run(tmp_path, monkeypatch, cells=64), np.zeros((64, 64))

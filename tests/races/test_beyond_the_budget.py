@@ -33,7 +33,7 @@ def test_an_idle_run_with_steps_of_microseconds_is_within_the_budget(boot):
     assert world.user("ann").call(lambda run: run.status()).overhead < 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="bugs 165 and 166: what no clock shows, such as cold caches, has a fixed price")
+@pytest.mark.xfail(strict=True, reason="bugs 165, 166 and 426: what no clock shows, as cold caches, has a fixed price")
 def test_queries_that_disturb_the_solver_more_than_their_price_are_held_to_the_budget(boot):
     class Disturbed(Toy):
         seen = 0
