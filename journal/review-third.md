@@ -56,3 +56,34 @@ would lose one or double the other.
 
 `test_a_damaged_disk_loses_no_command[14-5]` failed once, with three trials on three cores of a busy machine, and is bug 401. All five members had become voters, but the last wait found no leader for 60 s.
 The log's slow calls took up to 4.2 s, and the harness wants ten calls in 2 s, and [the cause is a lack of CPU](bug-401-no-leader-seen-after-damage.md). One run by itself passed in 30 s. The test is unchanged.
+
+## Later changes, from dfc9b21 to 2cb4d5c
+
+Another model, which wrote none of them, read these.
+
+| Change | Verdict |
+|---|---|
+| A driver that waits for a script (deleted in 69d4f46) | **Looser, and mended.** It passes on the present code, and is restored. Its successor sends SIGTERM, and it sends SIGINT |
+| dash's trap on EXIT (69d4f46) | **Users get less.** One test was deleted, and another no longer expects the copy. The deleted one fails: nothing is copied, and the exit code is 0. That is the stated cost of [bug 394](bug-394-next-line-behind-a-program.md), and the manual promises that trap only with bash |
+| `test_grant.py`: the third slow view is a debt | **Looser by design,** since the second was bug 330. Two charges in a row are still a debt, and three views are expected to fail in `test_beyond_the_budget.py`. The loans had no upper limit in this test, and now have one |
+| `_EVEN_PARTS`, from 3 to 2.5 | **Tuned to two tests,** but neither was changed, and there is no special case. See below |
+| Bug 380's added assertion | Stricter. It pins the values as well as the replay's agreement. An upgraded run keeps float64 where a new one has float32, as the manual says |
+| The fixture in `test_plan.py` | As strict. Since the fix of bug 418, `init --resume` would dial those tests' made-up hosts. It never did in them before. `tests/system/test_run.py` tests the refusal with a real gateway |
+| A test deleted from `test_spending.py` (aa40f56) | It went with the code that it tested, which was undone. Bug 167 stays partly fixed |
+| `test_group_goes_on_after_a_failed_write.py` | Stricter. The old cases keep their assertion, and gain the other order and a check of the error |
+| `faults/stage.py`, and the other changes of d7d9063 and 4a4da04 | As strict or stricter. They are the mends above |
+
+The rest remove marks of fixed bugs or add cases. No trial's limits, timing, workload or seed changed, and nothing changed in `bench`.
+
+### How narrow 2.5 is
+
+All of `test_admission.py` passes at 2.25 and 2.5, and fails at 2, 2.75 and 3. Its model has one seed, so others were tried:
+
+| Test | Seeds that fail at 2 | At 2.5 | At 3 |
+|---|---|---|---|
+| A caller that presses is not starved | 0 of 8 | 0 of 8 | 8 of 8 |
+| A crowd that joins a runaway | 3 of 8 | 1 of 8 | 0 of 8 |
+| A crowd leaves savings for a newcomer | not run | 1 of 6 | not run |
+
+So 2.5 is a real compromise, and no accident of one seed, but the one seed hid two misses. With seed 6, the joining crowd's 98th percentile is 0.309 s, against a limit of 0.3.
+That seed also fails with the fix of bug 376 switched off. With seed 3, the savings reach 27% of full, where 40% are wanted. Both are now tests that are expected to fail.

@@ -173,3 +173,11 @@ def test_a_warning_goes_to_a_trap_of_its_own_beside_one_on_exit(site, trap, told
     job = start(site, f"trap 'touch cleaned' EXIT\n{trap}\n$PYTHON solver.py TERM USR1 &\nwait; wait\n")
     job.send_signal(signal.SIGUSR1)
     assert (happens((site.home / told).exists), job.poll()) == (True, None)
+
+
+def test_a_program_that_waits_for_a_script_sees_no_failure(site):
+    driver = "import subprocess; subprocess.run('$PYTHON solver.py TERM; exit $?', shell=True, check=True)"
+    (site.home / "driver.py").write_text(driver)
+    job = start(site, "exec $PYTHON driver.py\n")
+    job.send_signal(signal.SIGINT)
+    assert job.wait(90) == 0

@@ -182,7 +182,9 @@ def test_a_slow_query_that_nodes_finish_in_different_periods_is_one_loan_but_a_t
     settle(grant, 2, agents_us=600_000)
     assert grant.loan_us > 2_200_000 and grant.queries_us > 0
     settle(grant, 1 + 600_000 // (STEPS * STEP_US))
+    lent_us = grant.loan_us
     assert settle(grant, agents_us=600_000).queries_us < -500_000
+    assert grant.loan_us <= lent_us <= 4 * 600_000
 
 
 def test_a_long_step_pays_for_the_agents_work_in_it_and_status_counts_its_time(grant):

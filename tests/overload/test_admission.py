@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from itertools import pairwise
+from random import Random
 
 import pytest
 
@@ -409,3 +410,18 @@ def test_a_costly_query_gets_its_turn_while_cheap_ones_take_all_the_income(lane,
     model.ask(asker, cost_s)
     model.run(8, load)
     assert len(model.waits[asker]) == 1 and len(of(model.waits, load[0])) > 8 * CHEAP_RATE / 3
+
+
+NARROW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 376: the limits hold only for most arrivals")
+
+
+@NARROW
+def test_a_joining_crowd_is_told_from_a_burst_with_other_arrivals_too(monkeypatch):
+    monkeypatch.setattr("tests.overload.model.Random", lambda _: Random(6))
+    test_a_crowd_that_joins_a_runaway_is_told_from_a_burst_before_it_waits_a_second("shared", 1.3, 40)
+
+
+@NARROW
+def test_a_crowd_leaves_savings_for_a_newcomer_with_other_arrivals_too(monkeypatch):
+    monkeypatch.setattr("tests.overload.model.Random", lambda _: Random(3))
+    test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer("shared", 40, 200)
