@@ -21,3 +21,5 @@ Counting without a limit gave dear queries 77% of the time, and counting half of
 The cause was not traced. More gathers and streams finish, so they may be taking the income, but leaving only a quarter of the savings gained nothing.
 
 **Limit.** The savings are put by from a tenth of what upkeep leaves, which can take a minute. A newcomer that is refused before then is one of the crowd. Sixty callers that each seldom ask still leave nothing, and that case of the test is expected to fail.
+
+A second reader found that forty callers also leave a newcomer too little, in one seed of six. [The review](review-third.md) has the figures.

@@ -8,6 +8,6 @@ Found by a model, trying to break the launcher's fixes. A late change to the fix
 
 **Fix.** It is undone, with its two tests. A next line such as `rm checkpoint` is worse than either trouble.
 
-**Cost.** dash skips a trap on EXIT, as it does under any SIGTERM, and the finder's case for dash no longer expects it. A driver sees its script die of the signal.
+**Cost.** dash skips a trap on EXIT, as it does under any SIGTERM, and the finder's case for dash no longer expects it. A driver saw its script die of the signal, which became bug 425.
 
 **Test.** `test_the_next_line_never_starts` in `tests/found/test_scripts_under_the_launcher.py`, which its finder saw fail.
