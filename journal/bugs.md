@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 426: 377 fixed, 37 partly fixed, 4 not reached, 1 tried and failed, 7 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and failed, 7 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -56,6 +56,9 @@ some of them. Of 426: 377 fixed, 37 partly fixed, 4 not reached, 1 tried and fai
 | [420](bug-420-two-voters-after-a-restart.md) | not reached | After a restart, losing one of the first two voters stops commands |
 | [424](bug-424-python-driver-runs-on.md) | partly fixed | After SIGTERM, a Python driver went on to its next case |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | not reached | At 25 ms steps, the standard load adds over 5% |
+| [427](bug-427-scheduled-group-fails-elsewhere.md) | not reached | A scheduled group that fails at another command on a resume keeps its old outcome |
+| [428](bug-428-driver-with-numpy-runs-on.md) | not reached | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
+| [429](bug-429-repaired-handler-is-taken-back.md) | not reached | A group is taken back again on a resume, though its changed handler now builds on the write |
 
 ## Fixed
 

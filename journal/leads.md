@@ -12,13 +12,16 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 - A gateway opens a log that was copied without its `-wal` file and every mark, since that looks like an operator [giving commands up](bug-416-parted-folder-exports-short.md).
 - A resume with etcd's quorum frozen gave up after 64 s, against the manual's 60, once. Its first tries at each gateway aren't counted.
-- An outcome's `pieces`, `ranks` and `error` aren't revised if its status and step stay. That may include a scheduled group that [fails elsewhere](bug-423-group-fails-elsewhere.md).
+- An outcome's `pieces`, `ranks` and `error` aren't revised if its status and step stay.
+- A job that has closed, and calls `checkpoint()` only after another has resumed, replaces that one's checkpoint with no error. A model saw it twice.
+- Bug 409 may return if a job dies after a checkpoint, and before a moved action's revision is saved.
 - Closing with no gateway can't find large arrays if etcd is used with `--data`.
 - With three gateways and a frozen agent, one `set` failed with "has not heard from the simulation", once.
 
 ## Solvers
 
 - A lent static field's copy may miss a row that is freed and refilled, with no `edit`, between two kept steps. Two models noticed this.
+- If `on_edit` raises while a group is taken back, that rank isn't restored and the others are.
 - `close()` does nothing in a forked child, even one that runs the whole loop.
 - A float32 clock above 2^19 may run an action a step late.
 - With 3,000 meshes on two ranks, the first reply took 12 s.

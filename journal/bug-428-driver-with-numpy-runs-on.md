@@ -1,0 +1,9 @@
+# Bug 428: a Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM
+
+State: not reached
+
+Found by a model, trying to break the fix of bug 424. With `shell=True, check=True`, a good save also gives status 1.
+
+**Cause.** A driver is paused only if it has one thread, which blocks in a wait. NumPy starts threads, and a timeout polls.
+
+**Test.** `tests/found/test_python_driver_with_numpy_or_a_timeout.py` is expected to fail.
