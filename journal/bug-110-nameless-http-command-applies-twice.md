@@ -14,7 +14,7 @@ The first fix kept this in memory, and counted a restart among the cases beyond 
 
 **Tests.** Three in `tests/front/test_plain_clients.py`, and `tests/front/test_repeats_after_a_restart.py`, which kills a real gateway. All failed before.
 
-**Cost.** A file is made and removed for each nameless command. It isn't synced, so it outlasts the process but perhaps not the machine. A hung or full disk is waited for 50 ms, and then done without.
+**Cost.** A file is made and removed for each nameless command. It isn't synced, so it outlasts the process but perhaps not the machine. While the disk is hung or full, [such commands are refused](bug-430-repeat-behind-a-voided-note.md).
 
 ## Why the rest stays
 

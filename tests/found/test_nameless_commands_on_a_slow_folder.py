@@ -66,6 +66,45 @@ def test_commands_that_a_crash_left_unanswered_apply_once(tmp_path, delay_ms):
         assert sorted(number for number, _ in site.summary()["notes"]) == [0, 1, 2]
 
 
+def test_no_command_is_logged_before_the_folder_has_its_note(tmp_path):
+    with deployment(tmp_path) as site:
+        gateway, solver, run = _start(site, 700)
+        with run:
+            run["plate"].set("heat", 0.0).wait()
+            solver.send_signal(signal.SIGSTOP)
+            waiting = [_send(site, number) for number in range(4)]
+            until(lambda: len(run.history()) == 5, "all to be logged")
+            psutil.Process(gateway.pid).children()[0].kill()
+            gateway.wait(90)
+            site.role("gateway")
+            solver.send_signal(signal.SIGCONT)
+            run["plate"].set("heat", 0.0).wait()
+            for number, connection in enumerate(waiting):
+                connection.close()
+                assert _send(site, number).getresponse().status == 409
+        site.end(solver)
+        assert sorted(number for number, _ in site.summary()["notes"]) == [0, 1, 2, 3]
+
+
+def test_a_command_that_cannot_be_noted_is_refused_until_it_can(tmp_path):
+    with deployment(tmp_path) as site:
+        site.init()
+        site.roles()
+        solver = site.solver()
+        with site.connect(timeout=90) as run:
+            assert _send(site, 1).getresponse().status == 200
+            (notes,) = site.folder.rglob("unanswered")
+            until(lambda: not any(notes.iterdir()), "the note to go")
+            notes.rmdir()
+            notes.touch()
+            answer = _send(site, 2).getresponse()
+            assert answer.status == 503 and b"was not logged" in answer.read() and len(run.history()) == 1
+            notes.unlink()
+            assert _send(site, 2).getresponse().status == 200
+        site.end(solver)
+        assert [number for number, _ in site.summary()["notes"]] == [1, 2]
+
+
 @slow_and_quick
 def test_a_command_that_was_answered_may_be_sent_again_after_a_restart(tmp_path, delay_ms):
     with deployment(tmp_path) as site:

@@ -115,3 +115,22 @@ async def test_an_answer_that_is_ready_just_as_its_connection_is_dropped_counts_
         await web.post(ADD, json=ONE)
     gateway.intercept = lambda request, respond: False
     assert (await ask(web, "POST", ADD, json=ONE))[0] == 409 and len(await gateway.commands()) == 1
+
+
+async def test_a_repeat_is_known_behind_an_equal_command_that_was_never_logged(served, web):
+    gateway, held = served.gateway, []
+
+    def log_the_second(request, respond):
+        held.append(request)
+        return len(held) == 1 or not gateway.serve(gateway.callers[-1], request, lambda _: None)
+
+    gateway.intercept = log_the_second
+    posts = []
+    for count in (1, 2):
+        posts.append(asyncio.ensure_future(web.post(ADD + "?timeout=200", json=ONE)))
+        await until(lambda count=count: len(held) == count)
+    for count, post in enumerate(posts, 1):
+        post.cancel()
+        await until(lambda count=count: len(served.front.connections.unanswered._names) == count)
+    gateway.intercept = lambda request, respond: False
+    assert (await ask(web, "POST", ADD, json=ONE))[0] == 409 and len(await gateway.commands()) == 1

@@ -356,24 +356,30 @@ async def _submit(
     )
     if options.client:
         return await _send(request, submit, options)
+    return await _send_nameless(request, submit, options)
+
+
+async def _send_nameless(request: web.Request, submit: api.Submit, options: CommandOptions) -> web.Response:
     text.check_args(submit)
-    unanswered, key = connections.unanswered, Unanswered.key(caller_of(request).user, submit)
-    earlier = unanswered.take(key)
-    open_name = earlier  # of a command that may be logged, and whose sender hasn't been told
-    try:
-        if not earlier or (response := await _refuse_repeat(request, submit, earlier, options)) is None:
-            unanswered.begin(key, open_name := (client, born))
-            response = await _send(request, submit, options)
-        is_settled = response.status not in (429, 503) or (response.status == 429 and open_name != earlier)
-        if is_settled and not connection.is_closing():  # or the answer is thrown away
-            open_name = None
-        return response
-    finally:  # also if the client has gone, which cancels this
-        for name_done in {earlier, (client, born)} - {open_name}:
-            if name_done:
-                unanswered.end(key, name_done)
-        if open_name:
-            unanswered.add(key, open_name)
+    connection, own = connection_of(request), (submit.client, submit.born)
+    unanswered, key = connection.all.unanswered, Unanswered.key(caller_of(request).user, submit)
+    await unanswered.load(options.timeout)
+    response = None
+    while response is None:  # past every earlier one that was never logged, since this may repeat any of them
+        name = unanswered.take(key) or own
+        is_open = name != own  # it may be logged, and its sender hasn't been told
+        try:
+            if is_open:
+                response = await _refuse_repeat(request, submit, name, options)
+            else:
+                await unanswered.begin(key, own, options.timeout)
+                is_open = True
+                response = await _send(request, submit, options)
+            in_doubt = (503,) if name == own else (429, 503)
+            is_open = response is not None and (response.status in in_doubt or connection.is_closing())
+        finally:  # also if the client has gone, which cancels this
+            (unanswered.add if is_open else unanswered.end)(key, name)
+    return response
 
 
 async def _refuse_repeat(

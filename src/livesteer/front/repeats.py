@@ -7,45 +7,54 @@ answer, it can't be right to guess. So the first is settled, and if it was logge
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from hashlib import blake2b
 from pathlib import Path
+from typing import TypeVar
 
-from livesteer.front.impatient import Impatient
+from livesteer.front.impatient import Worker
+from livesteer.model.errors import Unavailable
 from livesteer.wire import api, codec
 
 KEPT_MAX = 4096
-DISK_WAIT_S, START_WAIT_S = 0.05, 2.0
+CLOSE_WAIT_S = 2.0
 
 Name = tuple[str, int]  # a client, and when it was born
+T = TypeVar("T")
 
 
 class Unanswered:
     """The nameless commands that this gateway may have logged, and did not answer for.
 
-    Each has an empty file in `folder` from before it is sent, so that they are known after a restart too.
+    Each has an empty file in `folder` from before it is sent, so that they are known after a restart too. While those
+    files can't be read or made, such commands wait, and are then refused.
     """
 
     def __init__(self, folder: Path | None = None) -> None:
         self._names: dict[Name, bytes] = {}  # with their keys, oldest first; equal commands have the same key
-        self._folder, self._disk, self._loop = folder, Impatient("repeats", DISK_WAIT_S), asyncio.get_running_loop()
-        with suppress(OSError):
-            for _, key, name in self._disk.call(partial(_left_in, folder), START_WAIT_S) if folder else ():
-                self.add(key, name)
+        self._folder, self._disk, self._is_loaded = folder, Worker("repeats"), False
 
     @staticmethod
     def key(user: str, submit: api.Submit) -> bytes:
         return blake2b(codec.encode((user, submit.object, submit.command, submit.args)), digest_size=16).digest()
 
-    def begin(self, key: bytes, name: Name) -> None:
+    async def load(self, timeout_s: float) -> None:
+        if self._folder and not self._is_loaded:
+            left = await self._on_disk(partial(_left_in, self._folder), timeout_s)
+            for _, key, name in () if self._is_loaded else left:  # unless another request was first
+                self.add(key, name)
+            self._is_loaded = True
+
+    async def begin(self, key: bytes, name: Name, timeout_s: float) -> None:
         if self._folder:
-            self._disk.order(_file(self._folder, key, name).touch)
+            await self._on_disk(partial(_make, _file(self._folder, key, name)), timeout_s)
 
     def end(self, key: bytes, name: Name) -> None:
         """Once the answer is on its way."""
         if self._folder:
-            self._loop.call_soon(self._disk.order, _file(self._folder, key, name).unlink)
+            asyncio.get_running_loop().call_soon(self._disk.submit, _file(self._folder, key, name).unlink)
 
     def add(self, key: bytes, name: Name) -> None:
         self._names[name] = key
@@ -60,7 +69,23 @@ class Unanswered:
         return name
 
     def close(self) -> None:
-        self._disk.finish(START_WAIT_S)
+        with suppress(OSError):
+            self._disk.submit(lambda: None).result(CLOSE_WAIT_S)
+
+    async def _on_disk(self, function: Callable[[], T], timeout_s: float) -> T:
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await asyncio.wrap_future(self._disk.submit(function))
+        except OSError as error:
+            raise Unavailable(
+                f"this command was not logged: it has no name, and the gateway can't note it in {self._folder} "
+                f"({error.strerror or 'the disk is slow'}); send it again, or give `client` and `seq`"
+            ) from None
+
+
+def _make(file: Path) -> None:
+    file.parent.mkdir(exist_ok=True)
+    file.touch()
 
 
 def _file(folder: Path, key: bytes, name: Name) -> Path:
