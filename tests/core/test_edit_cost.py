@@ -102,6 +102,14 @@ def test_a_row_that_was_filled_before_the_rank_owned_it_is_shown(tmp_path):
     assert field(scene.advance(), "bed")[5, 3, 3] == 7
 
 
+def test_a_row_that_was_freed_and_filled_between_two_frames_is_shown(tmp_path):
+    scene, bed = edited(tmp_path)
+    scene.water.set_layout(np.zeros(5), scene.lo[:5], scene.lo[:5] + CELLS)
+    bed[5, 3, 3] = 7
+    scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + CELLS)
+    assert field(scene.advance(), "bed")[5, 3, 3] == 7 and not scene.frames.problem()
+
+
 def test_an_edit_through_another_field_is_shown(tmp_path):
     scene, bed = edited(tmp_path)
     wells = scene.points("wells", bed=Field(static=True))

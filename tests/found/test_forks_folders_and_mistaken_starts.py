@@ -75,6 +75,26 @@ def test_a_child_that_has_written_output_does_not_end_the_run(start_solver, tmp_
         assert run.status().state == "running"
 
 
+STEPPING_CHILD = """
+    with livesteer.attach() as steering:
+        steering.parameters("breach", inflow=Param(1.0))
+        if not (child := os.fork()):
+            try:
+                steering.apply(1, 1.0)
+            except livesteer.UsageError as error:
+                (here / "error").write_text(str(error))
+            os._exit(0)
+        os.waitpid(child, 0)
+        *_, step = steps(steering, 3)
+    print(json.dumps({"step": step}))
+"""
+
+
+def test_a_child_cannot_step_a_run_that_only_its_parent_can_close(start_solver, tmp_path):
+    assert start_solver(STEPPING_CHILD).wait_simulation() == {"step": 3}
+    assert "attach after the fork" in (tmp_path / "error").read_text()
+
+
 OPTIONAL = """
     last, lacking = (int(sys.argv[1]), sys.argv[2]) if sys.argv[1:] else (0, "")
     steering = livesteer.attach()

@@ -43,7 +43,10 @@ def named(
     args = _by_name(spec.name, name, params, positional, given, timeout)
     path = spec.views[name].path if name in spec.views else ""
     if path == _LINE:
-        axes.check_position(spec, "via", args.get("via"))
+        axes.check_position(spec, "via", via := args.get("via"))
+        if via is not None:
+            meanings.check("via", via, "")
+            args["via"] = axes.in_axis_order(spec, "via", via)
     elif path == _WINDOW:
         axes.check_position(spec, "offset", args.get("offset"), upright=str(args.get("axis") or "z") == "z")
     return _sendable(spec, params, args)
@@ -103,6 +106,7 @@ def _sendable(spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any
             if kind == "point" and not params[name].unit:
                 axes.check_position(spec, name, value)
             meanings.check(name, value, params[name].unit if name in params else "")
+            value = axes.in_axis_order(spec, name, value) if kind == "point" else value
             args[name] = _plain(name, value, kind == "array")
     return args
 

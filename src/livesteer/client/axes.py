@@ -181,6 +181,35 @@ def check_position(spec: ObjectSpec, name: str, value: Any, upright: bool = Fals
             meanings.check_unit(name, member, *_unit_spellings(spec)[2 if upright else 0])
 
 
+def in_axis_order(spec: ObjectSpec, name: str, value: Any) -> Any:
+    """A point, or rows of points, with x first if its numbers are named."""
+    labels = [str(it).lower() for it in _labels(value)]
+    if not labels and isinstance(value, list | tuple) and any(map(_labels, value)):
+        return [in_axis_order(spec, name, it) for it in value]
+    if spec.domain and _DEGREES.keys() & labels and not _may_be_lon_lat(spec):
+        raise BadRequest(f"{name} is in longitude and latitude, and {spec.name} is not; reproject it")
+    order = [_AXES.get(it, at) for at, it in enumerate(labels)]
+    if sorted(order) != list(range(len(order))):
+        raise BadRequest(f"{name} is labelled {', '.join(labels)}; label it {', '.join('xyz'[: spec.dim or 3])}")
+    if not labels:
+        return value
+    numbers = np.array(value.tolist()) if getattr(getattr(value, "dtype", None), "names", None) else np.asarray(value)
+    return numbers[..., np.argsort(order)].tolist()
+
+
+def _may_be_lon_lat(spec: ObjectSpec) -> bool:
+    return _is_lon_lat(spec.crs) if spec.crs else crs.may_be_degrees(crs.outline_of(spec))
+
+
+def _labels(value: Any) -> list[Any]:
+    """Along the last axis of a table, DataArray, record or named tuple."""
+    if hasattr(value, "iloc"):
+        return list(value.axes[-1])
+    if meanings.has_coords(value):
+        return list(value.indexes.get(value.dims[-1], ())) if value.dims else []
+    return list(getattr(value, "_fields", None) or getattr(getattr(value, "dtype", None), "names", None) or ())
+
+
 def check_placeless(name: str, value: Any, unit: str) -> None:
     """A box or point of a parameters object, which has no coordinates. Only the parameter itself can give a unit."""
     for member in meanings.members(value):

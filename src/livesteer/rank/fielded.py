@@ -100,6 +100,7 @@ class Fielded(Steerable):
         self.arrays: dict[str, Any] = {}
         self.bounds: dict[str, tuple[Any, Any]] = {}
         self.on_edit: Callable[[str, Any], object] | None = None  # is given the arguments of each `edit`
+        self.table_watchers: list[Callable[[], None]] = []  # called whenever the table is set
         self.unchanged: set[str] = set()  # static fields that are as the last frame has them
         self.fitting: dict[str, Any] = {}  # the shape, or a list's length, with which each last fitted this table
         self.functions: dict[str, Callable[[], Any]] = {}
@@ -394,6 +395,8 @@ class Fielded(Steerable):
         self.table, self.bounds = table, {}
         self.unchanged.clear()
         self.fitting.clear()
+        for watcher in self.table_watchers:
+            watcher()
 
     def _bind(self, field: str, array: Any) -> None:
         if isinstance(array, np.ndarray):

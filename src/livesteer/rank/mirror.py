@@ -36,8 +36,9 @@ class Mirror:
         self.lent, self._owner, self._field, self._pool = lent, owner, field, pool
         self._source: np.ndarray = owner.arrays[field]
         self._copies: list[_Copy] = []  # the last is the one that frames name
-        self._table: Any = None
-        self._owned = np.zeros(len(self._source), bool)  # in that table
+        self._owned = np.zeros(len(self._source), bool)
+        self._follow_table()
+        owner.table_watchers.append(self._follow_table)
 
     def is_current(self) -> bool:
         """Whether the field is still those cells, and the solver has not released them."""
@@ -61,7 +62,6 @@ class Mirror:
     def update(self, serial: int) -> tuple[Buffer, np.ndarray]:
         """A copy for this frame and later ones to name. Raises OSError if there is no room."""
         pool, copies = self._pool, self._copies
-        self._follow_table()
         if not copies or copies[-1].behind.any():
             copy = next((it for it in copies[:-1] if pool.reuse(it.buffer)), None)
             copy = copy or _Copy(pool.take(self._source.nbytes), self._source)
@@ -76,22 +76,20 @@ class Mirror:
 
     def vouched_for(self, rows: slice) -> bytes:
         """A flag for each of these rows: whether the solver owns it, and has given no notice of a change."""
-        self._follow_table()
         return (self._owned[rows] & ~self._copies[-1].behind[rows]).tobytes()
 
     def close(self) -> None:
+        self._owner.table_watchers.remove(self._follow_table)
         while self._copies:
             self._pool.drop(self._copies.pop().buffer)
 
     def _follow_table(self) -> None:
         """A row that the rank did not own may have been filled with no edit."""
-        if self._owner.table is not self._table:
-            owned, rows = np.zeros_like(self._owned), self._owner.owned_rows()
-            owned[rows[rows < len(owned)]] = True
-            gained = owned > self._owned
-            for copy in self._copies:
-                copy.behind |= gained
-            self._table, self._owned = self._owner.table, owned
+        owned, rows = np.zeros_like(self._owned), self._owner.owned_rows()
+        owned[rows[(rows >= 0) & (rows < len(owned))]] = True
+        for copy in self._copies:
+            copy.behind |= owned > self._owned
+        self._owned = owned
 
 
 def _as_index(rows: Any) -> np.ndarray:

@@ -250,6 +250,8 @@ class Steering:
                 if self._closed
                 else f"apply({step}) follows step {self.step}; call it once a step, outside any rollback"
             )
+        if self._is_in_a_fork():
+            raise UsageError("apply was called in a child of the process that attached; attach after the fork")
         if time is None:
             caller = sys._getframe(1)
             self._time, self._commands.untimed_call = math.nan, (caller.f_code, caller.f_lasti)
