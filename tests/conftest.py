@@ -15,6 +15,7 @@ import pytest
 from livesteer.launch import LocalCluster
 from livesteer.launch.supervisor_process import tail
 from livesteer.launch.system import ONE_THREAD
+from tests import ports
 
 ROOT = Path(__file__).parent.parent
 
@@ -47,6 +48,10 @@ def pytest_collection_finish() -> None:
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item: pytest.Item) -> None:
     os.environ["SALTMARSH_PACE_MS"] = str(0 if item.nodeid.startswith(UNPACED) else PACE_MS)
+
+
+def pytest_runtest_logfinish() -> None:
+    ports.reserved.close()
 
 
 @pytest.fixture

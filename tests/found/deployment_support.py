@@ -5,7 +5,6 @@ from __future__ import annotations
 import base64
 import json
 import os
-import random
 import shutil
 import socket
 import subprocess
@@ -13,7 +12,7 @@ import sys
 import tempfile
 import urllib.request
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -21,6 +20,7 @@ import psutil
 import pytest
 
 import livesteer
+from tests.ports import free_ports
 from tests.support import wait_until
 
 T = TypeVar("T")
@@ -34,17 +34,6 @@ def until(condition: Callable[[], T], what: str, timeout_s: float = 120.0) -> T:
         return wait_until(condition, timeout_s, what)
     except AssertionError as error:
         raise TimeoutError(str(error)) from None
-
-
-def free_ports(count: int) -> int:
-    """The first of `count` consecutive free ports, below those of local clusters and of outgoing connections."""
-    low, high = map(int, os.environ.get("TEST_PORTS", "10000-16000").split("-"))
-    for first in random.SystemRandom().choices(range(low, high - count), k=500):
-        with suppress(OSError), ExitStack() as stack:
-            for port in range(first, first + count):
-                stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return first
-    raise RuntimeError("there are no free ports")
 
 
 class Deployment:

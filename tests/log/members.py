@@ -7,11 +7,10 @@ import os
 import secrets
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +22,7 @@ from livesteer.log.etcd_process import QUOTA_BYTES
 from livesteer.log.member import etcd_pid, member_folder, require_etcd
 from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
 from livesteer.model.errors import Unavailable
+from tests import ports
 
 _MEMBER = """
 from livesteer.log import etcd_process, member
@@ -32,15 +32,8 @@ member.main()
 
 
 def free_ports(count: int) -> list[int]:
-    """Below the range that the system gives to outgoing connections, so they stay free while a member is down."""
-    ports: list[int] = []
-    with ExitStack() as stack:
-        while len(ports) < count:
-            with suppress(OSError):
-                port = 10_000 + secrets.randbelow(20_000)
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-                ports.append(port)
-    return ports
+    first = ports.free_ports(count)
+    return list(range(first, first + count))
 
 
 async def until(check: Callable[[], Awaitable[Any]], timeout_s: float = 120) -> Any:

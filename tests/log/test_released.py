@@ -4,19 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import json
-import random
 import re
-import socket
 import sys
 import tarfile
 from collections import defaultdict
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from livesteer.log import export_run
 from tests.log.released import solver, strided
+from tests.ports import free_ports
 from tests.support import wait_until
 
 
@@ -24,18 +22,10 @@ def unpack(name: str, folder: Path) -> Path:
     with tarfile.open(Path(solver.__file__).with_name(name)) as archive:
         archive.extraction_filter = getattr(tarfile, "tar_filter", None)  # which Python has from 3.11.4
         archive.extractall(folder)
-    ports = defaultdict(unused_port)  # a resumed run takes its old ports, which the other tests of it would want too
+    ports = defaultdict(lambda: free_ports(1))  # a resumed run takes its old ports, which its other tests would want
     for path in (*folder.rglob("cluster.json"), *folder.rglob("local.json")):
         path.write_text(re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda found: str(ports[found[0]]), path.read_text()))
     return folder
-
-
-def unused_port() -> int:
-    """Below those that local clusters and outgoing connections are given."""
-    while True:
-        with socket.socket() as probe, suppress(OSError):
-            probe.bind(("127.0.0.1", port := random.SystemRandom().randrange(8192, 16384)))
-            return port
 
 
 @pytest.fixture
