@@ -23,7 +23,7 @@ from livesteer.frames.pool import Pool
 OFFERS = 3
 _SUPERSEDED = (
     "rank %d is no longer steered: another job has taken the run over, as attempt %d. This job takes no more commands, "
-    "and `checkpoint` will raise once the other has any; end one of the two"
+    "and `checkpoint` will raise; end one of the two"
 )
 _HIDDEN = "rank %d can't use shared memory (%s), so clients won't see it until there is room"
 logger = logging.getLogger(__name__)

@@ -305,7 +305,7 @@ class Commands:
 
     def _is_taken_over(self) -> bool:
         """Whether another attempt is known to have begun. Ranks may differ in this."""
-        box, folder = None if self._closing else self._mailbox, self._source.run_folder
+        box, folder = self._mailbox, self._source.lookout
         return bool(self._closed_too_late or (box and box.superseded) or (folder and folder.is_taken_over()))
 
     def _seal(self) -> None:

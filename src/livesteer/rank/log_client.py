@@ -21,7 +21,8 @@ from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
-from livesteer.rank.run_folder import COPIED_BYTES_PER_S, note_attempt, started_file
+from livesteer.rank.run_folder import COPIED_BYTES_PER_S
+from livesteer.rank.takeover import note_attempt, started_file
 from livesteer.wire import blobs, codec, link, secure, tree
 
 RESUME_S, CLOSE_S, FIRST_S = 60.0, 8.0, 0.5

@@ -22,6 +22,7 @@ from livesteer.model.entries import CHECKPOINT_FORMAT, Blob, Command, Entry, Out
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.comm import Communicator, from_first
 from livesteer.rank.ledger import decode_command
+from livesteer.rank.takeover import Lookout
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -92,6 +93,7 @@ class LogSource:
         self._spooled: dict[str, tuple[int, int]] = {}  # by digest: where, and how long
         self._skipped: set[int] = set()
         self.run_folder: RunFolder | None = None  # until this attempt has ended the run itself
+        self.lookout: Lookout | None = None  # on every rank of a steered run
         self.abandoned = False  # the simulation has left its `with` block by an exception
 
     def describe(self) -> AttemptStart:
@@ -116,7 +118,7 @@ class LogSource:
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.run_id)
         attempt, script = self._client.begin(progress, skip, _abandoned_attempt(cluster.run_id, progress))
-        self.run_folder = RunFolder(Path(self._folder), cluster, attempt)
+        self.run_folder = RunFolder(Lookout(Path(self._folder), cluster.run_id, attempt), cluster)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
         return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
 
@@ -218,7 +220,10 @@ def open_run(
     node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
     if named and (cluster := _on_first_rank(comm, source.describe).cluster):
         node = _place(comm, cluster, node)
-    return _on_first_rank(comm, begin), source, node
+    opening = _on_first_rank(comm, begin)
+    if named and opening.attempt:
+        source.lookout = Lookout(Path(os.fsdecode(named[1])), opening.script.run_id, opening.attempt)
+    return opening, source, node
 
 
 def _on_first_rank(comm: Communicator, work: Callable[[], AttemptStart]) -> AttemptStart:

@@ -1,65 +1,43 @@
-"""What rank 0 can learn from the run's folder, with no gateway. A folder that hangs is waited for only briefly.
-
-Each attempt leaves its number there, and the gateways leave their marks. So a job that was taken for dead finds out
-that the run has gone on, though its own agents and gateway were frozen too. One that closes finds the log.
-"""
+"""What rank 0 can read of the log and its arrays as it closes, with no gateway. The marks say where they are."""
 
 from __future__ import annotations
 
 import asyncio
-import logging
 import os
 import sqlite3
 from collections.abc import Callable, Generator
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
-from threading import Thread
 from time import monotonic
 from typing import TypeVar
 
 from livesteer.log import marks
-from livesteer.log.disk import sync_folder
 from livesteer.log.records import Damaged, decode_record
 from livesteer.log.sqlite_files import reading
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob, Entry, chain
-from livesteer.model.errors import SteeringError
+from livesteer.rank.takeover import Lookout
 from livesteer.wire import blobs
 
 T = TypeVar("T")
 Rows = Generator[tuple[int, bytes], None, None]  # positions and records, back from a mark
-_GLANCE_S, _SQLITE_S, _ETCD_S, _ARRAYS_S = 0.25, 1.0, 3.0, 1.0
+_SQLITE_S, _ETCD_S, _ARRAYS_S = 1.0, 3.0, 1.0
 COPIED_BYTES_PER_S = 20e6  # closing counts only the time by which arrays come slower than this
-logger = logging.getLogger(__name__)
-
-
-def started_file(folder: Path, run_id: str) -> Path:
-    return folder / f"started-{run_id}"
-
-
-def note_attempt(folder: Path, run_id: str, attempt: int) -> None:
-    with open(os.open(started_file(folder, run_id), os.O_CREAT | os.O_WRONLY | os.O_TRUNC, 0o600), "w") as file:
-        file.write(str(attempt))
-    sync_folder(folder)
 
 
 class RunFolder:
-    def __init__(self, folder: Path, cluster: Cluster, attempt: int) -> None:
-        self._started, self._attempt = started_file(folder, cluster.run_id).absolute(), attempt
-        self._marks = [marks.mark_in(self._started.parent, cluster.run_id, it) for it in range(len(cluster.gateways))]
+    def __init__(self, lookout: Lookout, cluster: Cluster) -> None:
+        self._lookout, self._folder = lookout, lookout.folder
+        self._marks = [marks.mark_in(self._folder, cluster.run_id, it) for it in range(len(cluster.gateways))]
         self._cluster, self._arrays_s = cluster, _ARRAYS_S
-        self._looking: Thread | None = None
-
-    def is_taken_over(self) -> bool:
-        return bool(self._within(_GLANCE_S, self._is_taken_over))
 
     def acked_after(self, index: int, digest: bytes) -> list[Entry]:
         """The entries that follow the one with this hash, as far as a mark shows them to be durable."""
 
         def read() -> list[Entry]:
             mark = max(marks.read_marks(self._marks).values(), key=lambda it: it.position, default=None)
-            if not (mark and mark.head > index) or self._is_taken_over():
+            if not (mark and mark.head > index) or self._lookout.finds_later_attempt():
                 return []
             entries: list[Entry] = []
             with closing(self._in_etcd(mark) if self._cluster.log.endpoints else self._in_sqlite(mark)) as rows:
@@ -77,7 +55,7 @@ class RunFolder:
 
         def read() -> bytes:
             mark = None if self._cluster.log.endpoints else marks.read_marks(self._marks).get(self._marks[0])
-            log = Path(os.fsdecode(mark.place)) if mark else self._started.with_name("no-log-file")
+            log = Path(os.fsdecode(mark.place)) if mark else self._folder / "no-log-file"
             return blobs.read_blob_beside(log, blob)
 
         started, limit_s = monotonic(), self._arrays_s + blobs.load_of([blob]) / COPIED_BYTES_PER_S
@@ -94,7 +72,7 @@ class RunFolder:
         from livesteer.log.opening import etcd_store, with_credentials_in
 
         async def connect() -> Store:
-            return etcd_store(with_credentials_in(self._started.parent, self._cluster), 0)
+            return etcd_store(with_credentials_in(self._folder, self._cluster), 0)
 
         with asyncio.Runner() as runner:
             store = runner.run(connect())
@@ -107,26 +85,5 @@ class RunFolder:
             finally:
                 runner.run(store.close())
 
-    def _is_taken_over(self) -> bool:
-        with suppress(FileNotFoundError, ValueError):  # the first attempt leaves it empty
-            return int(self._started.read_bytes()) > self._attempt
-        return False
-
     def _within(self, limit_s: float, work: Callable[[], T]) -> T | None:
-        found: list[T] = []
-
-        def look() -> None:
-            try:
-                found.append(work())
-            except (OSError, sqlite3.Error, SteeringError, RuntimeError) as error:
-                logger.debug("cannot read the run's folder or its log: %s", error)
-
-        if not (self._looking and self._looking.is_alive()):
-            self._looking = Thread(target=look, daemon=True)
-            try:
-                self._looking.start()
-            except RuntimeError:  # at the limit of threads, or as Python 3.12.2 exits
-                look()
-            else:
-                self._looking.join(limit_s)
-        return found[0] if found else None
+        return self._lookout.within(limit_s, work, sqlite3.Error, RuntimeError)
