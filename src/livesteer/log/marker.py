@@ -22,8 +22,8 @@ logger = logging.getLogger(__name__)
 class Marker:
     """Each file has threads of its own, so one that hangs doesn't hold up the others."""
 
-    def __init__(self, paths: Sequence[Path], place: str) -> None:
-        self._keepers = [_Keeper(MarkFile(path, place)) for path in paths]
+    def __init__(self, paths: Sequence[Path], place: str, data: str = "") -> None:
+        self._keepers = [_Keeper(MarkFile(path, place, data)) for path in paths]
 
     async def advance(self, position: int, link: bytes, head: int) -> None:
         """The record at `position`, whose tag is `link`, is durable. `head` commands are logged up to it."""

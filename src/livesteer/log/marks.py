@@ -19,7 +19,7 @@ from livesteer.log.disk import sync_folder
 from livesteer.log.records import TAG_BYTES, Damaged, tag, tag_of
 
 _SLOT_BYTES = 1024  # there are two, written in turn, so a torn write leaves the other
-_PLACE_BYTES_MAX = 900
+_PLACE_BYTES_MAX, _DATA_BYTES_MAX = 900, 700  # the first includes the second
 
 
 class Mark(Struct, frozen=True, array_like=True):
@@ -27,6 +27,7 @@ class Mark(Struct, frozen=True, array_like=True):
     tag: bytes  # of the record there
     head: int  # commands up to it
     place: bytes  # where the log was, for the operator
+    data: bytes = b""  # the gateway's data folder, unless that holds the log
 
     def is_of(self, record: bytes | None) -> bool:
         return isinstance(record, bytes) and tag_of(record) == self.tag
@@ -71,14 +72,15 @@ def lost(what: str, unmet: dict[Path, Mark]) -> Damaged:
 class MarkFile:
     """One thread writes, and another may sync."""
 
-    def __init__(self, path: Path, place: str) -> None:
-        self.path, self._place = path, os.fsencode(place)[-_PLACE_BYTES_MAX:]
+    def __init__(self, path: Path, place: str, data: str = "") -> None:
+        self.path, self._data = path, os.fsencode(data)[-_DATA_BYTES_MAX:]
+        self._place = os.fsencode(place)[len(self._data) - _PLACE_BYTES_MAX :]
         self._fd: int | None = None
         self._slot = 0
         self._is_new = False
 
     def write(self, position: int, link: bytes, head: int) -> None:
-        body = msgspec.msgpack.encode(Mark(position, link, head, self._place))
+        body = msgspec.msgpack.encode(Mark(position, link, head, self._place, self._data))
         body = (len(body).to_bytes(2) + body).ljust(_SLOT_BYTES - TAG_BYTES, b"\0")
         if self._fd is None:
             self.path.parent.mkdir(mode=0o700, exist_ok=True)

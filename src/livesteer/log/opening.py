@@ -97,7 +97,7 @@ async def open_log(
     except BaseException:
         await store.close()
         raise
-    log.marker = Marker(kept, place) if kept else None
+    log.marker = Marker(kept, place, os.path.abspath(folder) * store.shared) if kept else None
     return log
 
 

@@ -6,7 +6,7 @@ import asyncio
 import os
 import sqlite3
 from collections.abc import Callable, Generator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from time import monotonic
 from typing import TypeVar
@@ -17,6 +17,7 @@ from livesteer.log.sqlite_files import reading
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob, Entry, chain
+from livesteer.model.errors import UsageError
 from livesteer.rank.takeover import Lookout
 from livesteer.wire import blobs
 
@@ -54,9 +55,11 @@ class RunFolder:
         """From a gateway's data folder. All arrays share one allowance, and each adds its time for copying."""
 
         def read() -> bytes:
-            mark = None if self._cluster.log.endpoints else marks.read_marks(self._marks).get(self._marks[0])
-            log = Path(os.fsdecode(mark.place)) if mark else self._folder / "no-log-file"
-            return blobs.read_blob_beside(log, blob)
+            for mark in marks.read_marks(self._marks).values():
+                with suppress(UsageError, OSError):
+                    log = os.path.join(mark.data, b"no-log-file") if mark.data else mark.place
+                    return blobs.read_blob_beside(Path(os.fsdecode(log)), blob)
+            return blobs.read_blob_beside(self._folder / "no-log-file", blob)  # which may be mounted elsewhere here
 
         started, limit_s = monotonic(), self._arrays_s + blobs.load_of([blob]) / COPIED_BYTES_PER_S
         data = self._within(limit_s, read)
