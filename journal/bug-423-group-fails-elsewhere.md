@@ -7,6 +7,6 @@ Found by a model, trying to break the fix of bug 369. The history said that a wr
 **Cause.** An outcome was revised only if its status or step differed, and taking back followed the saved one.
 
 **Fix.** A group that fails at another part decides afresh, and its outcome is revised. Comparing whole errors was rejected, since their text may differ in every run.
-A scheduled group decides afresh too. Its outcome isn't revised, which is [bug 427](bug-427-scheduled-group-fails-elsewhere.md).
+[A later rule](failing-again.md) covers scheduled groups too, and compares the words without their numbers.
 
 **Test.** `tests/found/test_group_fails_elsewhere_on_a_resume.py`, which its finder saw fail.

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 from tests.found.test_closings_resumes_and_replays import patiently
 
 DREDGER = """
@@ -43,10 +43,9 @@ for step in range(max(steering.step, 0) + 1, 60):
 steering.close()
 print(json.dumps({"level": level.max(), "bed": bed.max()}))
 """
-BUG = "bug 429: a group that was taken back once is taken back again, whatever its handler has edited"
 
 
-@pytest.mark.parametrize("at_first", with_and_without("early", "late", BUG))
+@pytest.mark.parametrize("at_first", ["early", "late"])
 def test_the_write_stays_and_the_history_has_the_new_error(tmp_path, at_first):
     with deployment(tmp_path) as site:
         site.init("--budget", 0.5)

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 from tests.found.test_closings_resumes_and_replays import applied, patiently
 
 TWO_HANDLERS = """
@@ -43,10 +43,9 @@ while not (Path("planned").exists() and step >= 2000):
 steering.close()
 print(json.dumps({"level": level.max()}))
 """
-BUG = "bug 427: an action that fails at another command is not revised"
 
 
-@pytest.mark.parametrize("broken", with_and_without("survey", "dredge", BUG))
+@pytest.mark.parametrize("broken", ["survey", "dredge"])
 def test_the_history_says_whether_the_action_was_taken_back(tmp_path, broken):
     with deployment(tmp_path) as site:
         site.init("--budget", 0.5)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from livesteer.log.rules import Draft
 from livesteer.model.entries import BACKLOG_MAX, CANCEL, Command, Entry, Outcome, Progress, times_differ
 from livesteer.model.errors import BadRequest
+from livesteer.model.failing import fails_otherwise
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -150,7 +151,7 @@ def _compare_outcomes(draft: Draft, past: Past, progress: Progress) -> list[Outc
         if mine.step != logged.step and not (logged.moved and not logged.revised and _is_by(logged, mine.step or 0)):
             raise _contradiction(f"it applied command {mine.index} at step {mine.step}, and the log says {logged.step}")
         retimed = logged.is_provisional or mine.step != logged.step or times_differ(mine.time, logged.time)
-        if retimed or (mine.status != logged.status and not progress.recent):
+        if retimed or fails_otherwise(logged, mine) or (mine.status != logged.status and not progress.recent):
             news.append(replace(mine, closing=logged.closing, revised=True))
     lacking = range(draft.saved + 1, progress.index + 1)
     if any(index not in own for index in lacking):

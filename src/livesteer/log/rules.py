@@ -18,6 +18,7 @@ from livesteer.log.records import Decision, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, times_differ
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+from livesteer.model.failing import fails_otherwise
 
 MESSAGE_CHARS_MAX = 2000
 CLIENT_CHARS_MAX = 256
@@ -67,7 +68,7 @@ def clip(text: str) -> str:
 
 
 def _same(known: Outcome | None, outcome: Outcome) -> bool:
-    if known is None or times_differ(known.time, outcome.time):
+    if known is None or times_differ(known.time, outcome.time) or fails_otherwise(known, outcome):
         return False
     return (known.status, known.step) == (outcome.status, outcome.step)
 

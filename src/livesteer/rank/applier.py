@@ -20,6 +20,7 @@ from livesteer.commands.handlers import check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
 from livesteer.model.entries import Command, Fate, Outcome
+from livesteer.model.failing import NOT_RUN, TAKEN_BACK, gist
 from livesteer.model.spec import name_in
 from livesteer.rank.comm import Communicator
 from livesteer.rank.failures import Failures, describe
@@ -32,7 +33,6 @@ from livesteer.wire import codec
 from livesteer.wire.receipts import may_have_raised
 
 PRESENT_RULES = 3
-_TAKEN_BACK = "; those before it were taken back"
 logger = logging.getLogger(__name__)
 Arrays = Sequence[np.ndarray]  # one for each of a command's `uploads`
 
@@ -56,6 +56,7 @@ class Applier:
         on_effects: Callable[[Sequence[str]], str],
         incarnations: Mapping[str, int],
         failures: Failures,
+        replaying: bool,
     ) -> None:
         self.targets: dict[str, Steerable] = {}  # by key
         self.values_elsewhere: dict[str, dict[str, Any]] = {}  # that commands gave parameters which this rank lacks
@@ -64,14 +65,13 @@ class Applier:
         self._holders: dict[str, int] = {}  # the first rank with each parameters object that some rank lacks
         self._writable: set[tuple[str, str]] = set()  # fields that all ranks have found fit for a stock write
         self._watched: set[str] = set()  # keys whose stock writes may fail on some rank, in `on_edit` or a function
-        self._rules = PRESENT_RULES
+        self._rules, self._replaying = PRESENT_RULES, replaying
         self.saved: Outcome | None = None  # what an earlier attempt made of the command that is running
-        self.failed_elsewhere = False  # the last command was a group, and has failed at another part than it did then
         self._reacted = False  # since the last group began; the same on all ranks
 
     def run(self, command: Command, arrays: Arrays, rules: int = PRESENT_RULES) -> Result:
         """Collective."""
-        self._rules, self.failed_elsewhere = rules, False
+        self._rules = rules
         owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < PRESENT_RULES else []
         try:
             for owner in owners:
@@ -205,49 +205,53 @@ class Applier:
         result = self._sum_up(parts, results)
         if result.fate != "failed":
             return result
-        sequel = f"; the commands after command {len(results)} did not run" * (len(results) < len(parts))
-        if undo and 1 < len(results) <= first_own + 1 and self._take_back(undo):
-            sequel += _TAKEN_BACK
+        sequel = NOT_RUN.format(len(results)) * (len(results) < len(parts))
+        if undo and 1 < len(results) <= first_own + 1 and self._take_back(undo, result.error):
+            sequel += TAKEN_BACK
         return result._replace(error=end_with(result.error, sequel))
 
     def _may_fail(self, part: Command) -> bool:
         """Whether it runs any of the solver's code, once it has been vetted. The same on all ranks."""
         return not part.stock or part.key in self._watched
 
-    def _take_back(self, undo: Undo) -> bool:
+    def _take_back(self, undo: Undo, error: str) -> bool:
         """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on.
 
-        What a handler disturbs can depend on the ranks' layout, so a group that has failed before does as it did then.
+        What a handler disturbs can depend on the ranks' layout, so a group that fails as it did before ends as it did.
+        But an attempt that can revise the log heeds a call of `edit`.
         """
-        error = "" if self.failed_elsewhere else self._saved_error()
-        if self._reacted or (error and _TAKEN_BACK not in error):
+        before = self.saved.error if self.saved and self.saved.status == "failed" else ""
+        alike = gist(before) == gist(error)
+        if self._reacted or (alike and not before.endswith(TAKEN_BACK)):
             return False
-        self._comm.minimum(votes := np.array([float(self._failures.held is None and undo.is_possible(bool(error)))]))
-        if not votes[0]:
+        settled = alike and (self._replaying or not undo.edited)
+        if not self._on_all(self._failures.held is None and undo.is_possible(settled)):
             return False
         try:
-            undo.run()
+            ready = undo.prepare()
         except Exception:
-            logger.exception("a failed group's stock commands could not be taken back")
-            votes[0] = 0
-        self._comm.minimum(votes)
+            logger.exception("a failed group's stock commands can't be taken back")
+            ready = False
+        if not self._on_all(ready):
+            return False
+        undo.run()
         for part in undo.parts:
             if part.key in self._holders:
                 self._share_values(part)
-        return bool(votes[0])
+        return True
 
-    def _saved_error(self) -> str:
-        return self.saved.error if self.saved and self.saved.status == "failed" else ""
+    def _on_all(self, here: bool) -> bool:
+        self._comm.minimum(votes := np.array([float(here)]))
+        return bool(votes[0])
 
     def _sum_up(self, parts: Sequence[Command], results: list[Result]) -> Result:
         pieces, decided = sum(it.pieces for it in results), self._compare(results)
         for place, (fate, rank) in enumerate(decided):
             if fate == "failed":
-                if self._rules == PRESENT_RULES and (error := self._saved_error()):
-                    self.failed_elsewhere = _name_of(parts, place) not in error
                 own = results[place].error if results[place].fate == "failed" else ""
                 raised = (self._comm.rank, rank) if own else (rank,)
-                return Result(fate, True, pieces, raised, own and _name_of(parts, place) + own)
+                reason = self._comm.broadcast(own.encode(errors="replace") if rank == self._comm.rank else None, rank)
+                return Result(fate, True, pieces, raised, _name_of(parts, place) + reason.decode())
         if missed := [str(place) for place, (fate, _) in enumerate(decided, 1) if fate != "applied"]:
             error = f"all {len(parts)} commands ran, but these touched no cell or point: {', '.join(missed)}"
             return Result("missed", True, pieces, error=error)

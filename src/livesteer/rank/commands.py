@@ -38,6 +38,7 @@ from livesteer.model.entries import (
     times_differ,
 )
 from livesteer.model.errors import UsageError
+from livesteer.model.failing import says_otherwise
 from livesteer.model.spec import name_in
 from livesteer.rank.applier import PRESENT_RULES, Applier, Arrays, Result, is_librarys_refusal, met_no_refusal
 from livesteer.rank.clock import held_s
@@ -54,7 +55,7 @@ from livesteer.rank.places import leads_straight_to_publish
 from livesteer.rank.repeats import FINAL, RAN, Repeats, is_declared
 from livesteer.rank.schedules import Moment, Pace, Schedules
 from livesteer.wire import codec
-from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
+from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt, may_have_raised
 
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
@@ -86,7 +87,7 @@ class Commands:
         self._payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
         self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold)
         self.failures = Failures(self._comm)
-        self._applier = Applier(self._comm, self._react, self.incarnations, self.failures)
+        self._applier = Applier(self._comm, self._react, self.incarnations, self.failures, not self._attempt)
         self.targets, self.values_elsewhere = self._applier.targets, self._applier.values_elsewhere
         self._uncounted, self._of_format_1 = comm, script.of_format_1
         known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # format 1's are only roughly known
@@ -98,7 +99,6 @@ class Commands:
         self._repeated: list[tuple[Receipt, Outcome, Command]] = []  # in this batch, with what the log has saved
         self._step = self._step_before = resumed.step
         self._time = self._time_before = resumed.time  # the second is the last that was given
-        self._failed_elsewhere: set[int] = set()  # groups whose saved outcome blames another part
         self._to_retime: list[tuple[Receipt, float]] = []  # otherwise as saved, with the model time that was saved
         self._first: Moment | None = None  # that had a time
         self._held_until = -math.inf  # the next entry comes after this step
@@ -442,8 +442,6 @@ class Commands:
         else:
             arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
-            if self._applier.failed_elsewhere:
-                self._failed_elsewhere.add(index)
         self._count += 1
         self._repeated_at = self._step if saved else self._repeated_at
         receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *result)
@@ -505,7 +503,7 @@ class Commands:
         repeated, self._repeated = self._repeated, []
         for receipt, saved, command in repeated:
             as_saved = (receipt.fate, receipt.step) == (saved.status, saved.step) and not saved.is_provisional
-            if as_saved and saved.index not in self._failed_elsewhere:
+            if as_saved and not self._fails_otherwise(receipt, saved):
                 if self._skipped and not saved.action and saved.time is not None:
                     self._to_retime.append((receipt, saved.time))
                 continue
@@ -524,6 +522,15 @@ class Commands:
             if not saved.action:
                 self._note_revision(receipt)
         self._revise_times()
+
+    def _fails_otherwise(self, receipt: Receipt, saved: Outcome) -> bool:
+        """As the log would judge it, if it had this attempt's outcome from all ranks. Collective."""
+        if saved.status != "failed" or saved.action or not saved.ranks:
+            return False
+        rank, first = self._comm.rank, receipt.raised[-1]
+        elsewhere = saved.pieces is not None and (rank in receipt.raised) != may_have_raised(rank, saved.ranks)
+        reworded = rank == first and says_otherwise(receipt.error, saved.error)
+        return first != saved.ranks[0] or self._is_so_anywhere(elsewhere or reworded)
 
     def _lack(self, receipt: Receipt, saved: Outcome, command: Command) -> str:
         """What this attempt has failed to declare or bind, if that is why a command has ended otherwise. Collective."""

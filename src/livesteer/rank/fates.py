@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from livesteer.frames.receipts import KEPT, ReceiptRings
 from livesteer.model.entries import FATES, Fate, Outcome
+from livesteer.model.failing import is_of_a_group
 from livesteer.rank.comm import Communicator
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
@@ -114,5 +115,6 @@ def _shared(it: Receipt | Outcome) -> Outcome:
     if isinstance(it, Outcome):
         return it
     if it.raised:
-        it = replace(it, raised=it.raised[-1:], error="" if it.fate == "failed" else it.error)
+        is_own = it.fate == "failed" and not is_of_a_group(it.error)
+        it = replace(it, raised=it.raised[-1:], error="" if is_own else it.error)
     return it.outcome(whole=False)

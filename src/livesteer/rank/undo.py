@@ -36,7 +36,8 @@ class Undo:
 
     def __init__(self, targets: dict[str, Steerable]) -> None:
         self.parts: list[Command] = []
-        self._targets, self._edited = targets, False
+        self.edited = False  # by the solver's own code
+        self._targets = targets
         self._writes: list[_Write] = []
         self._after: list[list[np.ndarray]] | None = None  # for each of those, as the solver's own command begins
         self._values: dict[Parameters, dict[str, Any]] = {}  # as they were at first
@@ -56,24 +57,30 @@ class Undo:
         with _hearing(owners, self._note_write if part.stock else self._note_edit):
             yield
 
-    def is_possible(self, was_before: bool) -> bool:
+    def is_possible(self, settled: bool) -> bool:
+        """`settled` says that an earlier attempt has found nothing built on them."""
         if not all(map(_stands, self._writes)):
             return False
-        if was_before or (self._after is None and not self._edited):
+        if settled or (self._after is None and not self.edited):
             return True
-        if self._after is None or self._edited or self._left != self._encoded():
+        if self._after is None or self.edited or self._left != self._encoded():
             return False
         now = [_read(*it[:3]) for it in self._writes]
         return [[it.tobytes() for it in one] for one in now] == [[it.tobytes() for it in one] for one in self._after]
 
-    def run(self) -> None:
-        for owner, field, rows, _, before in reversed(self._writes):
+    def prepare(self) -> bool:
+        """Whatever can fail, so that all ranks may know of it before any has put a value back."""
+        for owner, field, rows, _, _ in self._writes:
             owner.handling = True  # or it would seem that the solver had fetched the field
             try:
-                storage = owner.edit(field, rows)
+                owner.edit(field, rows)
             finally:
                 owner.end_handling(())
-            if isinstance(storage, np.ndarray):
+        return all([_stands(it) and _is_writable(it) for it in self._writes])
+
+    def run(self) -> None:
+        for owner, field, rows, _, before in reversed(self._writes):
+            if isinstance(storage := owner.arrays[field], np.ndarray):
                 storage[rows] = before[0]
             else:
                 for row, cells in zip(rows.tolist(), before, strict=True):
@@ -82,7 +89,7 @@ class Undo:
             target.put_back(values)
 
     def _note_write(self, owner: Fielded, theirs: _OnEdit | None, field: str, rows: Any) -> None:
-        self._edited |= rows is None
+        self.edited |= rows is None
         table = owner.table
         if theirs:
             theirs(field, rows)  # first, since it may bring the array up to date, or raise
@@ -92,7 +99,7 @@ class Undo:
             self._writes.append(_Write(owner, field, rows, table, _read(owner, field, rows)))
 
     def _note_edit(self, owner: Fielded, theirs: _OnEdit | None, field: str, rows: Any) -> None:
-        self._edited = True
+        self.edited = True
         if theirs:
             theirs(field, rows)
 
@@ -111,6 +118,12 @@ def _stands(write: _Write) -> bool:
     except UsageError:
         return False
     return True
+
+
+def _is_writable(write: _Write) -> bool:
+    storage = write.owner.arrays[write.field]
+    used = [storage] if isinstance(storage, np.ndarray) else [storage[row] for row in write.rows.tolist()]
+    return all([it.flags.writeable for it in used])
 
 
 def _read(owner: Fielded, field: str, rows: np.ndarray) -> list[np.ndarray]:
