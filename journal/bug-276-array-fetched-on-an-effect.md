@@ -1,6 +1,6 @@
 # Bug 276: a solver that fetches a handler's array on an effect saw the command fail, and its replay differed
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing the fix of bug 213, which caused it. The first such command of each attempt was `failed`. A replay applied
 the second attempt's, and ended 1000 above the run.
@@ -15,9 +15,6 @@ Putting the fetches in the checkpoint was the other way, but a checkpoint is ran
 **Tests.** Three in `tests/found/test_solvers_that_take_a_commands_array.py`, and `tests/core/test_offered_arrays.py`. With only the first half of
 the fix, the replay of a command with no effects still ended 1000 above its run.
 
-**What is left.** If the command declares no effect and the solver fetches only on `"applied"`, the first in each attempt still fails, and its replay agrees.
-The test of that is marked as expected to fail. Until it has been given `"applied"` once, that solver has done all that one which never fetches has done. So accepting its command would lose the other's, and a failure that changes nothing is the lesser harm.
-Reading its bytecode for a later fetch can't say under what condition that runs. From reading, not run: an outcome that only a checkpoint holds has no error, and is judged afresh.
-
-**Cost.** A little of bug 213 is back. If the command has an effect and the solver never fetches, it is `applied` though the solver lacks the array.
-The field then gives errors, not wrong replies.
+**With no declared effect,** the first such command of each attempt still failed, since that solver had done nothing that one which never fetches hasn't.
+[Both are now served](handlers-arrays.md), so they needn't be told apart. `test_a_solver_may_fetch_a_handlers_array_after_any_command` was expected to fail, and passes.
+The first fix still decides where the old array can't be written to. There a command with no effect is refused, with the reason.

@@ -1,17 +1,19 @@
-"""A handler's new array, which the solver may fetch when it hears of the command's effects."""
+"""A handler's new array, which the solver may fetch when it hears of the command, or else finds in its own."""
 
 import numpy as np
 import pytest
 
 from livesteer import UsageError
 from tests.core.scene import Scene, field
+from tests.core.test_own_memory import ASSIGNMENTS
 
 
 @pytest.mark.parametrize("at_once", [False, True])
-def test_it_is_shown_only_once_the_solver_has_fetched_it(tmp_path, at_once):
+def test_it_is_shown_only_once_a_solver_with_a_read_only_array_has_fetched_it(tmp_path, at_once):
     scene = Scene(tmp_path)
     water = scene.water
     water["level"] = level = np.zeros(scene.shape)
+    level.flags.writeable = False
     water.command(lambda target: target.__setitem__("level", target["level"] + 1), name="rain", effects=["reload"])
     scene.publish()
     water.handlers["rain"].apply(water)
@@ -46,3 +48,109 @@ def test_a_solver_that_goes_on_in_the_old_array_gets_errors_though_it_fetches_th
     assert told == [True] * 12 if takes else told[rest + 3 :] == ["error"] * (9 - rest)
     water["level"] = level
     assert field(scene.publish(), "level").max() == level.max()
+
+
+def raining(scene, effects=(), new="array"):
+    def rain(target, values: np.ndarray):
+        target["level"] = ASSIGNMENTS[new](np.asarray(target["level"]), values)
+
+    scene.water.command(rain, effects=effects)
+    return lambda step: scene.water.handlers["rain"].apply(scene.water, values=np.full(scene.shape, step + 0.0))
+
+
+def shown(scene, name="level"):
+    cells = field(scene.publish(), name)
+    return np.asarray(getattr(cells, "flat", cells))
+
+
+@pytest.mark.parametrize("new", ASSIGNMENTS)
+@pytest.mark.parametrize("effects", [[], ["dt"]])
+@pytest.mark.parametrize("bind", ["once", "often", "listed", "shared"])
+def test_a_solver_that_never_fetches_finds_the_values_in_its_own_array(tmp_path, bind, effects, new):
+    scene = Scene(tmp_path)
+    water, rain = scene.water, raining(scene, effects, new)
+    level = scene.filled(0.0, in_place=True) if bind == "shared" else np.zeros(scene.shape)
+    for step in range(1, 17, 2):
+        if step == 1 or bind == "often":
+            water["level"] = list(level) if bind == "listed" else level
+        rain(step)
+        assert (level == step).all() and (shown(scene) == step).all()
+        scene.publisher.writing(())
+        level += 1
+        assert (shown(scene) == step + 1).all()
+
+
+@pytest.mark.parametrize("commands", [1, 2])
+@pytest.mark.parametrize("effects", [[], ["reload"]])
+def test_a_solver_that_fetches_at_once_still_has_its_earlier_state(tmp_path, effects, commands):
+    scene = Scene(tmp_path)
+    water, rain = scene.water, raining(scene, effects)
+    water["level"] = level = np.zeros(scene.shape)
+    for step in range(1, 4):
+        scene.publish()
+        for _ in range(commands):
+            rain(step)
+        before, level = level, water["level"]
+        assert (level - before == commands).all() and (shown(scene) == step * commands).all()
+
+
+def test_a_function_that_reads_the_field_is_not_taken_for_a_solver_that_fetches_it(tmp_path):
+    scene = Scene(tmp_path)
+    water, rain = scene.water, raining(scene)
+    water["level"] = level = np.zeros(scene.shape)
+    water["bed"] = lambda: -water["level"]
+    for step in range(1, 4):
+        scene.publish()
+        rain(step)
+        assert (shown(scene, "bed") == -step).all() and (level == step).all()
+
+
+@pytest.mark.parametrize("trouble", ["swapped", "bound to another field", "released", "on_edit raises"])
+def test_an_array_that_is_no_longer_the_fields_own_is_not_written_to(tmp_path, trouble):
+    scene = Scene(tmp_path)
+    water, spare = scene.water, np.zeros(scene.shape)
+    water["level"] = level = scene.filled(0.0) if trouble == "released" else np.zeros(scene.shape)
+    old = [level]
+
+    @water.command
+    def flood(target):
+        if trouble == "bound to another field":
+            target["bed"] = old[0]
+        elif trouble == "released":
+            scene.publisher.release(old[0])
+        target["level"] = np.ones(scene.shape)
+
+    for _ in range(12):
+        scene.publish()
+    if trouble == "swapped":
+        level, spare = spare, level
+    elif trouble == "on_edit raises":
+        water.on_edit = lambda field, rows: 1 / 0
+    with pytest.raises(UsageError, match="knows nothing of"):
+        water.handlers["flood"].apply(water)
+    assert not old[0].any() and not level.any() and not spare.any()
+
+
+@pytest.mark.parametrize("fetches", [False, True])
+def test_a_command_at_the_first_boundary_serves_a_solver_that_has_fetched_only_to_set_up(tmp_path, fetches):
+    scene = Scene(tmp_path)
+    water, rain = scene.water, raining(scene)
+    water["level"] = first = level = np.zeros(scene.shape)
+    water["level"][...] = 5
+    for step in range(1, 4):
+        level = water["level"] if fetches else level
+        level += 1
+        if step == 1:
+            rain(step)
+        assert (shown(scene) == 6 + step).all()
+    assert (level == 9).all() and (first == (6 if fetches else 9)).all()
+
+
+def test_a_solver_that_has_worked_on_the_values_keeps_them_when_it_fetches(tmp_path):
+    scene = Scene(tmp_path)
+    water, rain = scene.water, raining(scene)
+    water["level"] = level = np.zeros(scene.shape)
+    scene.publish()
+    rain(1)
+    level *= 3
+    assert (water["level"] == 3).all() and (level == 3).all()

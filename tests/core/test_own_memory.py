@@ -138,7 +138,7 @@ ASSIGNMENTS = {
 
 @pytest.mark.parametrize("new", ASSIGNMENTS)
 @pytest.mark.parametrize("bind", ["function", "once", "often"])
-def test_a_handlers_new_array_that_the_solver_lacks_fails_and_changes_nothing(tmp_path, bind, new):
+def test_a_handlers_new_array_that_the_solver_cannot_be_given_fails_and_changes_nothing(tmp_path, bind, new):
     scene = Scene(tmp_path)
     water, level = scene.water, np.zeros(scene.shape)
 
@@ -148,7 +148,7 @@ def test_a_handlers_new_array_that_the_solver_lacks_fails_and_changes_nothing(tm
 
     for step in range(1, 9):
         if step == 1 or bind == "often":
-            water["level"] = (lambda held=level: held) if bind == "function" else level
+            water["level"] = (lambda held=level: held) if bind == "function" else np.broadcast_to(level, scene.shape)
         with pytest.raises(UsageError, match="knows nothing of"):
             water.handlers["rain"].apply(water, values=np.ones(scene.shape))
         level += 1
@@ -391,10 +391,10 @@ def test_a_repeated_command_that_leaves_the_solver_behind_runs_as_it_did_and_is_
     water, level = scene.water, np.zeros(scene.shape)
     water["level"] = (lambda: level) if function else level
     water.command(lambda target: target.__setitem__("level", target["level"] + 1), name="rain")
-    water.repeating = True
+    water.repeating = water.old_rules = True
     water.handlers["rain"].apply(water)
     add_one(water)
-    water.repeating = False
+    water.repeating = water.old_rules = False
     with pytest.raises(UsageError, match="knows nothing of"):
         field(scene.publish(), "level")
     assert not level.any() and (water["level"] == 2).all() and (field(scene.publish(), "level") == 2).all()

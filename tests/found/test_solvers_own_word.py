@@ -7,7 +7,6 @@ import pytest
 from tests.found.bound_arrays_support import look, start_solver
 
 RENUMBERED = pytest.mark.xfail(strict=True, reason="bug 339: renumbered points look like points that have moved")
-HELD = pytest.mark.xfail(strict=True, reason="bug 340: a solver that keeps its host copy seems to compute in that")
 BOUNDED = """
     water = steering.mesh("water", domain=(0, 0, 64, 8), cells=(64, 8), fields={{"h": ""}})
     water.set_layout([0] * 8, [(8 * at, 0) for at in range(8)], [(8 * at + 8, 8) for at in range(8)])
@@ -66,9 +65,7 @@ def test_a_command_by_id_reaches_the_point_that_was_shown_with_it(start_cluster,
             assert reply.value.tolist() == [5]
 
 
-@pytest.mark.parametrize(
-    "binding", ["lambda: to_host()", "to_host()", pytest.param("state.host = to_host()", marks=HELD)]
-)
+@pytest.mark.parametrize("binding", ["lambda: to_host()", "to_host()", "state.host = to_host()"])
 def test_a_handler_may_change_a_device_and_bind_a_new_copy(start_cluster, tmp_path, binding):
     body = f"""
     water, device = mesh("h"), [0.0]

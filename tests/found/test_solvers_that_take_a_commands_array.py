@@ -117,6 +117,5 @@ def test_a_command_whose_array_was_not_taken_fails_in_a_replay_too(site):
     assert result(site, "replay", start(site, "replay", replay=str(log), last=state["last"], **options)) == state
 
 
-@pytest.mark.xfail(strict=True, reason="bug 276: with no declared effect, the first of each attempt fails")
 def test_a_solver_may_fetch_a_handlers_array_after_any_command(site):
     assert attempt(site, 1, "lift", effects=[], also="applied")[0] == "applied"

@@ -18,6 +18,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.region import brief
 from livesteer.model.spec import ObjectSpec
+from livesteer.rank.handover import can_take, copy_into, copy_of, is_called_back
 from livesteer.rank.places import Solver, is_in_a_variable, receivers, solver_is_in_python
 from livesteer.rank.steerable import Frames, Steerable
 from livesteer.rank.swaps import RHYTHM, Rhythm, Swaps
@@ -69,6 +70,8 @@ class _Replaced(NamedTuple):
     function: Callable[[], Any] | None
     watch: Watch | None
     table: Layout | Rows
+    stale: bool
+    covered: Any
 
 
 class _Checked(Mapping[str, Any]):
@@ -126,6 +129,10 @@ class Fielded(Steerable):
         self._undone: list[str] = []  # fields whose functions have wiped out what this handler wrote
         self._replaced: dict[str, _Replaced] = {}  # by this handler
         self._fetched: set[str] = set()  # by the solver, since its first boundary
+        self._early_fetches: dict[str, Solver] = {}  # the last of each before that, which may be the set-up's
+        self._covered: dict[
+            str, tuple[Any, int]
+        ] = {}  # what arrays held before a handler's were copied in, and a digest
         self._offered: set[str] = set()  # handlers' new arrays, which the solver must fetch when it hears of them
         self._rivals: dict[str, Rival] = {}  # of those that it is taken to fetch anyway
         self._outrun: set[str] = set()  # fields whose rivals have won, which no fetch can mend
@@ -133,9 +140,8 @@ class Fielded(Steerable):
         publisher.enrol(self)
 
     def __getitem__(self, field: str) -> Any:
-        if not self.handling:
-            self._fetched.add(field)
-            self._offered.discard(field)
+        if (field not in self._fetched or self._offered or self._covered) and not self.handling:
+            self._note_fetch(field)
         if field in self._trusted:
             return self.arrays[field]
         if self.handling and (field in self.watches or field in self.swaps or self.is_stale(field)):
@@ -172,9 +178,12 @@ class Fielded(Steerable):
             if field not in self.functions or not self._is_throwaway(field):
                 return
         if field not in self._replaced and (self.handling or self.reacting) and self._may_lose(field):
-            before = self.arrays.get(field), self.functions.get(field), self.watches.get(field)
-            self._replaced[field] = _Replaced(*before, self.table)
+            if field in self.swaps:
+                self.swaps[field].look(self.arrays[field])
+            before = self.arrays.get(field), self.functions.get(field), self.watches.get(field), self.table
+            self._replaced[field] = _Replaced(*before, self.is_stale(field), self._covered.get(field, (None,))[0])
         self._offered.discard(field)
+        self._covered.pop(field, None)
         self._end_rivalry(field)
         self._before_write.pop(field, None)
         self._trusted.pop(field, None)
@@ -203,7 +212,7 @@ class Fielded(Steerable):
 
     def unbind(self, field: str) -> None:
         """Forget a field's array, whose memory is about to be freed."""
-        for known in (self.arrays, self.functions, self.fitting, self._failures, self._trusted):
+        for known in (self.arrays, self.functions, self.fitting, self._failures, self._trusted, self._covered):
             known.pop(field, None)
         self._take_swaps(field)
         self._offered.discard(field)
@@ -238,6 +247,8 @@ class Fielded(Steerable):
         replaced, self._replaced, self._before_write, self.handling = self._replaced, {}, {}, False
         undone, self._undone, self.reacting = self._undone, [], False
         lost = [field for field, it in replaced.items() if not self._settle_binding(field, it, arguments, announced)]
+        if self._covered:
+            self._covered = {field: (it[0], self._digest(field)) for field, it in self._covered.items()}
         if undone:
             return self.misfit(undone[0], _THROWAWAY)
         return self.misfit(lost[0], _NOT_THE_SOLVERS) if lost else None
@@ -252,6 +263,8 @@ class Fielded(Steerable):
 
     def touched(self, readable: bool = True) -> None:
         self.bounds = {}
+        if self._covered:
+            self._covered = {}
         while self._offered:
             self.disown(self._offered.pop(), _NOT_THE_SOLVERS)
         if self.watches:
@@ -264,7 +277,7 @@ class Fielded(Steerable):
             self._follow_rhythms(readable)
         if self._swaps_due or (readable and self._swaps_open):
             if not self._running:
-                self._running, self._fetched = True, set()
+                self._running, self._early_fetches = True, {}
             for field, swaps in self.swaps.items():
                 if swaps.due:
                     swaps.pass_boundary(self.arrays[field], readable, partial(self._is_shown_elsewhere, field))
@@ -476,7 +489,7 @@ class Fielded(Steerable):
     def _settle_binding(self, field: str, before: _Replaced, arguments: Iterable[Any] | None, announced: bool) -> bool:
         """A handler has assigned to the field. False if the solver won't get that array, and so keeps its binding.
 
-        Neither array is written to, since nothing says what else the handler or the solver uses it for.
+        One that fetches the field gets the new array, since it may keep the old as an earlier state.
         """
         new = self.arrays.get(field)
         if field in self.functions or new is None:
@@ -494,10 +507,14 @@ class Fielded(Steerable):
         if not (before.function or self._was_lost(field)):
             if before.table is not self.table or not _solver_shows(before.array):
                 return True
-            if field in self._fetched or announced:
+            early = self._early_fetches.get(field)
+            fetches = early.was_in_time_loop() if early else field in self._fetched
+            if not fetches and arguments is not None and self._copy_through(field, before):
+                return True
+            if fetches or announced:
                 self._rivals[field] = Rival(before.array, self.arrays[field])
                 self._trusted.pop(field, None)
-            if field in self._fetched:
+            if fetches:
                 return True
             if announced:
                 self._offered.add(field)
@@ -509,11 +526,53 @@ class Fielded(Steerable):
             self[field] = before.function
             self.ask(field)
             return False
+        self._bind_as(field, before)
+        return False
+
+    def _bind_as(self, field: str, before: _Replaced) -> None:
         self[field] = before.array
         if before.watch:
             self.watches[field] = before.watch
             self._trusted.pop(field, None)
-        return False
+
+    def _copy_through(self, field: str, before: _Replaced) -> bool:
+        """Write a handler's new array into the solver's own, as a stock command would. False if that can't be done."""
+        new = self.arrays[field]
+        if self.old_rules or before.stale or not can_take(before.array, new, self._publisher.lends):
+            return False
+        if any([self._is_shown_elsewhere(field, it) for it in patches_of(before.array)[:1]]):
+            return False
+        self._bind_as(field, before)
+        self.handling = True
+        try:
+            own = self.edit(field)
+            covered = copy_of(own) if before.covered is None else before.covered
+            copy_into(own, new)
+        except Exception:  # in the solver's `on_edit`
+            self.handling = False
+            self[field] = new
+            return False
+        finally:
+            self.handling, self._replaced = False, {}
+        self._covered[field] = covered, 0
+        self._trusted.pop(field, None)
+        return True
+
+    def _note_fetch(self, field: str) -> None:
+        """A solver that responds to a command by fetching its field gets a new array, and has its old one back."""
+        if not self.reacting and is_called_back():
+            return
+        if self._running:
+            self._fetched.add(field)
+        else:
+            self._early_fetches[field] = Solver()
+        self._offered.discard(field)
+        (covered, digest), old = self._covered.pop(field, (None, 0)), self.arrays.get(field)
+        if covered is not None and can_take(old, covered, self._publisher.lends) and digest == self._digest(field):
+            self[field] = copy_of(old)
+            copy_into(old, covered)
+            self._rivals[field] = Rival(old, self.arrays[field])
+            self._trusted.pop(field, None)
 
     def _has_solver_values(self, field: str, new: Any, old: Any) -> bool:
         """Whether its function, which has just been called, gives copies of what the handler has changed elsewhere."""

@@ -72,6 +72,9 @@ class Publisher:
             with self._lock:
                 self._pool.give_back(array)
 
+    def lends(self, array: np.ndarray) -> bool:
+        return bool(self._pool and self._pool.find(array))
+
     def share(self, array: np.ndarray) -> np.ndarray:
         if hasattr(array, "mask"):
             raise UsageError("a masked array can't be shared; share one with NaN in its masked cells")
