@@ -33,3 +33,17 @@ def test_they_need_not_meet_and_the_action_runs_at_its_step(start_cluster, tmp_p
         assert client.schedule("knobs", "set", {"gate": 1.0}, at_time=moment).wait().status == "applied"
         wait_until(lambda: steps_in("gate0") and steps_in("gate1"))
     assert steps_in("gate0") == steps_in("gate1") == [moment]
+
+
+def test_ranks_whose_clocks_differ_reach_the_action_though_they_wait_outside_mpi(start_cluster, tmp_path):
+    def last_times():
+        return [float(text) for it in sorted(marks.glob("-1.*")) if (text := it.read_text())]
+
+    (marks := tmp_path / "marks").mkdir()
+    run("mpicc", *STRICT, HERE / "quickening.c", *config(), "-o", "quickening.out", cwd=tmp_path)
+    command = ["env", "LIVESTEER_NODE=node0", "mpiexec", "-n", "4", "-wdir", tmp_path, tmp_path / "quickening.out"]
+    with start_cluster(nodes=1, command=list(map(str, command))).connect(timeout=60) as client:
+        assert client.schedule("clock", "set", {"gate": 1.0}, at_time=1e6).wait().status == "applied"
+        client["clock"].set(leap=1e5)
+        wait_until(lambda: len(last_times()) == 4, 60)
+    assert last_times() == [1.05e6, 1.1e6, 1.1e6, 1.1e6]

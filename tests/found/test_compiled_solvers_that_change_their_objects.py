@@ -159,7 +159,7 @@ def test_binding_can_wait_when_the_boundary_is_not_looking(start_cluster, build,
             time.sleep(0.01 * (number % 5))
 
 
-@pytest.mark.parametrize("driven", [False, bug("bug 439: a Python driver hides the rhythm", True)])
+@pytest.mark.parametrize("driven", [False, True])
 def test_a_swap_with_no_new_binding_gives_an_error(start_cluster, build, driven):
     solver = build(SWAPPING.replace("BEFORE", ""), *["-shared", "-fPIC"] * driven)
     command = [sys.executable, "-c", f"import ctypes; ctypes.CDLL({solver!r}).main()"] if driven else [solver]
@@ -171,7 +171,7 @@ def test_a_swap_with_no_new_binding_gives_an_error(start_cluster, build, driven)
             time.sleep(0.01)
 
 
-@pytest.mark.parametrize("reads", [0, bug("bug 440: publish leaves a number cached", 1)])
+@pytest.mark.parametrize("reads", [0, 1])
 def test_a_replay_reads_what_a_closing_gave_to_late_parameters(start_cluster, build, tmp_path, reads):
     solver = build(DECLARING_LATE, f"-DREADS={reads}", f'-DFOLDER="{tmp_path}"')
     cluster = start_cluster(nodes=1, command=[solver, "1", ""])
@@ -186,9 +186,10 @@ def test_a_replay_reads_what_a_closing_gave_to_late_parameters(start_cluster, bu
     assert run(solver, 11, f"replay = '{cluster.export_log()}'", cwd=tmp_path) == "sum 1000\n"
 
 
-@pytest.mark.parametrize("order", [1, bug("bug 441: a deleted object counts as missed", -1)])
+@pytest.mark.parametrize("order", [1, -1])
 def test_a_group_does_not_say_that_a_command_ran_on_a_deleted_object(start_cluster, build, order):
     group = [("plate", "set", {"field": "u", "value": 5}), ("job", "set", {"side": 16})]
     with start_cluster(nodes=1, budget=0.5, command=[build(REMESHING)]).connect(timeout=60) as client:
         outcome = client.command_all(group[::order]).wait()
-    assert outcome.status != "missed", outcome.error
+    told = ("applied", "") if order == 1 else ("failed", "command 2 of 2: no rank has 'plate' any more")
+    assert (outcome.status, outcome.error) == told

@@ -51,10 +51,10 @@ class Bridge:
         code = MISUSE if isinstance(error, UsageError | TypeError | ValueError) else FAILED
         return code, text.replace("\0", " ").encode(errors="replace").decode()
 
-    def attach(self, comm: int, resume: bytes | None, options: str | None, data_bytes: int = 0) -> None:
+    def attach(self, comm: int, resume: bytes | None, options: str | None, data_bytes: int = 0, post: int = 0) -> None:
         if self._is_open:
             raise UsageError("this process is attached already; close that run first")
-        ranks = CompiledComm(comm, self._reduce, data_bytes) if comm else None
+        ranks = CompiledComm(comm, self._reduce, data_bytes, post) if comm else None
         self._steering = attach(ranks, resume=resume, **declarations.keywords(options))
         self._steering.charge_binding(lambda: self._spent_s.value)
         self._is_open, self._objects, self._arrays, self._effects = True, {}, {}, frozenset()
@@ -91,8 +91,11 @@ class Bridge:
     def caused(self, effect: str) -> bool:
         return effect in self._effects
 
-    def publish(self, step: int, time: float) -> None:
-        self._run.publish(step, time)
+    def publish(self, step: int, time: float) -> float:
+        """How many commands ran, as those of a closing that is repeated may."""
+        index = (run := self._run).index
+        run.publish(step, time)
+        return float(run.index - index)
 
     def mesh(
         self,

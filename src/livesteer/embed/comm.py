@@ -4,13 +4,16 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from ctypes import CFUNCTYPE, Structure, addressof, c_char, c_int, c_void_p, string_at
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from livesteer.model.errors import SteeringError, UsageError
+from livesteer.rank.comm import minimum_by_messages
 
 Reduce = Callable[[int, int, np.ndarray], int]  # the shim's: calls the function at an address, with data and values
+_Post = CFUNCTYPE(c_int, c_void_p, c_void_p, c_int, c_int, c_int)
 _PIECE_BYTES_MAX = 1 << 30  # counts are C ints
 # MPI writes to a request's array even if the run has been dropped.
 _under_way: set[_Request] = set()
@@ -29,14 +32,16 @@ class _Functions(Structure):
 
 
 class CompiledComm:
-    def __init__(self, address: int, reduce: Reduce, data_bytes: int = 0) -> None:
-        """With `data_bytes`, each reduction that is started gets its own copy of the data."""
+    def __init__(self, address: int, reduce: Reduce, data_bytes: int = 0, post: int = 0) -> None:
+        """With `data_bytes`, each reduction or message that is started gets its own copy of the data."""
         self._functions = it = _Functions.from_buffer_copy(_Functions.from_address(address))
         if not (0 <= it.rank < it.size and it.minimum and it.broadcast):
             raise UsageError("a livesteer_comm needs a rank below its size, a minimum and a broadcast")
         self.rank, self.size, self._data, self._minimum = it.rank, it.size, it.data or 0, it.minimum
         self._reduce, self._data_bytes = reduce, data_bytes if it.data else 0
-        self.independent = self._data_bytes > 0
+        self.independent = bool(self._data_bytes and post and it.finish_minimum)
+        if self.independent:
+            self.minimum_or_leave = partial(minimum_by_messages, self, partial(self._post, _Post(post)))
         if it.start_minimum and it.finish_minimum:
             self.start_minimum = self._start_minimum
 
@@ -54,10 +59,16 @@ class CompiledComm:
         return bytes(buffer)
 
     def _start_minimum(self, values: np.ndarray) -> _Request:
+        return self._start(values, lambda data: self._reduce(self._functions.start_minimum, data, values))
+
+    def _post(self, post: Callable[..., int], values: np.ndarray, rank: int, sends: bool) -> _Request:
+        return self._start(values, lambda data: post(data, _address(values), len(values), rank, sends))
+
+    def _start(self, values: np.ndarray, begin: Callable[[int], int]) -> _Request:
         copy = np.frombuffer(string_at(self._data, self._data_bytes), np.uint8).copy()
         data = _address(copy) if self._data_bytes else self._data
         _under_way.add(request := _Request(self._functions.finish_minimum, data, (copy, values)))
-        _check(self._reduce(self._functions.start_minimum, data, values))
+        _check(begin(data))
         return request
 
 

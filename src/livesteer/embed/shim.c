@@ -189,13 +189,13 @@ static int get_number(const char *method, const char *owner, const char *name, v
 }
 
 int livesteer_attach(const livesteer_comm *comm, const void *resume, size_t resume_bytes, const char *options) {
-    return livesteer_attach_copying(comm, 0, resume, resume_bytes, options);
+    return livesteer_attach_copying(comm, 0, NULL, resume, resume_bytes, options);
 }
 
-int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, const void *resume, size_t resume_bytes,
-                             const char *options) {
-    return forgetting(collective("attach", "(Ky#sK)", AT(comm), (const char *)resume, (Py_ssize_t)resume_bytes, options,
-                                 SIZE(data_bytes)));
+int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, livesteer_post post, const void *resume,
+                             size_t resume_bytes, const char *options) {
+    return forgetting(collective("attach", "(Ky#sKK)", AT(comm), (const char *)resume, (Py_ssize_t)resume_bytes,
+                                 options, SIZE(data_bytes), AT(post)));
 }
 
 int livesteer_close(void) {
@@ -226,7 +226,10 @@ int livesteer_apply(int64_t step, double time) {
 
 bool livesteer_caused(const char *effect) { return has_effects && call("caused", "(s)", effect) == 1; }
 
-int livesteer_publish(int64_t step, double time) { return collective("publish", "(Ld)", (long long)step, time); }
+int livesteer_publish(int64_t step, double time) {
+    int code = collective("publish", "(Ld)", (long long)step, time);
+    return code || returned > 0 ? forgetting(code) : LIVESTEER_OK;
+}
 
 int livesteer_mesh(const char *name, int dim, const double *domain, const int *cells, int levels, const int *ratios,
                    int ghosts, const char *fields, const char *options) {

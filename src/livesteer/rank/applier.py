@@ -192,11 +192,12 @@ class Applier:
         may_undo = stops and any([self._may_fail(it) for it in parts[1 : first_own + 1]])
         undo, self._reacted = Undo(self.targets) if may_undo else None, False
         for place, part in enumerate(parts):
-            refusal = self._admit(part, arrays[place], checking=False) if place else None  # a handler may rebind
-            if refusal and refusal.fate == "rejected":
-                results.append(
-                    refusal._replace(fate="failed", error=refusal.error * (self._comm.rank in refusal.raised))
-                )
+            refusal = (
+                self._admit(part, arrays[place], checking=False) if place else None
+            )  # a handler may rebind or delete
+            if refusal and (stops or refusal.fate == "rejected"):
+                here = self._comm.rank in refusal.raised or not refusal.raised
+                results.append(refusal._replace(fate="failed", error=refusal.error * here))
                 break
             results.append(refusal or self._perform(part, arrays[place], undo if place <= first_own else None))
             may_fail = stops and place + 1 < len(parts) and (part.effects or self._may_fail(part))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import ctypes
+from collections.abc import Callable
 from time import monotonic, thread_time
 from typing import Any, Protocol
 
@@ -41,6 +42,25 @@ class Communicator(Protocol):
     def broadcast(self, data: bytes | None, root: int) -> bytes: ...
 
 
+def minimum_by_messages(
+    comm: Communicator, post: Callable[[np.ndarray, int, bool], Any], values: np.ndarray, waits: bool
+) -> list[Any]:
+    """A rank that waits gets the minimum of all ranks, or else of some, among which is one that has not waited.
+
+    MPI's own reduction would need the ranks that have left to pass on what comes later. Here they send all their
+    messages at once. `post` starts a send or a receive. Returns the requests that are still under way.
+    """
+    started = []
+    for distance in [1 << it for it in range((comm.size - 1).bit_length())]:
+        to, source, theirs = (comm.rank + distance) % comm.size, (comm.rank - distance) % comm.size, values.copy()
+        started += [post(values, to, True), post(theirs, source, False)]
+        if waits:
+            while started:
+                started.pop().Wait()
+            np.minimum(values, theirs, out=values)
+    return started
+
+
 class Alone:
     rank, size = 0, 1
 
@@ -70,20 +90,10 @@ class Mpi:
         return _keep([(self._comm.Iallreduce(self._in_place, values, self._min), values)])[0]
 
     def minimum_or_leave(self, values: np.ndarray, waits: bool) -> list[Any]:
-        """A rank that waits gets the minimum of all ranks, or else of some, among which is one that has not waited.
+        return minimum_by_messages(self, self._post, values, waits)
 
-        MPI's own reduction would need the ranks that have left to pass on what comes later. Here they send all their
-        messages at once. Returns their requests.
-        """
-        comm, started = self._comm, []
-        for distance in [1 << it for it in range((self.size - 1).bit_length())]:
-            to, source, theirs = (self.rank + distance) % self.size, (self.rank - distance) % self.size, values.copy()
-            if waits:
-                comm.Sendrecv(values, to, recvbuf=theirs, source=source)
-                np.minimum(values, theirs, out=values)
-            else:
-                started += [(comm.Isend(values, to), values), (comm.Irecv(theirs, source), theirs)]
-        return _keep(started)
+    def _post(self, values: np.ndarray, rank: int, sends: bool) -> Any:
+        return _keep([((self._comm.Isend if sends else self._comm.Irecv)(values, rank), values)])[0]
 
     def broadcast(self, data: bytes | None, root: int) -> bytes:
         size = np.array([len(data or b"")])

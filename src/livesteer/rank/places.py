@@ -24,6 +24,7 @@ _FRAMES_MAX, _KEYS_MAX, _FOUND_MAX = 6, 5, 16
 _ITEMS_MAX, _SLOTS_MAX = 500, 8  # of one mapping or object, and of one sequence
 _LEAVES = frozenset([int, float, bool, str, bytes, type(None), type(len), np.float64, np.ufunc])
 _SEQUENCES = (list, tuple, deque)
+_BRIDGE = "livesteer.embed.bridge"
 Key = str | int
 _Queues = tuple[deque[Any], deque[Any]]
 
@@ -175,10 +176,10 @@ def _is_ours(module: Any) -> bool:
 
 
 def _solver_frames() -> list[FrameType]:
-    """Innermost first."""
+    """Innermost first. A compiled solver has none, even if a script has called it."""
     frames, frame = [], sys._getframe().f_back
-    while frame:
-        if not _is_ours(frame.f_globals.get("__name__")):
+    while frame and (module := frame.f_globals.get("__name__")) != _BRIDGE:
+        if not _is_ours(module):
             frames.append(frame)
         frame = frame.f_back
     return frames

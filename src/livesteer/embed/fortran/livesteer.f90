@@ -79,21 +79,25 @@ contains
     livesteer_fail = c_fail(c(message))
   end function
 
-  !> An empty or unallocated `resume` starts afresh. `data_bytes` is as for livesteer_attach_copying.
-  recursive subroutine livesteer_attach(comm, resume, options, stat, data_bytes)
+  !> An empty or unallocated `resume` starts afresh. `data_bytes` and `post` are as for livesteer_attach_copying.
+  recursive subroutine livesteer_attach(comm, resume, options, stat, data_bytes, post)
     type(livesteer_comm), intent(in), optional :: comm
     integer(c_int8_t), intent(in), optional :: resume(:)
     character(*), intent(in), optional :: options
     integer, intent(out), optional :: stat
     integer, intent(in), optional :: data_bytes
+    type(c_funptr), intent(in), optional :: post
+    type(c_funptr) :: posting
     integer(c_int8_t), allocatable :: bytes(:)
     integer(c_size_t) :: count, copied
     count = 0
     copied = 0
+    posting = c_null_funptr
+    if (present(post)) posting = post
     if (present(data_bytes)) copied = data_bytes
     if (present(resume)) count = size(resume, kind=c_size_t)
     if (count > 0) bytes = resume
-    call check(c_attach(comm, copied, bytes, count, c(options)), stat)
+    call check(c_attach(comm, copied, posting, bytes, count, c(options)), stat)
   end subroutine
 
   recursive subroutine livesteer_close(stat)

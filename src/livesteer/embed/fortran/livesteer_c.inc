@@ -7,12 +7,13 @@ interface
     import
     type(c_ptr), value :: text
   end function
-  integer(c_int) function c_attach(comm, data_bytes, resume, resume_bytes, options) &
+  integer(c_int) function c_attach(comm, data_bytes, post, resume, resume_bytes, options) &
       bind(c, name="livesteer_attach_copying")
     import
     type(livesteer_comm), intent(in), optional :: comm
     integer(c_int8_t), intent(in), optional :: resume(*)
     integer(c_size_t), value :: data_bytes, resume_bytes
+    type(c_funptr), value :: post
     character(kind=c_char), intent(in) :: options(*)
   end function
   integer(c_int) function c_close() bind(c, name="livesteer_close")

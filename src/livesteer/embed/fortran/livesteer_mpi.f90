@@ -29,7 +29,7 @@ contains
     call MPI_Comm_size(comm, ranks, code)
     call livesteer_attach(livesteer_comm(rank, ranks, c_loc(own), c_funloc(minimum), c_funloc(broadcast), &
                                          c_funloc(start), c_funloc(finish)), resume, options, stat, &
-                          storage_size(own) / 8)
+                          storage_size(own) / 8, c_funloc(post))
     code = 0
     if (present(stat)) code = stat
     unused => own
@@ -67,6 +67,16 @@ contains
     type(state), pointer :: own
     call c_f_pointer(data, own)
     call MPI_Iallreduce(MPI_IN_PLACE, values, count, MPI_DOUBLE_PRECISION, MPI_MIN, own%comm, own%request, start)
+  end function
+
+  integer(c_int) function post(data, values, count, rank, sends) bind(c, name="livesteer_fortran_post")
+    type(c_ptr), value :: data
+    integer(c_int), value :: count, rank, sends
+    real(c_double), asynchronous :: values(count)
+    type(state), pointer :: own
+    call c_f_pointer(data, own)
+    if (sends /= 0) call MPI_Isend(values, count, MPI_DOUBLE_PRECISION, rank, 0, own%comm, own%request, post)
+    if (sends == 0) call MPI_Irecv(values, count, MPI_DOUBLE_PRECISION, rank, 0, own%comm, own%request, post)
   end function
 
   integer(c_int) function finish(data, wait, done) bind(c, name="livesteer_fortran_finish")

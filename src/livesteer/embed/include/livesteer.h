@@ -53,10 +53,12 @@ typedef struct {
 
 /* `comm` is NULL for one process. `resume` is NULL, or what livesteer_checkpoint gave. Collective. */
 int livesteer_attach(const livesteer_comm *comm, const void *resume, size_t resume_bytes, const char *options);
-/* The same, where several reductions may be under way, as under MPI. Each start_minimum, and its finish_minimum, gets
- * a copy of the `data_bytes` at comm->data to keep its request in. Ranks then needn't meet while a schedule waits. */
-int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, const void *resume, size_t resume_bytes,
-                             const char *options);
+/* Starts to send `values` to `rank`, or else to receive them from it, in order. finish_minimum finishes that too. */
+typedef int (*livesteer_post)(void *data, double *values, int count, int rank, int sends);
+/* livesteer_attach, for ranks that have messages, and so needn't meet while a schedule waits. Each start_minimum or
+ * `post`, and its finish_minimum, gets a copy of the `data_bytes` at comm->data to keep its request in. */
+int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, livesteer_post post, const void *resume,
+                             size_t resume_bytes, const char *options);
 /* Bound arrays must still exist. Call it before MPI_Finalize. Collective. */
 int livesteer_close(void);
 /* What to store in the solver's own checkpoint. The bytes last until the next call of this function. */

@@ -25,6 +25,12 @@ static inline int livesteer_mpi_start(void *data, double *values, int count) {
     return MPI_Iallreduce(MPI_IN_PLACE, values, count, MPI_DOUBLE, MPI_MIN, state->comm, &state->request);
 }
 
+static inline int livesteer_mpi_post(void *data, double *values, int count, int rank, int sends) {
+    livesteer_mpi_state *state = (livesteer_mpi_state *)data;
+    if (sends) return MPI_Isend(values, count, MPI_DOUBLE, rank, 0, state->comm, &state->request);
+    return MPI_Irecv(values, count, MPI_DOUBLE, rank, 0, state->comm, &state->request);
+}
+
 static inline int livesteer_mpi_finish(void *data, int wait, int *done) {
     MPI_Request *request = &((livesteer_mpi_state *)data)->request;
     *done = 1;
@@ -44,7 +50,7 @@ static inline int livesteer_attach_mpi(MPI_Comm comm, const void *resume, size_t
     }
     MPI_Comm_rank(comm, &ranks.rank);
     MPI_Comm_size(comm, &ranks.size);
-    code = livesteer_attach_copying(&ranks, sizeof *state, resume, resume_bytes, options);
+    code = livesteer_attach_copying(&ranks, sizeof *state, livesteer_mpi_post, resume, resume_bytes, options);
     if (!code) {
         unused = attached;
         attached = state;
