@@ -1,0 +1,45 @@
+"""A token that release 8e7a9b2 revoked is refused after the upgrade, unless the changelog gives a step."""
+
+from __future__ import annotations
+
+import re
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from tests.found.deployment_support import ROOT, deployment, with_and_without
+
+
+@pytest.fixture(scope="module")
+def release(tmp_path_factory) -> dict[str, str]:
+    source = tmp_path_factory.mktemp("release")
+    archive = subprocess.run(["git", "archive", "8e7a9b2", "src", "native"], cwd=ROOT, capture_output=True, check=False)
+    if archive.returncode:
+        pytest.skip("the repository lacks release 8e7a9b2")
+    subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
+    subprocess.run([sys.executable, source / "native" / "build.py"], check=True)
+    return {"PYTHONPATH": str(source / "src")}
+
+
+@pytest.mark.parametrize(
+    "by_release", with_and_without(True, False, "bug 450: an earlier release's revocation leaves nothing to spread")
+)
+def test_a_revoked_token_is_refused_by_a_gateway_with_its_own_folder(tmp_path, release, by_release):
+    with deployment(tmp_path) as site:
+        copy = site.home / "copy"
+        site.init()
+        site.must("livesteer", "token", "add", "ada", "--steer", "--out", "ada.json", env=release)
+        shutil.copytree(site.folder, copy)
+        site.call("livesteer", "token", "revoke", "ada", env=release if by_release else None)
+        shutil.copytree(site.folder / "tokens", copy / "tokens", dirs_exist_ok=True)
+        site.start("gateway", "livesteer", "gateway", "--dir", copy)
+        site.role("station")
+        site.role("agent")
+        site.solver()
+        site.connect().close()
+        site.call("livesteer", "token", "revoke", "ada")
+        _, said = site.call("livesteer", "command", "--dir", "ada.json", "--timeout", 60, "tally", "set", "level=3")
+        has_step = re.search(r"^\|.*\brevoked\b.*\|$", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)
+        assert "revoked" in said or (by_release and has_step), said
