@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from tests.found.deployment_support import ROOT, deployment, with_and_without
+from tests.found.deployment_support import ROOT, deployment, free_ports, with_and_without
 
 
 @pytest.fixture(scope="module")
@@ -29,7 +29,7 @@ def release(tmp_path_factory) -> dict[str, str]:
 def test_a_revoked_token_is_refused_by_a_gateway_with_its_own_folder(tmp_path, release, by_release):
     with deployment(tmp_path) as site:
         copy = site.home / "copy"
-        site.init()
+        site.must("livesteer", "init", "--port", free_ports(20), "--shm-dir", site.shm, env=release)
         site.must("livesteer", "token", "add", "ada", "--steer", "--out", "ada.json", env=release)
         shutil.copytree(site.folder, copy)
         site.call("livesteer", "token", "revoke", "ada", env=release if by_release else None)
