@@ -29,7 +29,9 @@ level = water["level"] = np.full((4, 4), float(first))
 
 
 @water.command
-def drain_the_east(target):
+def drain_the_east(target, west_raises: bool = False):
+    if comm.rank == 0 and west_raises:
+        raise ValueError("nothing to drain here")
     if comm.rank == 1:
         target["level"] = np.zeros_like(level)
 
@@ -56,18 +58,18 @@ LOST = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize("how", ["resume", "replay"])
-@pytest.mark.parametrize("agent_down", [pytest.param(True, marks=LOST), False])
-def test_a_later_confirmed_write_reaches_the_solver_again(start_cluster, tmp_path, agent_down, how):
+@pytest.mark.parametrize("cause", [*(pytest.param(it, marks=LOST) for it in ("agent down", "other error")), None])
+def test_a_later_confirmed_write_reaches_the_solver_again(start_cluster, tmp_path, cause, how):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     command = [sys.executable, "-m", "mpi4py", str(program), str(tmp_path)]
     cluster = start_cluster(command=[*command, "run"], nodes=2, ranks=2, mpi=True, budget=0.5)
     with cluster.connect(timeout=60) as run:
         water = run["water"]
         wait_until(lambda: run.status().step > 10, 60, "ten steps")
-        if agent_down:
+        if cause == "agent down":
             cluster.hold("agent1")
-        mistake = water.drain_the_east().wait()
-        if agent_down:
+        mistake = water.drain_the_east(cause == "other error").wait()
+        if cause == "agent down":
             cluster.release("agent1")
         write = water.add("level", 100).wait()
         (tmp_path / "end").touch()
