@@ -55,6 +55,7 @@ static PyMethodDef functions[] = {
     {"match_points", shielded_match_points, METH_VARARGS},
     {"overlap", py_overlap, METH_O},
     {"paint", shielded_paint, METH_VARARGS},
+    {"recounted", (PyCFunction)(void (*)(void))py_recounted, METH_FASTCALL},
     {"rows", py_rows, METH_O},
     {"select", shielded_select, METH_VARARGS},
     {"spans", py_spans, METH_O},

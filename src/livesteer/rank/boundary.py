@@ -22,7 +22,7 @@ from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED
 from livesteer.frames.fence import fence
 from livesteer.frames.writer import FrameWriter
 from livesteer.rank.catalogue import Objects
-from livesteer.rank.clock import held_s
+from livesteer.rank.clock import CALL_S_MAX, held_s
 from livesteer.rank.comm import Communicator
 from livesteer.rank.commands import NOTHING, Commands
 from livesteer.rank.costs import Costs
@@ -33,8 +33,8 @@ from livesteer.rank.publisher import Publisher
 from livesteer.rank.schedules import Pace
 from livesteer.rank.voter import Voter
 
-# What `apply` and `publish` are charged when they have nothing to do, since timing that would double it. Skipped ones
-# cost less, but more the longer the step has had to push them out of the caches.
+# The least that `apply` and `publish` are charged when they have nothing to do. Skipped ones aren't timed, since that
+# would double their cost. It is less, but more the longer the step has had to push them out of the caches.
 _CALLS_S, _SKIPPED_S, _COOLING = 1e-5, 2.5e-6, 0.003
 _FIRST_FRAMES = 3  # they fault their pages in, which is part of starting up, and says nothing of those to come
 
@@ -58,7 +58,18 @@ class Boundary:
         *("_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_words"),
         *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
         *("_skips", "_unframed_steps", "_voter", "_writer", "costs", "looking"),
-        *("_framed", "_met", "_returned_at", "_readable", "_trails_s", "_ordinal", "_counted", "excused", "lazy"),
+        *(
+            "_framed",
+            "_met",
+            "_plain_s",
+            "_returned_at",
+            "_readable",
+            "_trails_s",
+            "_ordinal",
+            "_counted",
+            "excused",
+            "lazy",
+        ),
     )
 
     def __init__(
@@ -85,6 +96,7 @@ class Boundary:
         self._node: Node | None = None
         self._agreed = False  # since the last `apply`
         self._returned_at = 0.0  # from `apply`
+        self._plain_s = 0.0  # that it took, if it had no commands to see to
         self._met = True  # the ranks were in step at the last batch of commands, so none waited for another's lag
         self._settled = False  # the accounts have been, since the last `publish`
         self._last, self._frame = self._ledger.applied, _NONE  # as the last ballot settled
@@ -142,14 +154,15 @@ class Boundary:
             if not self._agreed:
                 self._vote_alone(step)
             self._skips = self._grant.skipped_steps if voter.voted else 0
-        voter.voted = self._agreed = False
+        voter.voted, self._agreed, began_s, plain = False, False, monotonic(), not self._commanding
         self.looking, self._keeping, self._answering = True, self._frame, self._lane.due
         if self._answering:
             self._lane.begin()
         self._commands.reach(step, time)
-        effects = self._apply_commands() if self._commanding else NOTHING
-        self._returned_at = monotonic()
+        effects = NOTHING if plain else self._apply_commands()
         self._applied_at = (held_s(), thread_time(), bool(effects)) if self._settled or effects else None
+        self._returned_at = monotonic()
+        self._plain_s = (self._returned_at - began_s) * plain
         return effects
 
     def publish(self, step: int, time: float) -> None:
@@ -224,10 +237,10 @@ class Boundary:
         return binding_s * self.lazy
 
     def _publish(self, step: int, time: float) -> None:
-        objects = self._objects
+        began_at, objects = monotonic(), self._objects
         aftermath_s, self._words[ANSWERING] = 0.0, 0
         commanded = self._applied_at is not None and self._applied_at[2]
-        own_s = self.costs.habit.explain(step, monotonic() - self._returned_at, commanded)
+        own_s = self.costs.habit.explain(step, began_at - self._returned_at, commanded)
         if self._applied_at:
             (began_s, began_cpu_s, _), self._applied_at = self._applied_at, None
             spent_s = max(held_s() - began_s - own_s, 0.0)
@@ -238,6 +251,10 @@ class Boundary:
             self._commanding = self._has_commands()
         elif self._commanding:
             self._voter.note_expecting(monotonic() - entered_at)
+        else:
+            entered_at = monotonic()
+        if (plain_s := self._plain_s + entered_at - began_at) > _CALLS_S:
+            self.costs.upkeep_s += min(plain_s, CALL_S_MAX) - _CALLS_S
         if self._publisher.redeclared:
             self._publisher.redeclared = False
             objects.check()
@@ -275,7 +292,7 @@ class Boundary:
         if voter.eventful:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
-        if grant.is_overdrawn and voter.ballot.frontier > applied and self._commands.may_wait(voter.ballot.frontier):
+        if voter.ballot.frontier > applied and grant.is_overdrawn and self._commands.may_wait(voter.ballot.frontier):
             self._last, holding_commands = applied, True
         if waiting := voter.ballot.frontier > applied and not holding_commands:
             self._last, self._commanding = min(voter.ballot.frontier, applied + grant.commands_affordable), True
@@ -295,7 +312,8 @@ class Boundary:
             self._objects.compare(self._comm, self._attempt > 0)
             self.costs.calls_s += (thread_time() - started) * (self._grant.ballots > 1)
         began_s = monotonic()
-        changes, reductions_max, binding_s = commands.changes, math.inf, self._publisher.binding_s
+        changes, reductions_max = commands.changes, math.inf
+        untaken = self._publisher.binding_s, self._publisher.lending_s
         if self._last > self._ledger.applied:
             self.costs.frames_s += self._publisher.take_editing_s()
             reductions_max = max(self._grant.commands_us, 0) / (1e6 * voter.collective_s + 1)
@@ -308,7 +326,7 @@ class Boundary:
         self.costs.upkeep_s += voter.collective_s * commands.timed
         if commands.changes != changes:
             self._publisher.take_editing_s()  # what commands copied or bound is in their own time
-            self._publisher.binding_s = binding_s
+            self._publisher.binding_s, self._publisher.lending_s = untaken
             if self._keeping is _NONE:
                 self.costs.add_commands(self._node, self._take_binding_s())
             self._charge_commands()
@@ -350,6 +368,8 @@ class Boundary:
                 started += answering_s
             aside_s = self._keep_frame(keeping, step, time)
             news, node = True, self._node
+        if self._settled:
+            costs.calls_s += self._publisher.take_lending_s() * costs.counts_calls
         changed = False
         if self._grant.regular != (self._regular_from > 0) and (self._regular_from or keeping):
             self._regular_from, changed = self._voter.published * self._grant.regular, True

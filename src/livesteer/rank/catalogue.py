@@ -47,9 +47,10 @@ class Objects:
         if key := self._query_keys.pop(name, None):
             del self.by_query_key[key]
             self.live_meshes.pop(key, None)
-        self.trails.remove(name)
+        if isinstance(own := self.own.pop(name, None), Fielded):
+            self.trails.remove(own)
         self.changed = self.unshown = True
-        return self.own.pop(name, None)
+        return own
 
     def check(self) -> None:
         """Notice new declarations. An object can be given views and commands at any time."""

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from livesteer._native import recounted
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.region import brief
@@ -111,6 +112,7 @@ class Fielded(Steerable):
         self.swaps: dict[str, Swaps] = {}  # of arrays that are not bound at every step
         self.rhythms: dict[str, Rhythm] = {}  # the same for a compiled solver
         self.rebound: set[str] = set()  # since the last boundary
+        self.stirred: dict[Fielded, None] = {}  # it enters itself whenever the next boundary must call `touched`
         self.handling = False  # a command's handler or check is running
         self.reacting = False  # a reaction to one is, which is the solver's own code
         self.repeating = False  # that command has run before, so no doubt about a binding may hold it back
@@ -162,6 +164,7 @@ class Fielded(Steerable):
     def __setitem__(self, field: str, array: np.ndarray | Sequence[np.ndarray] | Callable[[], Any]) -> None:
         """A rank with one patch may bind its array as it is. It is then a stack of one, and still not a copy."""
         plain = type(array) is np.ndarray and array.dtype is self._trusted.get(field) and array.ndim != self.lone_ndim
+        self.stirred[self] = None
         if plain and not self.handling:
             self.arrays[field] = array
             self.unchanged.discard(field)
@@ -261,7 +264,7 @@ class Fielded(Steerable):
         if field in self.functions and self._is_throwaway(field):
             raise self.misfit(field, _THROWAWAY)
 
-    def touched(self, readable: bool = True) -> None:
+    def touched(self, readable: bool = True) -> bool:
         self.bounds = {}
         if self._covered:
             self._covered = {}
@@ -284,6 +287,7 @@ class Fielded(Steerable):
             due = [it for it in self.swaps.values() if it.due]
             self._swaps_open, self._swaps_due = bool(due), any([readable or it.is_closely_watched for it in due])
         self.rebound.clear()
+        return bool(self._swaps_due or self._swaps_open or self._orphans or self._rivals or self.rhythms)
 
     def interrupt(self) -> None:
         """What changes in the arrays up to the next boundary is not all the step's work."""
@@ -329,7 +333,7 @@ class Fielded(Steerable):
             swaps.look(self.arrays[field])
             if swaps.problem:
                 self.fitting.pop(field, None)
-                self._swaps_due = True
+                self._swaps_due, self.stirred[self] = True, None
             elif swaps.ended:
                 self._take_swaps(field)
 
@@ -405,7 +409,7 @@ class Fielded(Steerable):
         raise NotImplementedError
 
     def _set_table(self, table: Layout | Rows) -> None:
-        self.table, self.bounds = table, {}
+        self.table, self.bounds, self.stirred[self] = table, {}, None
         self.unchanged.clear()
         self.fitting.clear()
         for watcher in self.table_watchers:
@@ -430,7 +434,9 @@ class Fielded(Steerable):
         return _NOT_THE_SOLVERS if field in self._outrun else self._dropped.get(field, "")
 
     def _count_holders(self) -> None:
-        arrays = self.arrays
+        if not recounted(self.watches, arrays := self.arrays):
+            return
+        self.stirred[self] = None
         for field, watch in self.watches.items():
             counts = getrefcount(arrays[field]), getrefcount(arrays[field].base) * (arrays[field].base is not None)
             if counts == watch.counts or watch.orphaned:

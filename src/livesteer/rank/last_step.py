@@ -12,15 +12,17 @@ import math
 from collections import deque
 from collections.abc import Iterator, Set
 from functools import partial
+from itertools import compress
 from time import perf_counter
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer._native import checksum
+from livesteer._native import checksum, recounted
 from livesteer.rank.comm import Communicator
 from livesteer.rank.objects import Fielded
 from livesteer.rank.turns import address
+from livesteer.rank.watch import Watch
 from livesteer.rank.witness import Cell, find_witness
 
 _STEP_S_A_SAMPLE = 1e-3  # a boundary takes one sample, and one more for so much of its step
@@ -31,6 +33,7 @@ _ROUNDING, _SCALE_MAX = 1e-14, 1e3  # a larger value may only mark cells as empt
 _HABIT_BOUNDARIES = 2
 _FIRST_SEARCH, _SEARCH_SHARE = 4, 0.002  # later ones come as the boundaries double, if they take so little of the time
 _NONE: Set[str] = frozenset()
+_ARRAY = np.ndarray  # NumPy has a `__getattr__`, so Python looks its names up afresh each time
 _TABLE = ""  # among the fields that a solver brings up to date
 _NO_TABLE = (
     "was given new rows or a new layout whenever steering.looking was true, but not before close, so it may hold an "
@@ -49,6 +52,20 @@ MOVED_ON = (
 class _Trail:
     """Of one mesh or point set."""
 
+    __slots__ = (
+        "_addresses",
+        "_alone",
+        "_columns",
+        "_counting",
+        "_owed",
+        "_shown",
+        "fields",
+        "habit",
+        "owner",
+        "rows",
+        "table",
+    )
+
     def __init__(self, owner: Fielded) -> None:
         self.owner, self.fields = owner, [it for it in owner.stored if it not in owner.static]
         self.rows = b""  # to be sampled
@@ -57,6 +74,7 @@ class _Trail:
         self.habit = {_TABLE, *self.fields}  # renewed at each boundary that was looking
         self._shown = dict.fromkeys(self.habit, 0)  # how often that can't have been for the sake of a regrid alone
         self._alone: set[str] = set()  # bound with no table; any other loses its habit if it is renewed unasked
+        self._counting = True  # until there is no more to learn of its habits, which can only end
         self._addresses: dict[str, int] = {}
         self._owed: tuple[int, Set[str]] = (0, _NONE)  # at that boundary, those of them that were left as they were
 
@@ -71,7 +89,7 @@ class _Trail:
             return
         if self.habit:
             self.habit &= owner.rebound | {_TABLE} if retabled else owner.rebound
-            if self.table is not None:
+            if self.table is not None and self._counting:
                 self._count_habits(retabled)
         if retabled:
             self.table, self._columns, self.rows = owner.table, owner.columns(), owner.sampled_rows()
@@ -108,13 +126,21 @@ class _Trail:
             parts = [array] if isinstance(array, np.ndarray) else [part for part in array if part is not None]
             before, self._addresses[it] = self._addresses.get(it), address(parts[0]) if parts else 0
             self._shown[it] += not retabled or before not in (None, self._addresses[it])
+        shown = all([self._shown[it] >= _HABIT_BOUNDARIES for it in self.habit])
+        self._counting = not (shown and self.habit <= self._alone)
 
 
 class _Spot:
     """Some cells of one field."""
 
+    __slots__ = (
+        *("_aim", "_arrays", "_at_rest", "_cells", "_field", "_functions", "_ghosts", "_seed", "_slow_calls"),
+        *("checksum", "moves", "trail"),
+    )
+
     def __init__(self, trail: _Trail, field: str) -> None:
         self.trail, self._field = trail, field
+        self._arrays, self._functions, self._ghosts = trail.owner.arrays, trail.owner.functions, trail.owner.spec.ghosts
         self.checksum: int | None = None
         self._seed = self._slow_calls = 0
         self._at_rest, self._cells = False, bytearray(_SAMPLE_BYTES)
@@ -123,21 +149,24 @@ class _Spot:
 
     def renew(self, step_s: float) -> bool:
         """Whether they may be cells that steps change. If not, others are taken next time."""
-        self._seed += self._at_rest
-        before, self.checksum = None if self._at_rest else self.checksum, self._sample(step_s)
-        self._at_rest = self.checksum in (before, None)
-        self.moves = not self._at_rest and before is not None
+        before = self.checksum
         if self._at_rest:
-            self._aim = None
-        return not self._at_rest
+            before, self._seed = None, self._seed + 1
+        self.checksum = found = self._sample(step_s) if self.trail.rows else None
+        if found is None or found == before:
+            self._at_rest, self.moves, self._aim = True, False, None
+            return False
+        self._at_rest, self.moves = False, before is not None
+        return True
 
     def aim_at(self, cell: Cell) -> None:
         self._aim, self.checksum, self._at_rest = (cell, self.trail.table), None, False
 
     def storage(self, step_s: float) -> Any:
-        owner = self.trail.owner
-        array = self._call(step_s) if self._field in owner.functions else owner.arrays[self._field]
-        return array[None] if isinstance(array, np.ndarray) and array.ndim == owner.lone_ndim else array
+        if self._field not in self._functions:
+            return self._arrays[self._field]
+        array = self._call(step_s)
+        return array[None] if isinstance(array, np.ndarray) and array.ndim == self.trail.owner.lone_ndim else array
 
     def has_changed(self) -> bool:
         """Since the last boundary, by more than the rounding with which a solver may tidy its state for output."""
@@ -155,18 +184,16 @@ class _Spot:
             return not np.allclose(np.frombuffer(self._cells), before, 0, _ROUNDING * min(scale, _SCALE_MAX), True)
 
     def _sample(self, step_s: float) -> int | None:
-        owner, seed, rows = self.trail.owner, self._seed, self.trail.rows
-        if not rows:
-            return None
+        seed, rows = self._seed, self.trail.rows
         try:  # a solver's function may raise or return anything, which a query will report
-            array = self.storage(step_s)
+            array = self.storage(step_s) if self._functions else self._arrays[self._field]
             if self._aim and self._aim[1] is self.trail.table:
                 cell = self._aim[0]
                 return checksum(np.array([array[cell[0]][cell[1:]]]), bytes(8), 0, 0, self._cells)
-            if not isinstance(array, np.ndarray):
+            if not isinstance(array, _ARRAY):
                 places = memoryview(rows).cast("q")
                 array, rows = array[places[seed % len(places)]][None], bytes(8)
-            return checksum(array, rows, owner.spec.ghosts, seed, self._cells)
+            return checksum(array, rows, self._ghosts, seed, self._cells)
         except Exception:
             return None
 
@@ -174,7 +201,7 @@ class _Spot:
         if self._slow_calls >= _SLOW_CALLS_MAX:
             return None
         started = perf_counter()
-        array = self.trail.owner.functions[self._field]()
+        array = self._functions[self._field]()
         slow = perf_counter() - started > max(_CALL_S, _CALL_SHARE * step_s)
         self._slow_calls = self._slow_calls + 1 if slow else 0
         return array
@@ -189,10 +216,17 @@ class Findings(NamedTuple):
 
 
 class Trails:
-    """Of all of a rank's objects. Each boundary samples what its step can pay for, and first the fields that change."""
+    """Of all of a rank's objects. Each boundary samples what its step can pay for, and first the fields that change.
+
+    It visits only the objects that are stirred: by a call, by a change in who holds their arrays, or by a habit.
+    """
 
     def __init__(self) -> None:
-        self._trails: dict[str, _Trail] = {}  # by name
+        self._trails: dict[Fielded, _Trail] = {}
+        self._stirred: dict[Fielded, None] = {}
+        self._habitual: dict[Fielded, None] = {}  # for the next boundary that is readable
+        self._watches: list[dict[str, Watch]] = []  # of each object
+        self._arrays: list[dict[str, Any]] = []
         self._spots: deque[_Spot] = deque()
         self._sampled: list[_Spot] = []  # at the last boundary
         self._passed_at, self._passed = perf_counter(), 0
@@ -201,23 +235,29 @@ class Trails:
         self._search_at, self._search_after_s, self._searching = _FIRST_SEARCH, 0.0, False
 
     def add(self, owner: Fielded) -> None:
-        trail = self._trails[owner.spec.name] = _Trail(owner)
+        trail = self._trails[owner] = _Trail(owner)
+        owner.stirred, self._stirred[owner] = self._stirred, None
+        self._watches.append(owner.watches)
+        self._arrays.append(owner.arrays)
         self._spots += [_Spot(trail, it) for it in trail.fields]
 
-    def remove(self, name: str) -> None:
-        if gone := self._trails.pop(name, None):
-            self._search, self._searching = iter(()), False  # its memory may be freed
-            self._spots = deque([it for it in self._spots if it.trail is not gone])
-            self._sampled = [it for it in self._sampled if it.trail is not gone]
+    def remove(self, owner: Fielded) -> None:
+        place = list(self._trails).index(owner)
+        gone, owner.stirred = self._trails.pop(owner), {}
+        del self._watches[place], self._arrays[place]
+        self._stirred.pop(owner, None)
+        self._habitual.pop(owner, None)
+        self._search, self._searching = iter(()), False  # its memory may be freed
+        self._spots = deque([it for it in self._spots if it.trail is not gone])
+        self._sampled = [it for it in self._sampled if it.trail is not gone]
 
     def pass_boundary(self, step: int, readable: bool, steered: bool) -> None:
         self._passed += 1
         self._step = step if readable else None
-        for trail in self._trails.values():
-            owner = trail.owner
-            if steered and (owner.rebound or owner.table is not trail.table or (readable and trail.habit)):
-                trail.pass_boundary(self._passed, readable)
-            owner.touched(readable)
+        if any(map(recounted, self._watches, self._arrays)):
+            self._stirred |= dict.fromkeys(compress(self._trails, map(recounted, self._watches, self._arrays)))
+        if self._stirred or (readable and self._habitual):
+            self._visit(readable, steered)
         spots, now = self._spots, perf_counter()
         step_s, self._passed_at = now - self._passed_at, now
         if not (steered and readable and spots):
@@ -243,6 +283,20 @@ class Trails:
         votes = np.array([kept, not new_cells, not new_tables], np.float64)
         comm.minimum(votes)
         return Findings(bool(votes[0]), not votes[1], not votes[2])
+
+    def _visit(self, readable: bool, steered: bool) -> None:
+        stirred, habitual = self._stirred, self._habitual
+        if readable and habitual:
+            stirred |= habitual
+            habitual.clear()
+        for owner in list(stirred):
+            trail = self._trails[owner]
+            if steered and (owner.rebound or owner.table is not trail.table or (readable and trail.habit)):
+                trail.pass_boundary(self._passed, readable)
+            if not (owner.touched(readable) or (steered and owner.table is not trail.table)):
+                del stirred[owner]
+                if steered and trail.habit:
+                    habitual[owner] = None
 
     def _go_on_searching(self, step_s: float) -> None:
         """A step waits for its slowest rank, so all search at the same boundaries."""

@@ -94,7 +94,7 @@ class Mesh(Fielded):
         if field not in self.spec.fields:
             raise UsageError(f"{self.spec.name} has no field {field!r}; it has {', '.join(self.spec.fields)}")
         if field not in self._unbounded:
-            self.bounds[field] = (low, high)
+            self.bounds[field], self.stirred[self] = (low, high), None
 
     def audited_bounds(self, field: str, side: int, follow: Callable[[], None] | None = None) -> np.ndarray | None:
         """The low or the high ones, unless they are untrue. `follow` is called before the field's array is read."""

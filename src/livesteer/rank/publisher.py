@@ -16,6 +16,7 @@ from livesteer.frames.head import Block, ContentsIndex, Head, Share
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
+from livesteer.rank.clock import CALL_S_MAX
 from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Steerable
 from livesteer.rank.parameters import Parameters
@@ -49,6 +50,7 @@ class Publisher:
         self.refusal = ""  # what clients get in place of any values from further frames
         self.fleeting = False  # the last frame names some array in place
         self.binding_s = 0.0  # that the solver has spent on telling objects of its tables and arrays
+        self.lending_s = 0.0  # and on borrowing, releasing and announcing writes, apart from copies and checks
         self.redeclared = False  # since the caller cleared this
         self._problems: dict[str, str] = {}  # by subject
         self._logged: set[str] = set()
@@ -57,11 +59,14 @@ class Publisher:
 
     def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
         if self._pool and not self._pool.forked:
+            began_at = monotonic()
             with self._lock:
                 try:
                     return self._pool.lend(shape, dtype, in_place)
                 except OSError as error:
                     self._lack_room(error)
+                finally:
+                    self.lending_s += spent_s if (spent_s := monotonic() - began_at) < CALL_S_MAX else CALL_S_MAX
         array = np.empty(shape, dtype)
         if in_place and self._pool:
             self._pool.stand_ins[id(array)] = array
@@ -69,8 +74,10 @@ class Publisher:
 
     def release(self, array: np.ndarray) -> None:
         if self._pool and not self._pool.forked:
+            began_at = monotonic()
             with self._lock:
                 self._pool.give_back(array)
+                self.lending_s += spent_s if (spent_s := monotonic() - began_at) < CALL_S_MAX else CALL_S_MAX
 
     def lends(self, array: np.ndarray) -> bool:
         return bool(self._pool and self._pool.find(array))
@@ -86,20 +93,22 @@ class Publisher:
         return shared
 
     def writing(self, arrays: Sequence[np.ndarray]) -> None:
-        if not (pool := self._pool) or pool.forked:
+        if not (pool := self._pool) or not (editor := self._editor) or pool.forked:
             return
+        began_at = monotonic() - editor.spent_s
         with self._lock:
             buffers = map(pool.find, arrays) if arrays else [it for it in pool.lent.values() if it.in_place]
             if named := [it for it in buffers if it and it.first]:
                 for showing in self._showings.values():
                     showing.verify(named)
-                    if showing.stretches and self._editor:
+                    if showing.stretches:
                         started = thread_time()
                         showing.verify_stretches(named)
-                        self._editor.spent_s += thread_time() - started
+                        editor.spent_s += thread_time() - started
                 pool.withdraw(*named)
             if len(pool.lent) <= _LENT_CHECKED_MAX:
                 self.may_name_lent = any([it.first for it in pool.lent.values()])
+            self._note_announcement(began_at + editor.spent_s)
 
     def enrol(self, owner: Fielded) -> None:
         self.forget(owner.key)
@@ -109,8 +118,13 @@ class Publisher:
 
     def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
         if self._editor and self._pool and not self._pool.forked:
+            began_at = monotonic() - self._editor.spent_s
             with self._lock:
                 self._editor.withdraw(owner, field, rows)
+                self._note_announcement(began_at + self._editor.spent_s)
+
+    def _note_announcement(self, began_at: float) -> None:
+        self.lending_s += min(max(monotonic() - began_at, 0.0), CALL_S_MAX)
 
     def take_editing_s(self) -> float:
         """The CPU time that copy on write and the checks in `writing` have taken since this was last called."""
@@ -121,6 +135,10 @@ class Publisher:
 
     def take_binding_s(self) -> float:
         spent_s, self.binding_s = self.binding_s, 0.0
+        return spent_s
+
+    def take_lending_s(self) -> float:
+        spent_s, self.lending_s = self.lending_s, 0.0
         return spent_s
 
     def redeclare(self) -> None:

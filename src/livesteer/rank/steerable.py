@@ -106,8 +106,12 @@ class Steerable:
             if owner.handling:
                 owner.interrupt()
 
-    def touched(self, readable: bool = True) -> None:
-        """A boundary has ended, so the solver may change anything. If not `readable`, it may have freed its arrays."""
+    def touched(self, readable: bool = True) -> bool:
+        """A boundary has ended, so the solver may change anything. If not `readable`, it may have freed its arrays.
+
+        True if it must hear of the next one too, whatever the solver does.
+        """
+        return False
 
     def _handling(self, function: Callable[..., Any], announced: bool = False) -> Callable[..., Any]:
         """What a handler or a check does with a field says nothing of which array the solver uses."""

@@ -37,6 +37,8 @@ UNHELD_COUNT = _probe.count  # what `__setitem__` finds for an array that nothin
 class Watch:
     """Of one bound array. It keeps no reference to that, nor to the frame that bound it."""
 
+    __slots__ = ("_binder", "_offset", "_solver", "_steps", "_successors", "counts", "names", "orphaned")
+
     def __init__(self, binder: FrameType, names: set[Key]) -> None:
         self.names, self.orphaned = names, False
         self._solver: Solver | None = None
