@@ -54,12 +54,9 @@ if comm.rank == 0:
     (folder / "last").write_text(str(step))
     (folder / "poured").write_text(str(poured))
 """
-LOST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 445: only the raising rank's text says what became of the write"
-)
 
 
-@pytest.mark.parametrize("agent_down", [pytest.param(True, marks=LOST), False])
+@pytest.mark.parametrize("agent_down", [True, False])
 def test_a_replay_keeps_the_write_that_the_run_kept(start_cluster, tmp_path, agent_down):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     command = [sys.executable, "-m", "mpi4py", str(program), str(tmp_path)]

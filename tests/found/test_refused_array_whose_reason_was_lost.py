@@ -25,7 +25,8 @@ steering = livesteer.attach(comm, resume=saved, replay=sys.argv[3] if how == "re
 water = steering.mesh("water", domain=(0, 0, 8, 4), cells=(8, 4), fields={"level": "m"})
 water.set_layout([0], [(4 * comm.rank, 0)], [(4 * comm.rank + 4, 4)])
 first = max(steering.step, 0)
-level = water["level"] = np.full((4, 4), float(first))
+level = np.full((4, 4), float(first))
+water["level"] = lambda: level
 
 
 @water.command
