@@ -67,6 +67,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [The log: a week of commands in bounded memory and a small etcd](log-space.md)
 - [A SQLite log where locks can't be trusted](log-shared-file-systems.md)
 - [Starting processes from a warm parent](launch-supervisor.md)
+- [A script and its told solver never run together](launch-turns.md)
 - [malloc's thresholds in steering processes](launch-allocator.md)
 
 ## Links and clients

@@ -1,6 +1,6 @@
 # Bug 390: a background solver in a pipe or subshell got SIGTERM from both the launcher and its trap
 
-State: partly fixed
+State: fixed
 
 Found by a model, trying to break the launcher's fixes. Release 8e7a9b2 saved in two of its three forms.
 
@@ -10,6 +10,6 @@ Found by a model, trying to break the launcher's fixes. Release 8e7a9b2 saved in
 
 **Cost.** Behind a trap, a solver begins to save a second later.
 
-**What is left.** Under `set -m` each job has its own process group, and [can't be held](bug-389-held-group-gets-sighup.md). Nothing that we found shows from outside whether such a job is in the foreground. Never telling it would hang a foreground solver for good.
+**Under `set -m`** each job has its own process group, and [can't be held](bug-389-held-group-gets-sighup.md). There the script is paused instead, until the job has ended: see [launch-turns](launch-turns.md).
 
-**Test.** `test_a_background_solver_that_a_trap_tells_is_told_once` in `tests/found/test_scripts_under_the_launcher.py`, which its finder saw fail. Its case with `set -m` is expected to fail.
+**Test.** `test_a_background_solver_that_a_trap_tells_is_told_once` in `tests/found/test_scripts_under_the_launcher.py`, which its finder saw fail. Its case with `set -m` failed until the second fix.

@@ -8,4 +8,6 @@ Found by a model, trying to break the fix of bug 402, which caused it. Release 8
 
 One of the two must be wrong. This refusal loses nothing, and ends once the old job is killed, as a scheduler does before it requeues. A wrong takeover costs a live job its steering and its checkpoints.
 
+Letting the unheard rank send its own sign of life was weighed too. It would tell a dead agent from a lost machine, but not a lost machine from one that only steering can't reach.
+
 **Test.** `tests/found/test_takeover_from_a_hung_job.py` is expected to fail.

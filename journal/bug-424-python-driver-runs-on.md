@@ -6,8 +6,10 @@ Found by a model, testing launchers. In release 8e7a9b2 the driver died at once,
 
 **Cause.** Only shells were paused.
 
-**Fix.** So is a Python program with no handler and one thread, if the kernel shows it waiting for a child.
+**First fix.** A Python program with no handler and one thread was paused too, if the kernel showed it waiting for a child. Any other might be serving its solver, and ran on for up to a second.
 
-**What is left.** A driver that reads its solver's output, polls or has threads may be serving the solver, as a pool's parent does, and pausing it could hang the save. It runs on for up to a second.
+**Fix.** Every Python program with no handler is paused, unless it is a rank, and serves its solver in [turns](launch-turns.md).
 
-**Test.** `tests/found/test_python_driver_under_the_launcher.py`, which its finder saw fail. The driver that reads is expected to fail.
+**What is left.** A driver with several commands has turns until the last has ended, and can start a next case when the first has. Ending the turns sooner would hang a command that still needs them.
+
+**Tests.** `tests/found/test_python_driver_under_the_launcher.py`, which its finder saw fail. In `tests/found/test_scripts_and_solvers_take_turns.py`, the driver with two commands is expected to fail.

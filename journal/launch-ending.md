@@ -41,7 +41,7 @@ none, it gets SIGTERM as it is. A background command is known by its input and t
 
 What is still wrong: a solver with no handler, beside a helper that handles SIGTERM and stays, is never told. A second Ctrl-C kills both.
 
-Scripts that are passed over are now paused, and told last: see [bug 271](bug-271-exit-trap-confuses-signals.md).
+Scripts that are passed over are now paused, and told last: see [bug 271](bug-271-exit-trap-confuses-signals.md), and [launch-turns](launch-turns.md) for traps and Python drivers.
 
 ## Why not a simpler rule
 

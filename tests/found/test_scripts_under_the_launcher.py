@@ -93,7 +93,7 @@ def test_a_solver_saves_though_its_script_leaves_at_once(site, solver):
         "$SOLVER &",
         "$SOLVER | tee log &",
         "(cd .; exec $SOLVER) &",
-        bug(390, "it is taken for a foreground command", "set -m\n$SOLVER &"),
+        "set -m\n$SOLVER &",
     ],
 )
 def test_a_background_solver_that_a_trap_tells_is_told_once(site, start):

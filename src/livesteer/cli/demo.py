@@ -24,7 +24,7 @@ from livesteer.launch.local import load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
-from livesteer.launch.system import WARNING_SIGNALS, adopt_orphans
+from livesteer.launch.system import WARNING_SIGNALS, adopt_orphans, hide_last_arguments
 from livesteer.model.errors import SteeringError, UsageError
 
 END_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -150,6 +150,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     """
     if not shutil.which(command[0]):
         raise UsageError(f"{command[0]!r} is not a program that can be run; start a script as: python SCRIPT")
+    hide_last_arguments(command)  # or a signal to the solver by its name would come here too, and be passed on
     if given["resume"] or given["run_id"]:
         ranks = given["ranks"]
         given |= _as_last_time(folder, given["run_id"], ())

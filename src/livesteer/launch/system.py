@@ -7,6 +7,7 @@ import gc
 import os
 import resource
 import signal
+from collections.abc import Sequence
 from pathlib import Path
 
 ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"], "1")
@@ -85,6 +86,14 @@ def die_with(parent: int) -> None:
 def adopt_orphans() -> None:
     """Descendants whose parents die become this process's children, so that it can still find and end them."""
     _libc.prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+
+
+def hide_last_arguments(words: Sequence[str]) -> None:
+    """From `ps` and `pkill -f`, if this process's command line ends with them."""
+    tail = b"".join(os.fsencode(word) + b"\0" for word in words)
+    end = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[46])
+    if end and Path("/proc/self/cmdline").read_bytes().endswith(b"\0" + tail):
+        ctypes.memset(end - len(tail), 0, len(tail))
 
 
 def name_process(name: str) -> None:
