@@ -1,0 +1,60 @@
+"""On a resume, a command waits for the step that its sender had seen, whichever gateway took it."""
+
+from __future__ import annotations
+
+import json
+import shutil
+import sys
+
+import pytest
+
+import livesteer
+from tests.support import wait_until
+
+SOLVER = """
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+
+import livesteer
+
+folder, resuming = Path(sys.argv[1]), len(sys.argv) > 2
+steering = livesteer.attach(resume=(folder / "checkpoint").read_bytes() if resuming else None)
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2048, 2048), fields={"level": "m"})
+water.set_layout(0, (0, 0), (2048, 2048))
+water["level"] = np.zeros((2048, 2048))  # too large to keep at every step, so the rank answers
+for step in range(max(steering.step, 0) + 1, 10**9):
+    time.sleep(0.01)
+    steering.agree(1.0)
+    steering.apply(step, float(step))
+    steering.publish(step, float(step))
+    if step == 1:
+        (folder / "checkpoint").write_bytes(steering.checkpoint())
+"""
+EARLY = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="bug 452: only the gateway that answered knows the newest step"
+)
+
+
+@pytest.mark.parametrize("gateway", [*(pytest.param(it, marks=EARLY) for it in ("restarted", "another")), "the same"])
+def test_a_command_follows_what_its_sender_saw(start_cluster, tmp_path, gateway):
+    if gateway == "another" and not shutil.which("etcd"):
+        pytest.skip("etcd is not on the PATH")
+    (program := tmp_path / "solver.py").write_text(SOLVER)
+    command = [sys.executable, str(program), str(tmp_path)]
+    cluster = start_cluster(command=command, nodes=1, ranks=1, gateways=3 if gateway == "another" else 1)
+    place = json.loads(cluster.connection.read_text())
+    first, last = [livesteer.connect(place["gateways"][it], place["token"], timeout=30) for it in (0, -1)]
+    with first, last:
+        while (seen := first["water"].probe("level", (0.5, 0.5)).step) < 100:
+            pass
+        cluster.signal_simulation(9)
+        wait_until(lambda: not cluster.simulation_running(), 30, "the solver's end")
+        if gateway == "restarted":
+            cluster.restart("gateway0")
+        ticket = last["water"].add("level", 1.0)
+        cluster.start_command([*command, "resume"])
+        wait_until(lambda: last.status().attempt == 2, 60, "the resume")
+        assert ticket.wait().step > seen
