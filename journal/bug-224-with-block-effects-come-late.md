@@ -9,7 +9,7 @@ the old one, and its replay none.
 
 **Why no fix is possible.** The replay could hold them back a step. But a solver that works its timestep out when it starts, as many do, takes
 that first step with the new one, and matches only a replay that doesn't. The two make the same calls, so the library can't tell them apart, and it gets
-no control between a resumed solver's declarations and its first step. The choice that earlier releases made is kept. Holding back was not tried.
+no control between a resumed solver's declarations and its first step. The choice that earlier releases made is kept. [Holding back was tried](closing-is-recorded.md#three-more-rules-tried-in-code), and made the other kind's replay differ instead.
 
 **The way out** is to call `close()` again after the block, which returns the effects. The manual says so, and such a replay warns that it has passed a closing.
 

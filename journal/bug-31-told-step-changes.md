@@ -16,7 +16,7 @@ with it. The finder's scripts still fail for (a) and (c), as do two tests in tha
 
 **Why (a) can't be fixed.** The checkpoint lacks the commands. The library next gets control in `apply`, after the solver has advanced, and
 at `attach` no object exists. So either that checkpoint is refused, which is the only one left if a job is killed just after `close()`, or
-closing applies nothing, or the commands move.
+closing applies nothing, or the commands move. [Applying a `set` as its parameters are declared](closing-is-recorded.md#three-more-rules-tried-in-code) kept its step, but made replays differ.
 
 **More of (c) is fixed.** A gateway could hold the receipts, and still let the next attempt fence them off, as when a full disk got room just then. It now saves them first, and waits up to 1 s for any that
 the nodes have reported. `test_a_resume_begins_only_once_the_steps_that_the_gateway_has_heard_of_are_saved` gave step 21 for 28 before, and passes.

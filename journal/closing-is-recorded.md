@@ -30,6 +30,25 @@ mark `early` in the history. The log sets that mark when the resume begins, so i
 | In `close()` only if the solver was seen to work after `apply` (the mark `late`) | Reading leaves no trace (bug 268), and an effect that changed nothing counted as work |
 | Marking `early` by revisions from the ranks | Weighed only. Revisions count as forks, which refuse older checkpoints, and thousands would overrun the receipts' ring |
 
+### Three more rules, tried in code
+
+A solver adds its timestep to a level at each step, and `close()` sets that from 1 to 0.25 at step 30. One kind saves the timestep, and changes it on an effect. The other also reads it as it starts. These are the levels at step 40.
+
+| Resumed from | Rule | Command's step | Saves it: run, replay | Reads it: run, replay |
+|---|---|---|---|---|
+| Before `close()` | Moved, as now | 31 | 33.25, 33.25 | 33.25, 33.25 |
+| | Applied as its parameters are declared | 30 | **33.25, 32.5** | 32.5, 32.5 |
+| After a `with` block | A replay gives the effects at once, as now | 30 | **33.25, 32.5** | 32.5, 32.5 |
+| | It holds them back a step | 30 | 33.25, 33.25 | **32.5, 33.25** |
+
+The first new rule keeps the step that the client was told. But it turns a move, which the history shows and every replay repeats, into a replay that differs, and it can serve only parameters. The second moves the error from one kind of solver to the other.
+Noting whether a resumed solver reads the parameter would not tell them apart, since one may read it and then load its saved value.
+
+The third made a resume from an earlier step leave the commands to `close()`, as a replay does. A resume that ends at that step again became exact. One that goes on would get them a step late with any solver, where it is now exact unless the solver
+uses them after `apply`. Such a resume is nearly always meant to go on. None of the three was kept.
+
+Two designs would be exact. `close()` could apply nothing, which loses acked commands from every run's result. Or solvers could make a new call before each step, which helps none that exists, and asks more than writing the checkpoint after `close()`.
+
 **Cost.** A replay that goes past the run's end gets them a step later than 8e7a9b2 gave them. The present rule was once taken back for that. It won this time because
 such a replay has no run to match, says what it did, and equals a resume from before `close()`. And the other continuation can still be had, by closing the replay and going on from its
 checkpoint, whereas the old rule left no way to the run's own result.

@@ -115,10 +115,6 @@ int main(void) {
 """
 
 
-def bug(reason, *values, strict=True):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=strict, reason=reason))
-
-
 @pytest.fixture
 def build(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
@@ -135,8 +131,8 @@ def build(tmp_path, monkeypatch):
     "before",
     [
         "",
-        bug("bug 437: a sweep goes on in a deleted object", "TRY(livesteer_release(u))", strict=False),
-        bug("bug 437: a sweep goes on in a deleted object", EMPTYING, strict=False),
+        "TRY(livesteer_release(u))",
+        EMPTYING,
     ],
     ids=["untouched", "released", "emptied"],
 )
@@ -147,9 +143,7 @@ def test_the_run_goes_on_after_an_object_in_shared_memory_is_deleted(start_clust
             assert client.status().state != "dead"
 
 
-@pytest.mark.parametrize(
-    "second", ["", bug("bug 438: a second ballot overrules `looking`", "TRY(livesteer_agree(&dt))", strict=False)]
-)
+@pytest.mark.parametrize("second", ["", "TRY(livesteer_agree(&dt))"])
 def test_binding_can_wait_when_the_boundary_is_not_looking(start_cluster, build, second):
     source = SWAPPING.replace("BEFORE", LOOKING + second).replace("SIDE = 64", "SIDE = 1024")
     with start_cluster(nodes=1, command=[build(source)]).connect(timeout=60) as client:

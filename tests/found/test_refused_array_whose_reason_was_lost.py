@@ -53,13 +53,10 @@ if comm.rank == 0:
     (folder / "last").write_text(str(step))
     (folder / how).write_text(str(poured))
 """
-LOST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 444: only the error's text says that the array was refused"
-)
 
 
 @pytest.mark.parametrize("how", ["resume", "replay"])
-@pytest.mark.parametrize("cause", [*(pytest.param(it, marks=LOST) for it in ("agent down", "other error")), None])
+@pytest.mark.parametrize("cause", ["agent down", "other error", None])
 def test_a_later_confirmed_write_reaches_the_solver_again(start_cluster, tmp_path, cause, how):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     command = [sys.executable, "-m", "mpi4py", str(program), str(tmp_path)]

@@ -84,15 +84,18 @@ class Applier:
                 owner.old_rules = False
 
     def repeat(self, command: Command, arrays: Arrays, rules: int) -> Result:
-        """For one that has run before. Doubts about bindings begin afresh in each attempt, so they have no say here."""
+        """For one that has run before. Doubts about bindings begin afresh in each attempt, so they have no say here.
+
+        If it failed, a rank whose error was not saved may have refused a new array, so each judges those again.
+        """
         owners = [it for it in self.targets.values() if isinstance(it, Fielded)]
         try:
             for owner in owners:
-                owner.repeating = True
+                owner.repeating, owner.earlier_error = True, self._saved_error()
             return self.run(command, arrays, rules)
         finally:
             for owner in owners:
-                owner.repeating = False
+                owner.repeating, owner.earlier_error = False, ""
             self.doubt_bindings()
 
     def retry(self, command: Command, arrays: Arrays, rules: int, saved: Outcome) -> Result:
@@ -221,7 +224,7 @@ class Applier:
         What a handler disturbs can depend on the ranks' layout, so a group that fails as it did before ends as it did.
         But an attempt that can revise the log heeds a call of `edit`.
         """
-        before = self.saved.error if self.saved and self.saved.status == "failed" else ""
+        before = self._saved_error()
         alike = gist(before) == gist(error)
         if self._reacted or (alike and not before.endswith(TAKEN_BACK)):
             return False
@@ -240,6 +243,9 @@ class Applier:
             if part.key in self._holders:
                 self._share_values(part)
         return True
+
+    def _saved_error(self) -> str:
+        return self.saved.error if self.saved and self.saved.status == "failed" else ""
 
     def _on_all(self, here: bool) -> bool:
         self._comm.minimum(votes := np.array([float(here)]))

@@ -56,6 +56,7 @@ class Boundary:
     __slots__ = (
         *("_agreed", "_announced", "_answering", "_applied_at", "_attempt", "_comm", "_commanding", "_commands"),
         *("_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_words"),
+        "_reopened",
         *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
         *("_skips", "_unframed_steps", "_voter", "_writer", "costs", "looking"),
         *(
@@ -88,7 +89,8 @@ class Boundary:
         self._voter = Voter(commands, comm, writer, self.costs, objects, self._gateways)
         self._grant, self._lane = self.costs.grant, self._voter.lane
         self.looking = self._readable = True
-        self.excused = False  # since the last `apply`, the solver has been told that it is not
+        self.excused = False  # since the last `apply`, the solver has been told that it is not, and no more
+        self._reopened = False  # since then, one `agree` has found that it is not, and a later one that it is
         self.lazy = False  # it asks, and so is taken to bind its arrays for the sake of whatever is due
         self._ordinal, self._counted = 0, -math.inf  # how many steps have been published, and the last
         self._framed = (0, -1)  # the step and index of the last frame
@@ -128,11 +130,12 @@ class Boundary:
         started = thread_time()
         value = voter.count()
         self._settle()
-        self.looking = self._is_due()
+        self._look(self._is_due())
         self.costs.upkeep_s += thread_time() - started + cast_s + _CALLS_S
         return value
 
     def apply(self, step: int, time: float | None) -> frozenset[str]:
+        waits = self._reopened and self._keeps_its_word()
         self._readable, self.excused = self.looking or not self.excused, False
         if self._idle and self._skips:
             self._skips -= 1
@@ -155,11 +158,15 @@ class Boundary:
                 self._vote_alone(step)
             self._skips = self._grant.skipped_steps if voter.voted else 0
         voter.voted, self._agreed, began_s, plain = False, False, monotonic(), not self._commanding
-        self.looking, self._keeping, self._answering = True, self._frame, self._lane.due
+        self.looking, self._keeping, self._answering = (
+            True,
+            _NONE if waits else self._frame,
+            self._lane.due and not waits,
+        )
         if self._answering:
             self._lane.begin()
         self._commands.reach(step, time)
-        effects = NOTHING if plain else self._apply_commands()
+        effects = NOTHING if plain else self._apply_commands(self._ledger.applied if waits else self._last)
         self._applied_at = (held_s(), thread_time(), bool(effects)) if self._settled or effects else None
         self._returned_at = monotonic()
         self._plain_s = (self._returned_at - began_s) * plain
@@ -271,8 +278,18 @@ class Boundary:
         if overdue:  # steps have grown longer, so the last frame is no longer fresh
             self.catch_up()
             self._skips, self._frame = 0, self._frame or (_FRESH if self._grant.regular else _NONE)
-        self.looking = not self._idle and self._is_due()
+        self._look(not self._idle and self._is_due())
         return value
+
+    def _look(self, due: bool) -> None:
+        self._reopened, self.looking = self._reopened or (due and not self.looking), due
+
+    def _keeps_its_word(self) -> bool:
+        """Whether some rank was last told that nothing is looking, so that the work must stay due. Collective."""
+        self._comm.minimum(votes := np.array([-float(self.excused)]))
+        self.costs.collectives += 1
+        self._reopened, self.looking = False, self.looking and not votes[0]
+        return bool(votes[0])
 
     def _vote_alone(self, step: int) -> None:
         self.costs.upkeep_s += _CALLS_S
@@ -304,7 +321,7 @@ class Boundary:
         ):
             self._frame = _FRESH
 
-    def _apply_commands(self) -> frozenset[str]:
+    def _apply_commands(self, last: int) -> frozenset[str]:
         commands, voter = self._commands, self._voter
         if voter.compare_due:
             voter.compare_due = False
@@ -314,14 +331,14 @@ class Boundary:
         began_s = monotonic()
         changes, reductions_max = commands.changes, math.inf
         untaken = self._publisher.binding_s, self._publisher.lending_s
-        if self._last > self._ledger.applied:
+        if last > self._ledger.applied:
             self.costs.frames_s += self._publisher.take_editing_s()
             reductions_max = max(self._grant.commands_us, 0) / (1e6 * voter.collective_s + 1)
         commands.pace = Pace(
             self._grant.budget * (self._attempt > 0), self._grant.step_us / 1e6, self._grant.untimed_us
         )
         self._words[ANSWERING] = 2
-        effects = commands.apply(self._last, reductions_max, self._grant.commands_left_us)
+        effects = commands.apply(last, reductions_max, self._grant.commands_left_us)
         self._words[ANSWERING] = 2 * bool(effects)
         self.costs.upkeep_s += voter.collective_s * commands.timed
         if commands.changes != changes:

@@ -117,7 +117,7 @@ class Fielded(Steerable):
         self.reacting = False  # a reaction to one is, which is the solver's own code
         self.repeating = False  # that command has run before, so no doubt about a binding may hold it back
         self.old_rules = False  # it did so under an earlier release
-        self.earlier_error = ""  # with which the command failed here in an earlier attempt
+        self.earlier_error = ""  # with which the command failed in an earlier attempt, perhaps on another rank
         self._trusted: dict[str, np.dtype] = {}  # fields that are bound to arrays, and need no watching
         self._dropped: dict[str, str] = {}  # those that the solver has left behind, and how that is known
         self._set_up: set[str] = set()  # those that aren't watched afresh after `unbind`, which may come at every step
@@ -525,7 +525,9 @@ class Fielded(Steerable):
             if announced:
                 self._offered.add(field)
                 return True
-        if self.repeating:  # later commands went to that array too, but no reply should
+        if self.repeating and (
+            self.old_rules or not self.earlier_error
+        ):  # later commands went to that array too, but no reply should
             self.disown(field, _NOT_THE_SOLVERS)
             return True
         if before.function:

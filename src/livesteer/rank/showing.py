@@ -190,6 +190,7 @@ class Showing:
 
     def close(self) -> None:
         self._fields, self._copies, self.stretches, self._wires = (), {}, [], Tripwires()
+        self.share.fields.clear()  # a sweep may be suspended in any of them
         for field in list(self._mirrors):
             self._end_mirror(field)
         while self._held:

@@ -118,7 +118,7 @@ class Steering:
 
         It is the same on all ranks.
         """
-        self._boundary.excused |= not self._boundary.looking
+        self._boundary.excused = not self._boundary.looking
         self._boundary.lazy = True
         return self._boundary.looking
 
