@@ -231,11 +231,8 @@ def test_where_upkeep_leaves_little_a_burst_that_was_underpriced_stops_nobody_fo
     assert min(map(sum, pairwise(served))) > 3
 
 
-SPARSE = pytest.mark.xfail(strict=True, reason="bug 376: callers that seldom ask don't press, and so leave nothing")
-
-
 @pytest.mark.parametrize("lane", PAID)
-@pytest.mark.parametrize(("number", "rate"), [(40, 200), pytest.param(60, 100, marks=SPARSE)])
+@pytest.mark.parametrize(("number", "rate"), [(40, 200), (60, 100)])
 def test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer(lane, number, rate):
     model, (newcomer, *crowd) = Model(lane), callers(1 + number)
     model.upkeep, load = 0.7 * SHARE, (crowd, rate, 3e-4)
@@ -412,16 +409,95 @@ def test_a_costly_query_gets_its_turn_while_cheap_ones_take_all_the_income(lane,
     assert len(model.waits[asker]) == 1 and len(of(model.waits, load[0])) > 8 * CHEAP_RATE / 3
 
 
-NARROW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 376: the limits hold only for most arrivals")
-
-
-@NARROW
 def test_a_joining_crowd_is_told_from_a_burst_with_other_arrivals_too(monkeypatch):
     monkeypatch.setattr("tests.overload.model.Random", lambda _: Random(6))
     test_a_crowd_that_joins_a_runaway_is_told_from_a_burst_before_it_waits_a_second("shared", 1.3, 40)
 
 
-@NARROW
 def test_a_crowd_leaves_savings_for_a_newcomer_with_other_arrivals_too(monkeypatch):
     monkeypatch.setattr("tests.overload.model.Random", lambda _: Random(3))
     test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer("shared", 40, 200)
+
+
+def famine(lane, *loads):
+    """Upkeep leaves queries next to nothing, so a crowd is served only now and then."""
+    model = Model(lane)
+    model.upkeep = SHARE
+    model.run(25, *loads)
+    return model
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_where_upkeep_leaves_little_an_overload_is_still_refused_promptly(lane):
+    load = (crowd := callers(300), 400, CHEAP_S)
+    model = famine(lane, load)
+    model.charged = 3.0
+    model.run(20, load)
+    waits = of(model.waits, crowd)
+    assert len(waits) > 50 and max(waits) < 0.45 and max(of(model.refusals, crowd)) < 0.45
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_where_upkeep_leaves_little_a_user_who_asks_for_less_than_a_share_is_not_refused(lane):
+    loads = (callers(100, "ann"), 400, CHEAP_S), (modest := callers(1, "bo"), 3, CHEAP_S)
+    model = famine(lane, *loads)
+    model.charged = 3.0
+    model.run(30, *loads)
+    assert len(of(model.waits, modest)) > 60 and not of(model.refusals, modest)
+
+
+@pytest.mark.parametrize("lane", PAID)
+@pytest.mark.parametrize("charged", [1, 10])
+def test_a_stream_of_new_connections_does_not_starve_a_user_who_presses(lane, charged):
+    model, crowd, stream = Model(lane), callers(10, "ann"), callers(5000, "bo")
+    model.charged, served = charged, []
+    for _ in range(4):
+        model.run(5, (crowd, 2 * CHEAP_RATE, CHEAP_S), (stream, 2 * CHEAP_RATE, CHEAP_S))
+        served.append(len(of(model.waits, crowd)) / sum(map(len, model.waits.values())))
+    assert min(served[2:]) > 0.3
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_a_costly_query_gets_its_turn_in_an_overload_that_has_filled_the_reserve(lane):
+    model, (asker, *crowd) = Model(lane), callers(41)
+    load = (crowd, 2 * CHEAP_RATE, CHEAP_S)
+    model.run(10, load)
+    for _ in range(4):
+        model.ask(asker, SHARE / 2)
+        model.run(4, load)
+        assert len(model.waits[asker]) == 1
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_a_dearer_query_gets_its_turn_among_connections_that_have_had_nothing(lane):
+    """As over HTTP, with a connection for each query."""
+    model, (asker,), served = Model(lane), callers(1), 0
+    for _ in range(80):
+        model.run(0.5, ([asker], 2, 3 * CHEAP_S), (callers(1000), 4 * CHEAP_RATE, CHEAP_S))
+        served += len(model.waits[asker]) * (model.now > 10)
+    assert served >= 2
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_gathers_leave_a_crowd_that_presses_most_of_the_income(lane):
+    model, crowd, gatherers = Model(lane), callers(40), callers(10)
+    served = gathered = 0
+    for tick in range(400):
+        if tick < 10 or of(model.waits, gatherers):
+            model.ask(gatherers[tick % 10], SHARE / 8, PATH)
+        model.run(0.05, (crowd, 3 * CHEAP_RATE, CHEAP_S))
+        served += len(of(model.waits, crowd)) * (tick >= 200)
+        gathered += len(of(model.waits, gatherers)) * (tick >= 200)
+    assert served > 0.5 * 10 * CHEAP_RATE and gathered > 10
+
+
+def test_a_query_that_loses_its_frame_after_a_wait_in_the_queue_is_not_put_off():
+    model, crowd, (modest,) = Model("shared"), [callers(1, f"user{it}")[0] for it in range(40)], callers(1, "bo")
+    load = (crowd, 3 * CHEAP_RATE, CHEAP_S)
+    model.run(1, load)
+    model.owe(0.4)
+    model.run(0.15, load)
+    model.unlucky = {modest}
+    model.ask(modest, CHEAP_S)
+    model.run(3, load)
+    assert model.counters["queries_retried"] and 0.25 < model.waits[modest][0] < 1.2

@@ -51,7 +51,8 @@ class Flight(Struct, eq=False, gc=False):
     followers: list[Flight] = []  # equal queries that will get the same answer
     tally: Tally | None = None
     tries: int = 0
-    put_off_until: float = 0.0  # once it is an old query that has started again, new ones go first until then
+    let_in_at: float = 0.0  # from the queue, the last time
+    put_off_until: float = 0.0  # once it has started again long after that, new ones go first until then
     rounds: int = 0
     losses: int = 0  # of frames
     lost_serial: int = 0  # the newest frame that won't do

@@ -30,11 +30,10 @@ from livesteer.wire import api, tree
 
 PARKED_MAX, FLIGHTS_MAX = 8192, 8192
 SWEEP_S = 0.02
-_LEAST_S, _OLD_S, _PUT_OFF_S, _CHOOSE_S = 1e-6, 0.25, 1.0, 0.1
+_OLD_S, _PUT_OFF_S, _CHOOSE_S = 0.25, 1.0, 0.1
 _POINT_S = 1e-7  # the most that a stock view is expected to take for each
 _SLOW_S = 0.05  # of an agent's time
 _FEW_CALLERS = 16  # with more in the queue, putting them in order is worth doing only once in a pass of the loop
-_PASSED_MAX = 64  # callers that press are tried one by one, if no more than so many wait
 _TOO_MUCH = "more is being asked than can be served"
 logger = logging.getLogger(__name__)
 
@@ -66,7 +65,7 @@ class Queries:
         self._attempt = 0
         self._blocked_at = self._awaited_until = -math.inf
         self._is_prompt = False  # batches for the agents need no gap between them
-        self._stopped = False  # the first in the queue lacks something that all need
+        self._stopped: Turn | None = None  # the first in the queue lacks something that others need
 
     @property
     def any_waiting(self) -> bool:
@@ -201,7 +200,7 @@ class Queries:
                     taken.append((flight, mark))
                 return turn
 
-            self._stopped = not self._queue.serve(offer, now)
+            self._stopped = self._queue.serve(offer, now)
             for flight, mark in taken:
                 self._board(flight, mark) if mark else self._park(flight)
 
@@ -232,7 +231,7 @@ class Queries:
             cpu_s = [self._spending.estimate(it.kind, it.plan)[0] for it in flight.items]
             if displaced := self._queue.put(account, flight, sum(cpu_s), now):
                 self.fail(displaced, self._refusal())
-            if len(account.items) == 1 and not self._stopped:
+            if len(account.items) == 1 and not (self._stopped and self._stopped.holds(account, now)):
                 self.pump()
             self._keep_sweeping()
         return None
@@ -240,7 +239,7 @@ class Queries:
     def _account(self, flight: Flight, now: float) -> Account[Flight]:
         if flight.path:
             return self._gathers
-        if not flight.put_off_until and now > flight.arrived_at + _OLD_S:
+        if not flight.put_off_until and now > flight.let_in_at + _OLD_S:
             flight.put_off_until = now + _PUT_OFF_S
         put_off = now < flight.put_off_until and flight.caller.memory.has_room()
         return self._second_tries if put_off else flight.caller.account
@@ -255,15 +254,17 @@ class Queries:
         flight.slow |= cpu_s > _SLOW_S or any([item.derives for item in untimed])
         flight.price = run_state.price if from_frame else 1.0
         work_s = window.work_s(cpu_s, size)
-        cost_s = work_s * run_state.price if from_frame else cpu_s + _LEAST_S
+        cost_s = cpu_s * flight.price + (work_s - cpu_s) * run_state.price  # agents carry it in either lane
         part = window.OLD if account is self._second_tries else int(self._queue.is_heavy(account))
+        reserve = spending.reserve  # which only the modest may use
+        pressing = account.is_pressing(now) or (reserve.is_kept(now) if part else reserve.is_spent(now))
         roomy = self._window.used < window.ROOMY and len(self._flights.open) < FLIGHTS_MAX
         plain = roomy and flight.stock and not untimed and not self._queue.saver and spending.is_ample(cost_s)
         if not plain and not self._flights.leader(flight, mark):
             in_vain = not from_frame and flight.deadline - now < cpu_s < flight.deadline - flight.arrived_at
             if in_vain or (untimed and not self._may_try(flight, untimed, from_frame)):
                 return Turn.SKIP
-            turn = self._turn(flight, cost_s, part, from_frame, self._queue.is_pressing(account, now), now)
+            turn = self._turn(flight, cost_s, part, from_frame, pressing, now)
             if turn is not Turn.GO:
                 return turn
         if not flight.caller.memory.reserve(reply_bytes, True):
@@ -273,7 +274,8 @@ class Queries:
             self._queue.note_shared(account, work_s)
         flight.reserved_bytes, flight.work_s, flight.cost_s, flight.part = reply_bytes, work_s, cost_s, part
         flight.share = self._window.take(work_s, size, part, now) if from_frame else 0.0
-        flight.lent_s = spending.take_off(cost_s)
+        flight.lent_s, flight.let_in_at = spending.take_off(cost_s), now
+        reserve.note_query(cost_s, not pressing)
         if untimed and flight.slow and from_frame:
             self._untried |= {item.kind: flight for item in untimed}
         elif untimed:
@@ -295,10 +297,7 @@ class Queries:
         return False
 
     def _turn(self, flight: Flight, cost_s: float, part: int, from_frame: bool, pressing: bool, now: float) -> Turn:
-        """Whether the window and the credit have room for it, and if not, whether others may pass it.
-
-        Callers that press leave some of the savings to others, since in a crowd of them none is heavy.
-        """
+        """Whether the window and the credit have room for it, and if not, whether others may pass it."""
         spending, saver = self._spending, self._queue.saver
         lacking = Turn.STOP if part == window.MODEST and not spending.is_costly(cost_s) else Turn.SKIP
         if len(self._flights.open) >= FLIGHTS_MAX or (from_frame and not self._window.has_room(part)):
@@ -311,14 +310,13 @@ class Queries:
                 return Turn.SKIP
             if put_by_s := spending.put_by_s(now):
                 saved_s, lacking = saved_s - put_by_s, Turn.SKIP
-        if pressing and part == window.MODEST:
-            spending.note_pressing(now)
-            saved_s -= spending.left_by_crowd_s(now)
-            lacking = Turn.STOP_PRESSING if lacking is Turn.STOP and self._queue.callers > _PASSED_MAX else Turn.SKIP
-        return Turn.GO if spending.affords(cost_s, saved_s, part != window.MODEST) else lacking
+        if not pressing:
+            return Turn.GO if spending.affords(cost_s, saved_s, part != window.MODEST) else lacking
+        if spending.affords_pressing(cost_s, saved_s, part != window.MODEST, now):
+            return Turn.GO
+        return Turn.STOP_PRESSING if lacking is Turn.STOP and not spending.reserve.is_spent(now) else lacking
 
     def _choose_saver(self, now: float) -> None:
-        """Nothing is put by while it waits for a loan to be repaid, since that has its share of the income already."""
         run_state, spending = self._run_state, self._spending
 
         def cost_s(flight: Flight) -> float:
@@ -326,11 +324,14 @@ class Queries:
             return cpu_s * run_state.price if run_state.regular or flight.needs_frame else cpu_s
 
         def is_costly(flight: Flight) -> bool:
-            return spending.is_costly(cost_s(flight)) and flight.caller.memory.has_room() and self.is_timed(flight)
+            if not spending.is_costly(cost_s(flight)) or not flight.caller.memory.has_room():
+                return False
+            untimed = self._untimed(flight)
+            return not untimed or spending.may_try(flight.caller.user, self._at_worst_s(flight, untimed), 0.0)
 
         self._queue.choose_saver(is_costly)
-        self._chosen_at, saver = now, self._queue.saver
-        spending.save_up(now if saver and not spending.needs_second_loan(cost_s(saver)) else None)
+        self._chosen_at = now
+        spending.save_up(now if self._queue.saver else None)
 
     def _at_worst_s(self, flight: Flight, untimed: list[Item]) -> float:
         """Only a mesh's plans know how little of it they read, and none knows what the simulation's own code costs."""
@@ -383,7 +384,7 @@ class Queries:
             return True
         run_state, now = self._run_state, self._loop.time()
         step_s = run_state.vitals.step_s
-        left_s = self._spending.left_by_crowd_s(now)  # which must not make its batches smaller
+        left_s = self._spending.reserve.held_s(now)  # which must not make its batches smaller
         shortage = self._spending.shortage(self._spending.saved_s(now, step_s) - left_s)
         if lane:
             due_at = pacing.boundary_due_at(

@@ -12,10 +12,10 @@ from collections.abc import Sequence
 from livesteer.grant.constants import BORROWERS, COSTLY_SHARE, SAVING_SHARE
 from livesteer.grant.grant import Funds, left_after_upkeep
 from livesteer.grant.prices import Prices
+from livesteer.grant.reserve import Reserve
 from livesteer.model.view import Plan
 
 _SAVED_TURNS = 3
-_LEAVING_SHARE, _PRESSED_S = 0.1, 1.0  # of the income is left by a crowd that presses, until it has not for so long
 _BILLED_AFTER = 2  # reports: the next may have been on its way already
 _SCALE_FIRST, _SCALE_MIN, _KEPT = 0.1, 0.03, 0.75
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN, _GAP_S_MAX = 2e-5, 0.01, 0.001, 0.125
@@ -44,17 +44,22 @@ class Spending:
         self._unbilled = 0  # reports to come, until one has counted the last costly query
         self._debtors: set[object] = set()  # the users whose queries the loan may be for
         self._saving_since = math.inf
-        self._pressed_since = self._pressed_at = -math.inf
+        self.reserve, self._bursting = Reserve(), False
         self._stalled, self._watched_at = False, 0.0
         self._stalled_s = self._repaid_s = 0.0  # earned in a stall since the last report, for the balance and the loan
 
     def hear(self, funds: Funds, now: float, shares: Sequence[float] = ()) -> None:
         if funds.ballot != self._funds.ballot:
             self._income = left_after_upkeep(funds.income, shares)
+            charged_s = max(funds.spent_s - self._funds.spent_s, 0.0)
+            self.reserve.hear(charged_s, self._income, funds.full_s / 2)
             # A charge and its answers may come a period apart, so both are summed over several.
-            self._charged_s = _KEPT * self._charged_s + max(funds.spent_s - self._funds.spent_s, 0.0)
-            self._estimated_s = _KEPT * self._estimated_s + self._landed_s
-            if self._charged_s and self._estimated_s * self._gateways > funds.full_s / 2:  # or it is mostly fixed costs
+            # A little work is mostly fixed costs, which matter only if they leave the savings short. Then it adds up.
+            short = 2 * funds.queries_s < funds.full_s
+            kept = 1.0 if short and self._estimated_s * self._gateways < 2 * funds.full_s else _KEPT
+            self._charged_s = kept * self._charged_s + charged_s
+            self._estimated_s = kept * self._estimated_s + self._landed_s
+            if self._charged_s and self._estimated_s * self._gateways > funds.full_s / 2:
                 self._scale = min(max(self._charged_s / self._estimated_s, _SCALE_MIN), self._gateways)
             self._funds, self._heard_at, self._unbilled = funds, now, max(self._unbilled - 1, 0)
             self._landed_s = self._stalled_s = self._repaid_s = 0.0
@@ -115,20 +120,20 @@ class Spending:
         self._saving_since = math.inf if now is None else min(self._saving_since, now)
 
     def put_by_s(self, now: float) -> float:
-        return min(max(now - self._saving_since, 0.0) * SAVING_SHARE * self._income, self._funds.full_s)
+        """While it waits for a loan to be repaid, this keeps others from overdrawing and so taking the next."""
+        most_s = self._funds.full_s / (2 if self._has_loan() else 1)
+        return min(max(now - self._saving_since, 0.0) * SAVING_SHARE * self._income, most_s)
 
-    def note_pressing(self, now: float) -> None:
-        if now > self._pressed_at + _PRESSED_S:
-            self._pressed_since = now
-        self._pressed_at = now
+    def affords_pressing(self, cost_s: float, saved_s: float, heavy: bool, now: float) -> bool:
+        """Callers that press leave the reserve. And they go by bursts, since a batch costs as much as many queries."""
+        if not heavy and not self.is_costly(cost_s):  # those leave half of the savings anyway
+            self.reserve.note_pressing(now)
+            saved_s -= max(self.reserve.held_s(now) - self.put_by_s(now), 0.0)
+        burst_s = 0.0 if self._bursting else _SHORT_GAP_S * self._funds.income
+        self._bursting = self.affords(cost_s, saved_s - burst_s, heavy)
+        return self._bursting
 
-    def left_by_crowd_s(self, now: float) -> float:
-        """It grows slowly to half of the savings, since all of the crowd would have to wait for a sudden rise."""
-        if now > self._pressed_at + _PRESSED_S:
-            return 0.0
-        return min((now - self._pressed_since) * _LEAVING_SHARE * self._income, self._funds.full_s / 2)
-
-    def needs_second_loan(self, cost_s: float) -> bool:
+    def _needs_second_loan(self, cost_s: float) -> bool:
         return self.may_be_lent(cost_s) and self._has_loan()
 
     def is_ample(self, cost_s: float) -> bool:
@@ -142,7 +147,7 @@ class Spending:
         """A query that costs more than can ever be saved goes alone, when the savings are high."""
         if saved_s == math.inf:
             return True
-        if self.needs_second_loan(cost_s):
+        if self._needs_second_loan(cost_s):
             return False
         full_s, costly = self._funds.full_s, self.is_costly(cost_s)
         left_s = (saved_s + self._stalled_s - (full_s / 2 if heavy or costly else 0.0)) / self._scale - self._landed_s

@@ -23,7 +23,6 @@ from livesteer.grant.fading import Fading
 QUEUED_MAX, CALLER_QUEUED_MAX = 8192, 1024
 _CROWD = 64  # callers; fewer, with one query each, wait for as long as they have said that they would
 _HEAVY_S_MIN = 2e-3  # of recent work: a few queries make nobody heavy, even on a run that nobody else is watching
-_EVEN_PARTS = 2.5  # a caller that presses leaves nothing until it has had one such part of an even share
 _GROWTH_MIN = 3  # queries
 _TREND_S = constants.BACKLOG_S / 2  # growth is judged over this long, and it is the wait in an overload that lasts
 _MANY = 8  # queries that are shed at once; fewer cost too little to limit their callers for
@@ -37,18 +36,34 @@ class Turn(Enum):
     STOP_PRESSING = auto()  # and so do all who press
     STOP = auto()  # and so do all who come after it
 
+    def holds(self, account: Account[_Item], now: float) -> bool:
+        return self is Turn.STOP or (self is Turn.STOP_PRESSING and account.is_pressing(now))
+
 
 class Account(Generic[_Item]):
     """One connection's place in the queue. `used` is in the queue's own units, which shrink as time passes."""
 
-    __slots__ = ("cut_at", "epoch", "items", "lost_at", "patient", "served", "shed_at", "turned_at", "used", "user")
+    __slots__ = (
+        *("cut_at", "epoch", "items", "lost_at", "patient", "served", "turned_at", "used", "user"),
+        *("served_at", "waited_at", "waits_since"),
+    )
 
     def __init__(self, user: Hashable, patient: bool = False) -> None:
         self.user, self.patient = user, patient
         self.items: deque[tuple[float, _Item, float]] = deque()  # with when each was queued, and its likely cost
         self.used, self.epoch = 0.0, 0
         self.served = Fading(_RATE_S)  # from the queue
-        self.turned_at = self.cut_at = self.lost_at = self.shed_at = -math.inf
+        self.served_at = self.turned_at = self.cut_at = self.lost_at = -math.inf
+        self.waited_at = self.waits_since = -math.inf  # the last and the first time in a spell of waits
+
+    def note_waiting(self, now: float) -> None:
+        if now > self.waited_at + constants.RECENT_S:
+            self.waits_since = now
+        self.waited_at = now
+
+    def is_pressing(self, now: float) -> bool:
+        """Whether it has kept waiting, or passing callers who press and have had less, for longer than a burst may."""
+        return self.waits_since + constants.QUEUED_S < self.waited_at > now - constants.RECENT_S
 
     def is_of_crowd(self, now: float) -> bool:
         """Whether it has no backlog of its own."""
@@ -64,11 +79,7 @@ class FairQueue(Generic[_Item]):
         self._waiting: dict[Account[_Item], None] = {}
         self._users: dict[Hashable, float] = {}
         self._total, self._epoch = 0.0, 0
-        self._askers: tuple[set[int], set[int]] = (
-            set(),
-            set(),
-        )  # up to _CROWD, of the last epoch and of this
-        self._served_at = self._held_at = self._crowd_cut_at = -math.inf
+        self._served_at = self._held_at = self._crowd_cut_at = self._shed_at = -math.inf
         self._slack_s = 0.0
         self._excess = 0  # of the crowd's queries that have come, over those that have been served
         self._excesses: deque[tuple[float, int]] = deque()  # lately
@@ -81,7 +92,7 @@ class FairQueue(Generic[_Item]):
         epoch = int(2 * now / constants.RECENT_S)
         if epoch != self._epoch:
             kept, self._epoch = math.ldexp(1.0, min(self._epoch - epoch, 0)), epoch
-            self._total, self._askers = self._total * kept, (self._askers[1], set())
+            self._total *= kept
             self._users = {user: used * kept for user, used in self._users.items() if used * kept > 1e-9}
 
     def turns_away(self, account: Account[_Item], now: float) -> bool:
@@ -104,27 +115,16 @@ class FairQueue(Generic[_Item]):
         """Returns the item that lost its place to this one, if any."""
         account.items.append((now, item, cost_s))
         self._waiting[account] = None
-        if len(self._askers[1]) < _CROWD:
-            self._askers[1].add(id(account))
         self.size += 1
         self._excess += account.is_of_crowd(now)
         return self._take(self._longest(), -1) if self.size > QUEUED_MAX else None
 
     def is_heavy(self, account: Account[_Item]) -> bool:
         """Beside other users it is its user's work that counts, since each query may come on a new connection."""
-        if account.patient:  # it has no user, and would otherwise always go first
+        if account.patient:  # it has no user
             return self._used(account) > constants.HEAVY_SHARE * self._total
         used = self._users.get(account.user, 0.0) if len(self._users) > 1 else self._used(account)
         return used > _HEAVY_S_MIN and used > constants.HEAVY_SHARE * self._total
-
-    def is_pressing(self, account: Account[_Item], now: float) -> bool:
-        """Whether it has lately asked for more than it could be given, though it has had part of an even share."""
-        if now > account.shed_at + constants.QUEUED_S or account.patient:
-            return False
-        if len(self._users) > 1:
-            return _EVEN_PARTS * len(self._users) * self._users.get(account.user, 0.0) > self._total
-        # Where waits are cut short, few of a crowd are waiting at once.
-        return _EVEN_PARTS * max(self.callers, *map(len, self._askers)) * self._used(account) > self._total
 
     def choose_saver(self, costly: Callable[[_Item], bool]) -> None:
         """Of the costly items that are next for callers who aren't heavy: the oldest of the user who has had least."""
@@ -141,33 +141,37 @@ class FairQueue(Generic[_Item]):
         """Work that has been charged to a caller came through this account, which belongs to no user."""
         account.used = self._used(account) + cost_s
 
-    def serve(self, offer: Callable[[Account[_Item], _Item], Turn], now: float) -> bool:
-        """Offer items in fair order. `offer` is to `charge` for those that go. False if it has stopped many."""
+    def serve(self, offer: Callable[[Account[_Item], _Item], Turn], now: float) -> Turn | None:
+        """Offer items in fair order. `offer` is to `charge` for those that go. Returns what has stopped many."""
         self.advance(now)
         heaps: dict[Hashable, list[tuple[float, int, Account[_Item]]]] = {}
         for place, account in enumerate(self._waiting):
-            heaps.setdefault(account.user, []).append((self._turn(account), place, account))
+            heaps.setdefault(account.user, []).append((self._turn(account, now), place, account))
         for heap in heaps.values():
             heapq.heapify(heap)
-        unstopped = True
+        stopped, passing = None, False
         while heaps:
-            heap = heaps[min(heaps, key=lambda user: self._users.get(user, 0.0))]
+            heap = min(heaps.values(), key=lambda heap: self._users_turn(heap[0][2]))
             _, place, account = heapq.heappop(heap)
             turn = offer(account, account.items[0][1])
             if turn is Turn.STOP:
-                return False
+                return turn
             if turn is Turn.GO:
                 self._served_at, self._excess = now, self._excess - account.is_of_crowd(now)
                 account.served.add(1, now)
+                account.served_at = now
+                if passing:
+                    account.note_waiting(now)
                 self._take(account)
                 if account.items:
-                    heapq.heappush(heap, (self._turn(account), place, account))
+                    heapq.heappush(heap, (self._turn(account, now), place, account))
             if not heap:
                 del heaps[account.user]
             if turn is Turn.STOP_PRESSING:
-                kept = {user: [it for it in some if not self.is_pressing(it[2], now)] for user, some in heaps.items()}
-                heaps, unstopped = {user: sorted(some) for user, some in kept.items() if some}, False
-        return unstopped
+                kept = {user: [it for it in some if not it[2].is_pressing(now)] for user, some in heaps.items()}
+                heaps, stopped = {user: sorted(some) for user, some in kept.items() if some}, turn
+                passing = True
+        return stopped
 
     def shed(self, now: float, since: float, slack_s: float, expired: Callable[[_Item], bool]) -> list[_Item]:
         """Take out the items that are to be refused. Call it several times in BACKLOG_S.
@@ -180,10 +184,12 @@ class FairQueue(Generic[_Item]):
         losses: tuple[list[Account[_Item]], list[Account[_Item]]] = [], []  # one for each item: backlogs', the crowd's
         for account in list(self._waiting):
             items, count, of_crowd = account.items, len(shed), account.is_of_crowd(now)
+            if items[0][0] < self._shed_at:
+                account.note_waiting(now)
             limited = account.turned_at > now - _TREND_S - slack_s  # so its backlog can't be seen to grow
             if of_crowd:
                 before = _cut_before(now, account.lost_at, since, slack_s) if limited else crowd_before
-                if self._cut(account, before, 0, shed):
+                if not self._is_owed(account, now) and self._cut(account, before, 0, shed):
                     self._crowd_cut_at = now
             elif not account.patient and (limited or items[-1][0] > now - _TREND_S - slack_s):
                 before = _cut_before(now, account.cut_at, since, slack_s)
@@ -192,14 +198,13 @@ class FairQueue(Generic[_Item]):
             losses[of_crowd].extend([account] * (len(shed) - count))
             if account.patient:  # it is shared, so its deadlines are in no order
                 shed += self.withdraw(account, expired)
-            elif since < long_ago:
-                self._cut(account, long_ago, kept, shed)
+            elif since < long_ago and self._cut(account, long_ago, kept, shed) and of_crowd:
+                self._crowd_cut_at = now
             while account.items and expired(account.items[0][1]):
                 shed.append(self._take(account))
-            if len(shed) > count:
-                account.shed_at = now
         for account in [it for some in losses if len(some) >= _MANY for it in some]:
             account.lost_at = now
+        self._shed_at = now
         return shed
 
     def withdraw(self, account: Account[_Item], chosen: Callable[[_Item], bool]) -> list[_Item]:
@@ -220,12 +225,15 @@ class FairQueue(Generic[_Item]):
         return len(shed) > count
 
     def _watch_crowd(self, now: float, since: float, slack_s: float) -> float:
-        """The time before which the crowd's queries are too old. While nobody is served, growth says nothing."""
+        """The time before which the crowd's queries are too old.
+
+        While nobody is served, growth says nothing, unless that is part of an overload which has already cost it some.
+        """
         excesses = self._excesses
         excesses.append((now, self._excess))
         while len(excesses) > 1 and excesses[1][0] <= now - _TREND_S - slack_s:
             excesses.popleft()
-        if now > self._served_at + _TREND_S + slack_s:
+        if now > max(self._served_at + _TREND_S + slack_s, self._crowd_cut_at + constants.QUEUED_S):
             self._held_at = now
         count = sum([len(it.items) for it in self._waiting if it.is_of_crowd(now)])
         if count <= constants.BACKLOG or self._excess < excesses[0][1] + _GROWTH_MIN:
@@ -245,9 +253,28 @@ class FairQueue(Generic[_Item]):
     def _longest(self) -> Account[_Item]:
         return max(self._waiting, key=lambda account: len(account.items))
 
-    def _turn(self, account: Account[_Item]) -> float:
-        """With half of the next cost, since dear queries would otherwise gain by the time that passes between turns."""
-        return self._used(account) + account.items[0][2] / 2
+    def _is_owed(self, account: Account[_Item], now: float) -> bool:
+        """Whether its turn is near, however long others must wait.
+
+        Either it is new and nobody has been served since it came, or its user has had less than an even share.
+        """
+        if not account.used and account.items[0][0] > self._served_at and not account.is_pressing(now):
+            return True
+        users = len(self._users) + (account.user not in self._users)
+        return users > 1 and users * self._users.get(account.user, 0.0) < self._total
+
+    def _users_turn(self, account: Account[_Item]) -> float:
+        if account.patient:
+            return math.inf if self.is_heavy(account) else 0.0
+        return self._users.get(account.user, 0.0)
+
+    def _turn(self, account: Account[_Item], now: float) -> float:
+        """With half of the next cost, since dear queries would otherwise gain by the time that passes between turns.
+
+        That fades too while a caller presses in vain, or new connections with cheaper queries would always go first.
+        """
+        unserved_s = now - max(account.served_at, account.waits_since) if account.is_pressing(now) else 0.0
+        return self._used(account) + account.items[0][2] / 2 / (1 + unserved_s / constants.RECENT_S)
 
     def _used(self, account: Account[_Item]) -> float:
         if account.epoch != self._epoch:
