@@ -187,6 +187,8 @@ class Agent:
             self._take_batch(link, message)
         elif isinstance(message, tree.Entries):
             self._take_entries(message)
+        elif isinstance(message, tree.Keep) and message.each_step:
+            self._ranks.note_followed()
         elif isinstance(message, tree.Keep):
             if self._ranks.board:
                 if message.slowly:

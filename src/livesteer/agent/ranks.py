@@ -75,6 +75,10 @@ class NodeRanks:
         if self.board:
             self.board.floats[board.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S
 
+    def note_followed(self) -> None:
+        if self.board:
+            self.board.floats[board.FOLLOWED_UNTIL] = monotonic() + tree.FOLLOWED_S
+
     def state(self) -> LastBoundary:
         words = self.board.read_state() if self.board else ()
         if not words or not words[3]:

@@ -18,6 +18,7 @@ class Lanes:
         self.gone_serial = 0  # a frame that was read in place, until the solver wrote to it
         self._run_state = run_state
         self._wanted = (0, -math.inf)  # the lasting frame that was not good enough, and when a newer was asked for
+        self._followed_at = -math.inf
 
     def is_known(self, flight: Flight) -> bool:
         """Whether this gateway has heard of all that the client has, so that its list of objects will do."""
@@ -37,6 +38,9 @@ class Lanes:
             if mark and flight.request.last_kept and run_state.stops_at(mark):
                 return mark
         elif run_state.regular and flight.losses < _LOSSES_MAX and not flight.path:
+            if flight.request.step_min >= 0 and now > self._followed_at + tree.FOLLOWED_S / 5:
+                self._followed_at = now
+                run_state.want_frame(each_step=True)
             if mark and (mark.serial <= flight.lost_serial or mark.serial == self.gone_serial):
                 return None
         elif flight.needs_frame:

@@ -161,9 +161,9 @@ class RunState:
                 return counts, holdings[0].mark.step
         return {}, None
 
-    def want_frame(self, slowly: bool = False) -> None:
+    def want_frame(self, slowly: bool = False, each_step: bool = False) -> None:
         for child in self._children.current:
-            child.link.send(tree.Keep(slowly))
+            child.link.send(tree.Keep(slowly, each_step))
 
     def take_rosters(self) -> int:
         """Returns the ranks that have come within reach by a new way."""

@@ -50,6 +50,8 @@ class Usage(NamedTuple):
     cramped: int = 0  # some rank can't keep frames
     last_step_us: int = 0  # what the period's last steps took, each; 0 if that is not known
     voting_us: int = -1  # the part of upkeep that fewer ballots would save; -1 for all
+    followed: int = 0  # somebody has lately asked for a particular step, as a subscription does
+    plain_frame_us: int = 0  # what a fresh frame takes if little has changed, as after a step with no regrid
 
 
 class Funds(Struct, frozen=True, array_like=True, gc=False):
@@ -297,13 +299,14 @@ class Grant:
         self.regular = self.frame_us <= affordable_us and not usage.cramped and not overspent
 
     def _plan_frames(self, usage: Usage, step_us: int) -> None:
-        """Every step is kept while there is plenty to pay with. Otherwise frames are only just fresh.
+        """Every step is kept for a subscriber while there is plenty to pay with, or for anyone if that costs little.
 
-        So they are after a request has had to ask for one, since each then lasts long enough for a slow network.
+        Otherwise frames are only just fresh. So they are after a request has had to ask for one, since each then lasts
+        long enough for a slow network.
         """
         self._unwanted_us = 0 if usage.wanted else self._unwanted_us + usage.elapsed_us
-        affordable = self.frame_us <= step_us * self.budget * constants.FRAMES_SHARE * _HYSTERESIS
-        every = affordable and self.rich and step_us >= _FRAME_GAP_US and self._unwanted_us >= _WANTED_US
+        every = self.rich and step_us >= _FRAME_GAP_US and self._unwanted_us >= _WANTED_US
+        every = every and self._affords_each_step(usage, step_us)
         self.frame_steps = 1 if every else math.ceil(constants.FRESH_S * 1e6 / step_us)
         self.lasting_us = max(usage.lasting_us or self.lasting_us, self.frame_us)
         self._unlasting_us += usage.elapsed_us
@@ -316,6 +319,16 @@ class Grant:
         # Only what these frames owe counts. The agents' reports may overspend for ever, with no fresh frame to give up.
         repaid = self._loans_us[_FRAMES] - self._overspent_us <= 2 * self.lasting_us + self.full_us
         self.lasting_due = bool(self.lasting_due or ((wanted or spare) and repaid) or starting)
+
+    def _affords_each_step(self, usage: Usage, step_us: int) -> bool:
+        """Further frames would be plain ones, since the work for a regrid is done once however many follow it."""
+        shares, further = dict(zip(KINDS, self.shares, strict=True)), 1 - 1 / self.frame_steps
+        shares["frames"] += further * usage.plain_frame_us / step_us
+        cheap = self.frame_us <= step_us * self.budget * constants.FRAMES_SHARE * _HYSTERESIS
+        if not usage.followed:
+            return cheap and sum(shares.values()) <= self.budget * constants.LAVISH_SHARE
+        unasked = self.budget * constants.EARNED_SHARE * constants.UPKEEP_SHARE
+        return cheap or shares["upkeep"] + shares["frames"] <= unasked
 
 
 def _follow(usual: int, reading: int, slowness: int) -> int:

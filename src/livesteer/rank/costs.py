@@ -32,7 +32,7 @@ _SPREAD_S, _LANE_TURN_S = 2.0, 3.0
 class Costs:
     """The costs are seconds that have yet to be charged. The last two are common to all ranks."""
 
-    WIDTH = 17
+    WIDTH = 19
 
     def __init__(self, budget: float, rank: int, size: int) -> None:
         self.grant, self.habit = Grant(budget), Habit()
@@ -55,14 +55,16 @@ class Costs:
         self._agent_s: float | None = None
         self._agent_commands_s: float | None = None
         self._agent_upkeep_s: float | None = None
-        self._frame_s = self._lasting_s = self._aftermath_s = self._plain_s = 0.0
+        self._frame_s = self._plain_frame_s = self._lasting_s = self._aftermath_s = self._plain_s = 0.0
         self._held_s = self._own_cpu_s = 0.0  # by commands and their effects, in this period
         self._surplus_s = 0.0  # how much less than usual the solver has lately taken after commands
         self._counts = (0, 0, 0)
         self._lane = os.environ.get("LIVESTEER_LANE", "")
 
     def note_frame(self, frame_s: float, first: bool) -> None:
-        """What a fresh frame takes this rank. It only chooses the lane."""
+        """What a fresh frame takes this rank. It only chooses the lane, and how often to keep one."""
+        usual_s = frame_s if first else self._plain_frame_s
+        self._plain_frame_s = usual_s + (min(frame_s, 2 * usual_s) - usual_s) / (2 if frame_s < usual_s else 32)
         self._frame_s = frame_s if first else self._frame_s + (min(frame_s, 3 * self._frame_s) - self._frame_s) / 6
 
     def add_lasting_frame(self, seconds: float) -> None:
@@ -121,7 +123,7 @@ class Costs:
 
     def cast(self, node: Node | None, now: float, wait_s: float) -> tuple[float, ...]:
         """Votes, to be combined by minimum. `wait_s` is what a collective takes."""
-        budget, watched, crowding, staging_s, cramped = 0.0, False, 1.0, 0.0, self.cramped
+        budget, watched, followed, crowding, staging_s, cramped = 0.0, False, False, 1.0, 0.0, self.cramped
         if node:
             floats, words = node.board.floats, node.outbox.ints
             if (group := words[outbox.GROUP] * board.COSTS) != self._group:
@@ -136,6 +138,7 @@ class Costs:
             before, self._agent_upkeep_s = self._agent_upkeep_s, floats[board.AGENT_UPKEEP_S]
             self.frames_s += 0.0 if before is None else (self._agent_upkeep_s - before) / crowding  # mostly reports
             budget, watched = floats[board.BUDGET], floats[board.WATCHED_UNTIL] > now
+            followed = floats[board.FOLLOWED_UNTIL] > now
             self.wanted, cramped = node.board.ints[board.WANTED], cramped or bool(node.board.ints[board.HANDED_OVER])
         before, self._binding_s = self._binding_s, self._binding_clock()
         self.upkeep_s += 0.0 if before is None else self._binding_s - before  # the first is of starting up
@@ -160,6 +163,8 @@ class Costs:
             -(cramped or (self._lane != "" and self._keeps_no_frames(now))),
             (self._called_at - now) / (self.steps - self._called_steps or 1) * self._first,
             -upkeep_s * crowding * self._sampled,
+            -followed,
+            -self._plain_frame_s * crowding,
         )
         self._counts, self._cast_at = (self.steps, self.ballots, self.commands), now
         self.steps = self.ballots = self.commands = self.collectives = self._called_steps = 0

@@ -1,0 +1,110 @@
+"""Bug 426: a rank that steps as Saltmarsh does, on a clock that each of the library's Python calls moves."""
+
+import gc
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer.frames import board
+from livesteer.frames.board import Board
+from livesteer.rank import clock
+from tests.core.test_quiet import Run
+
+LIBRARY = str(Path(livesteer.__file__).parent)
+CALL_S, STEP_S, PATCHES = 6e-6, 0.025, 8
+FIELDS = ("level", "u", "v")
+
+
+def is_librarys(frame):
+    return frame.f_code.co_filename.startswith(LIBRARY)
+
+
+class Marsh(Run):
+    def __init__(self, folder, monkeypatch):
+        super().__init__(folder)
+        for name, module in list(sys.modules.items()):
+            for clock_name in ("monotonic", "perf_counter", "thread_time"):
+                if name.startswith(("livesteer.rank", "livesteer.frames")) and hasattr(module, clock_name):
+                    monkeypatch.setattr(module, clock_name, lambda: self.now + self.cpu_s)
+        monkeypatch.setattr(clock, "_queued_s", float)
+        self.start()
+        self.steering.delete("water")
+        fields = dict.fromkeys(FIELDS, "m") | {"bed": livesteer.Field("m", static=True)}
+        self.water = self.steering.mesh("sea", domain=(0, 0, 1, 1), cells=(4 * PATCHES, 4), fields=fields)
+        self.lo = np.stack([4 * np.arange(PATCHES), np.zeros(PATCHES, int)], 1)
+        self.water.set_layout(np.zeros(PATCHES), self.lo, self.lo + 4)
+        self.state = {name: self.steering.empty((PATCHES, 4, 4)) for name in FIELDS}
+        self.water["bed"] = np.add(0, np.zeros((PATCHES, 4, 4)), out=self.steering.empty((PATCHES, 4, 4)))
+        self.board, self.regridded = Board(self.cluster.node_dir("n"), 1, 1), False
+        self.agent_s = 0.0  # for each step
+
+    def advance(self):
+        steering, self.step, self.now = self.steering, self.step + 1, self.now + STEP_S
+        for name, old in self.state.items():
+            self.state[name] = steering.empty(old.shape)
+            self.state[name][...] = self.step
+            steering.release(old)
+        if self.step % 4 == 0:
+            self.water.edit("bed", [0])[0], self.regridded = self.step, True
+        self.board.floats[board.AGENT_S] += self.agent_s
+        steering.agree(0.5)
+        if steering.looking:
+            for name, array in self.state.items():
+                self.water[name] = array
+            if self.regridded:
+                self.water.set_layout(np.zeros(PATCHES), self.lo, self.lo + 4)
+                self.regridded = False
+        steering.apply(self.step, 0.0)
+        steering.publish(self.step, 0.0)
+
+    def measure(self, steps=800):
+        """The shares of the time that the library has taken and been charged, and of steps that have a frame."""
+
+        def count(frame, event, _):
+            """It leaves out the solver's call and the one that this passes on to, which come before any clock."""
+            inner = event == "call" and all(is_librarys(it) for it in (frame, frame.f_back, frame.f_back.f_back))
+            self.cpu_s += CALL_S * inner
+
+        boundary = self.steering._boundary
+        for _ in range(2):
+            began_s, frames = self.cpu_s, boundary._voter.published
+            for step in range(steps):
+                if step % 10 == 0:
+                    self.stage(float(step))
+                sys.setprofile(count)
+                try:
+                    self.advance()
+                finally:
+                    sys.setprofile(None)
+        spent_s = self.cpu_s - began_s
+        kept = (boundary._voter.published - frames) / steps
+        return spent_s / (spent_s + steps * STEP_S), sum(boundary._grant.shares), kept
+
+
+@pytest.fixture
+def marsh(tmp_path, monkeypatch):
+    gc.disable()  # Python 3.11.2 can crash if it collects while a profiler walks the stack
+    yield Marsh(tmp_path, monkeypatch)
+    gc.enable()
+
+
+@pytest.mark.parametrize("watched_until", [0.0, np.inf])
+def test_nearly_all_of_the_librarys_calls_are_charged(marsh, watched_until):
+    marsh.board.floats[board.WATCHED_UNTIL] = watched_until
+    taken, charged, _ = marsh.measure()
+    assert 0.85 * taken < charged < 1.05 * taken
+
+
+def test_steps_that_nobody_has_asked_for_are_not_kept_if_that_would_take_half_of_the_budget(marsh):
+    marsh.agent_s = 0.005 * STEP_S
+    taken, _, kept = marsh.measure()
+    assert taken < 0.025 and 0.49 < kept < 0.7
+
+
+def test_a_subscriber_still_gets_every_step(marsh):
+    marsh.board.floats[board.FOLLOWED_UNTIL], marsh.agent_s = np.inf, 0.005 * STEP_S
+    taken, _, kept = marsh.measure()
+    assert taken < 0.05 and kept == 1
