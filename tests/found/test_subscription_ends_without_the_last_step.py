@@ -1,0 +1,63 @@
+"""A subscription ends with its run, even if shared memory had no room for the last step."""
+
+from __future__ import annotations
+
+import asyncio
+import sys
+from contextlib import suppress
+
+import pytest
+
+import livesteer.aio
+
+SOLVER = """
+import os
+import resource
+import sys
+import time
+
+import numpy as np
+
+import livesteer
+
+steering = livesteer.attach()
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(1024, 1024), fields={"level": "m"})
+for step in range(1, 10**9):
+    time.sleep(0.02)
+    last = os.path.exists(sys.argv[1])
+    if last and sys.argv[2] == "True":  # which refuses room as a full tmpfs does, and needs no root
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    side = 1024 if last else 64
+    water.set_layout(0, (0, 0), (side, side))
+    water["level"] = np.full((side, side), float(step))
+    steering.agree(1.0)
+    steering.apply(step, step)
+    steering.publish(step, step)
+    if last:
+        break
+steering.close()
+"""
+HANGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 453: no kept step counts as the last")
+
+
+@pytest.mark.parametrize("full", [pytest.param(True, marks=HANGS), False])
+def test_a_subscription_ends(start_cluster, tmp_path, full):
+    (program := tmp_path / "solver.py").write_text(SOLVER)
+    cluster = start_cluster(command=[sys.executable, str(program), str(tmp_path / "end"), str(full)], nodes=1, ranks=1)
+
+    async def ends() -> bool:
+        async with livesteer.aio.connect(cluster.connection, timeout=30) as run:
+            updates = run["water"].subscribe("max", "level")
+            await anext(updates)
+            (tmp_path / "end").touch()
+            await asyncio.to_thread(cluster.wait_simulation, 60)
+            try:
+                async with asyncio.timeout(10):
+                    with suppress(livesteer.SteeringError):
+                        async for _ in updates:
+                            pass
+            except TimeoutError:
+                return False
+            return True
+
+    assert asyncio.run(ends())
