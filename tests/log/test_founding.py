@@ -5,7 +5,7 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
-from livesteer.log.founding import MemberReport, founder, must_give_up
+from livesteer.log.founding import MemberReport, founder, must_give_up, reconsider
 
 AWAY, READING = MemberReport("unreachable"), MemberReport("reading")
 
@@ -54,3 +54,43 @@ def test_a_witness_gives_up_if_its_disk_is_seen_to_be_behind_or_all_can_compare(
     assert not must_give_up([waiting(3, partner=1), waiting(4), AWAY], 0)
     assert must_give_up([waiting(3, partner=1), waiting(5), AWAY], 0)
     assert must_give_up([waiting(3, partner=1), waiting(3), READING], 0)
+
+
+def settle(reports, blind=()):
+    """Each waiting member reconsiders until none changes. `blind` are those two that can't hear each other."""
+
+    def heard_by(index):
+        return [AWAY if {index, at} == set(blind) else it for at, it in enumerate(reports)]
+
+    waiters = [index for index, it in enumerate(reports) if it.state == "waiting"]
+    for index in waiters * 4:
+        reports[index] = reconsider(heard_by(index), index)
+    return [index for index in waiters if founder(heard_by(index)) == index]
+
+
+def test_an_arbiter_backs_one_of_two_witnesses_that_are_cut_off_from_each_other():
+    witnesses = [replace(waiting(3, partner=it), arbiter="name") for it in (1, 0)]
+    reports = [*witnesses, replace(waiting(1), names=("new", "name"))]
+    assert settle(reports, blind=(0, 1)) == [0]
+    reports[0] = AWAY
+    assert settle(reports) == []
+
+
+def test_a_witness_with_an_arbiter_takes_the_word_of_neither_its_partner_nor_a_later_life():
+    witness = replace(waiting(3, partner=1), arbiter="name")
+    assert settle([witness, waiting(3), AWAY]) == []
+    assert settle([witness, AWAY, replace(waiting(3), names=("new",))]) == []
+
+
+def test_the_further_disk_of_a_pair_restarts_the_log_once_the_other_has_forgotten_the_pair():
+    reports = [replace(waiting(2), pair="a b"), replace(waiting(5), pair="a b"), AWAY]
+    assert settle(reports) == [1] and not reports[0].pair
+
+
+@pytest.mark.parametrize("other", ["", "a c"])
+def test_half_a_pair_waits_for_the_third_and_is_forgotten_before_any_restart(other):
+    reports = [replace(waiting(2), pair="a b"), replace(waiting(5), pair=other), AWAY]
+    assert settle(reports) == []
+    reports[2] = waiting(6)
+    assert founder(reports) is None
+    assert settle(reports) == [2] and not any(it.pair for it in reports)

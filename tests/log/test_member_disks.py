@@ -364,10 +364,7 @@ async def test_two_sound_members_reopen_the_log_after_all_have_stopped(start):
     await until(lambda: members.ask(0, "kv/range", {"key": b"none"}), 8)
 
 
-THIRD_IS_LATE = pytest.mark.xfail(strict=False, reason="bug 420: the log opens with two voters, and needs both")
-
-
-@pytest.mark.parametrize("is_late", [pytest.param(True, marks=THIRD_IS_LATE), False])
+@pytest.mark.parametrize("is_late", [True, False])
 async def test_after_a_restart_one_member_may_stop(start, is_late):
     members = start()
     await steer(members, 1)

@@ -4,7 +4,15 @@ An acked record was on a majority of the disks, so the furthest of all holds it 
 furthest of only some might not, so it usually takes every member.
 
 The exception is a *witness*: a supervisor that has just seen its own etcd be one of only two voters. Nothing can have
-been committed without it. It restarts the log once its partner has stopped, and until it has or gives up, no other may.
+been committed without it. Its partner may be a witness too, so it needs one other's word that it goes on alone:
+
+- Its partner's, by having stopped.
+- If the two had a learner, that *arbiter*'s instead. It backs only one of them, and remembers that by staying alive:
+  its names die with its process. The partner's word won't do here, since it may have forgotten that it was backed.
+
+Two disks that name the same *pair* of voters, with no learner, make a witness of the further one. Whatever came after
+would have changed both, and only one may have gone back. That holds since a disk forgets its pair before anybody else
+restarts the log. So until a witness or a pair has restarted the log or given up, no other may.
 """
 
 from __future__ import annotations
@@ -12,6 +20,7 @@ from __future__ import annotations
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 STOPPED = ("reading", "waiting")
 
@@ -23,6 +32,20 @@ class MemberReport(Struct, frozen=True):
     term_seen: int = 0
     partner: int | None = None  # the other voter, if it is a witness
     refuses: bool = False  # it is unreachable because nothing listens at its port
+    arbiter: str = ""  # the name of a witness's learner
+    pair: str = ""  # the voters' ids, if its disk ends with just two
+    names: tuple[str, ...] = ()  # by which it may be an arbiter; the first is new in each life
+    backs: tuple[str, int] | None = None  # under which name, and which witness
+
+
+class Sighting(Struct, frozen=True):
+    """A member's own etcd as one of two voters. It holds while no later entry on that disk changes the members."""
+
+    folder: str
+    applied: int
+    partner: int
+    arbiter: str
+    pair: str  # empty if there is an arbiter
 
 
 def is_blocked(reports: list[MemberReport]) -> bool:
@@ -32,24 +55,52 @@ def is_blocked(reports: list[MemberReport]) -> bool:
 
 
 def founder(reports: list[MemberReport]) -> int | None:
-    """A witness should first ask whether it `must_give_up`."""
+    """A member should first `reconsider` its own report."""
     for index, report in enumerate(reports):
+        if report.arbiter:
+            return index if any(it.backs == (report.arbiter, index) for it in reports) else None
         if report.partner is not None:
             partner = reports[report.partner]
-            return index if partner.state == "waiting" and partner.partner is None else None
-    if not _all_wait(reports) or is_blocked(reports):
+            return index if partner.state == "waiting" and not _stands(partner) else None
+    if not _all_wait(reports) or is_blocked(reports) or any(map(_stands, reports)):
         return None
     return max(range(len(reports)), key=lambda index: reports[index].rank)
 
 
-def must_give_up(reports: list[MemberReport], witness: int) -> bool:
-    """If all can compare disks, if its partner is the first witness, or is ahead by more than an unacked record."""
-    index = reports[witness].partner
-    assert index is not None
-    partner = reports[index]
-    is_second = partner.partner is not None and index < witness
-    is_behind = partner.rank[0] > reports[witness].rank[0] + 1
-    return all(report.state in STOPPED for report in reports) or is_second or is_behind
+def reconsider(reports: list[MemberReport], index: int) -> MemberReport:
+    """What this member says next. If that lacks its pair, its disk must forget it first."""
+    own = reports[index]
+    if _stands(own) and must_give_up(reports, index):
+        return replace(own, partner=None, arbiter="", pair="")
+    mates = [at for at, it in enumerate(reports) if own.pair and it.pair == own.pair and it.partner is None]
+    if len(mates) == 2 and max(mates, key=lambda at: reports[at].rank) == index:
+        return replace(own, partner=sum(mates) - index)
+    for at, report in enumerate(reports):
+        if own.state == "waiting" and report.arbiter in own.names:
+            return replace(own, names=(), backs=(report.arbiter, at))
+    return own
+
+
+def must_give_up(reports: list[MemberReport], index: int) -> bool:
+    """If all can compare disks, if its partner is the first witness, or one is ahead by more than an unacked record."""
+    own = reports[index]
+    if all(report.state in STOPPED for report in reports):
+        return True
+    if own.partner is None:
+        return any(report.partner == index for report in reports)
+    is_second = reports[own.partner].partner is not None and own.partner < index and not own.arbiter
+    return is_second or any(report.rank[0] > own.rank[0] + 1 for report in reports)
+
+
+def could_found(seen: Sighting, others: dict[int, MemberReport]) -> bool:
+    """Whether a voter that has lost its quorum could restart the log as a witness, if it stopped."""
+    if seen.arbiter:
+        return any(seen.arbiter in report.names for report in others.values())
+    return others[seen.partner].state in STOPPED
+
+
+def _stands(report: MemberReport) -> bool:
+    return report.partner is not None or bool(report.pair)
 
 
 def _all_wait(reports: list[MemberReport]) -> bool:

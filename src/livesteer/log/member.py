@@ -18,15 +18,14 @@ A founder is the only voter at first, so the log is marked closed until there ar
 from __future__ import annotations
 
 import asyncio
-import errno
 import logging
+import secrets
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
-import aiohttp
 import click
 import msgspec
 from aiohttp import web
@@ -36,11 +35,12 @@ from livesteer.log import founding, marks, wal
 from livesteer.log.certificates import tls_context
 from livesteer.log.etcd_client import connect
 from livesteer.log.etcd_process import EtcdProcess, etcd_pid, member_folder, require_etcd
-from livesteer.log.founding import STOPPED, MemberReport
+from livesteer.log.founding import STOPPED, MemberReport, Sighting
 from livesteer.log.member_copy import OwnCopy, Reading, Tags, Trials, to_the_end
 from livesteer.log.member_disk import Disk
-from livesteer.log.membership import ASK_S, ListedMember, Voice
+from livesteer.log.membership import ASK_S, ListedMember, Roll, Voice
 from livesteer.log.opening import marks_in
+from livesteer.log.others import REPORT_PATH, Others
 from livesteer.log.records import Damaged
 from livesteer.log.store import cancel
 from livesteer.model.cluster import Cluster, load_cluster
@@ -54,8 +54,6 @@ QUORUM_LOST_S = 3.0  # several elections
 DEFERRALS_MAX = 30  # ticks for which an earlier member, or a learner that doesn't run, may hold up a joiner
 AUDIT_S, AUDIT_SHARE = 60.0, 0.02  # a voter reads its own copy this often, and for this share of its time at most
 REREAD_S = 10.0
-REFUSING_S, SILENT_S = 3.0, 60.0  # after which the third of three voters is taken to be gone
-REPORT_PATH = "/livesteer/member"
 _BLOCKED = (
     "waits, since too few disks are sound, and those that can't be read may hold acked commands; "
     "mend them, or move their data folders away to do without them"
@@ -83,7 +81,6 @@ class Member:
         self.state = "waiting"  # or founding, joining, voting
         self._cluster, self._index, self._listen = cluster, index, listen
         self._url, self._peer = place.endpoints[index], place.peers[index]
-        self._others = [url for url in place.endpoints if url != self._url]
         self._disk = Disk(member_folder(cluster, folder, index))
         self._etcd = EtcdProcess(cluster, index, self._disk.home, listen)
         self._trials = Trials(cluster, index, self._disk.home)
@@ -94,13 +91,17 @@ class Member:
         self._said = ""
         self._report = MemberReport("reading")
         self._deferred, self._reread_at = 0, 0.0
-        self._witnessed: tuple[Path, int, int] | None = None  # the last life's folder, applied index and partner
+        self._witnessed: Sighting | None = None  # as the last life ended
+        self._noted = ""  # the pair that this life has put on the disk
+        self._learner: tuple[str, ...] = ()  # its id in the last life, if it joined
+        self._data = self._disk.home  # the folder that votes
 
     async def start(self) -> None:
         """Returns at once. The member finds the others, and repairs itself, for as long as it runs."""
         self._client = connect(self._cluster)
-        self._voices = {url: Voice(self._client, url, self._cluster) for url in self._cluster.log.endpoints}
-        self._voice = self._voices[self._url]
+        self._voices = [Voice(self._client, url, self._cluster) for url in self._cluster.log.endpoints]
+        self._voice = self._voices[self._index]
+        self._others = Others(self._client.session, self._cluster.log, self._index, self._voice)
         self._copy = OwnCopy(self._voice, self._cluster.run_id)
         self._task = asyncio.create_task(self._supervise())
 
@@ -108,7 +109,8 @@ class Member:
         if self.state == "voting":
             with suppress(TimeoutError):
                 async with asyncio.timeout(ASK_S):
-                    await self._remove_the_gone({}, 0.0)
+                    await self._others.remove_the_gone({}, 0.0)
+                    await self._sight()
         await cancel(self._task)
         await self._client.close()
 
@@ -132,31 +134,33 @@ class Member:
     async def _live(self) -> None:
         """One life of the etcd process."""
         self._readings, self._deferred = {}, 0
-        witnessed, self._witnessed = self._witnessed, None
+        witnessed, self._witnessed, self._noted = self._witnessed, None, ""
+        self._report, self._learner = MemberReport("reading", names=(secrets.token_hex(8), *self._learner)), ()
         async with self._waiting():
             members, reports = await self._wait_for_turn(witnessed)
+        await to_the_end(self._disk.forget_pair)
         if members:
             await self._trials.clear()
             await self._join(members)
         else:
-            await self._found(1 + max(report.term_seen for report in reports))
+            await self._found(reports)
 
-    async def _wait_for_turn(
-        self, witnessed: tuple[Path, int, int] | None
-    ) -> tuple[list[ListedMember], list[MemberReport]]:
+    async def _wait_for_turn(self, witnessed: Sighting | None) -> tuple[list[ListedMember], list[MemberReport]]:
         """Until it has become a learner, or is to found the cluster, when the first list is empty."""
-        reader, read_at = None, self._now() + QUORUM_LOST_S
+        reader, read_at, endpoints = None, self._now() + QUORUM_LOST_S, self._cluster.log.endpoints
         try:
             while True:
-                reports = await self._reports()
+                reports = await self._others.reports()
                 # Reading a long log takes a while, and the disk doesn't matter while the others have a quorum.
                 if not reader and (self._now() > read_at or any(it.state != "running" for it in reports.values())):
                     reader = asyncio.create_task(self._read_disk(witnessed))
                 if reader and reader.done():
                     reader.result()
-                everybody = [reports.get(url, self._report) for url in self._cluster.log.endpoints]
-                if self._report.partner is not None and founding.must_give_up(everybody, self._index):
-                    self._report = everybody[self._index] = replace(self._report, partner=None)
+                everybody = [reports.get(index, self._report) for index in range(len(endpoints))]
+                everybody[self._index] = founding.reconsider(everybody, self._index)
+                if self._report.pair and not everybody[self._index].pair:
+                    await to_the_end(self._disk.forget_pair)
+                self._report = everybody[self._index]
                 if founding.founder(everybody) == self._index:
                     return [], everybody
                 if founding.is_blocked(everybody):
@@ -165,7 +169,7 @@ class Member:
                         raise Unavailable("it reads its disk again, which may have been mended, or have room by now")
                 elif members := await self._join_as_learner(reports):
                     return members, everybody
-                if missing := [url for url, other in reports.items() if other.state == "unreachable"]:
+                if missing := [endpoints[at] for at, other in reports.items() if other.state == "unreachable"]:
                     self._say(
                         f"waits for a quorum of the others, or for all of them; unreachable: {', '.join(missing)}"
                     )
@@ -173,7 +177,7 @@ class Member:
         finally:
             await cancel(reader)
 
-    async def _read_disk(self, witnessed: tuple[Path, int, int] | None) -> None:
+    async def _read_disk(self, witnessed: Sighting | None) -> None:
         await self._trials.clear()
         folders, best, settled = await to_the_end(self._disk.counted), None, False
         for data in folders:
@@ -190,20 +194,26 @@ class Member:
             if best and reading is not best and not best.tags.lacks(reading.tags):
                 await to_the_end(self._disk.delete, data)
                 del self._readings[data]
-        self._reread_at, partner = self._now() + REREAD_S, None
-        if (
-            witnessed
-            and best
-            and best is sound.get(witnessed[0])
-            and best.tail.changed <= witnessed[1] <= best.tail.index
-        ):
-            partner = witnessed[2]
-        self._report = MemberReport(
-            "waiting",
-            "empty" if not folders else "sound" if folders[0] in sound else "unreadable",
-            best.rank if best else self._report.rank,
-            max((max(it.tail.term, it.tail.term_seen) for it in sound.values()), default=0),
-            partner,
+        self._reread_at = self._now() + REREAD_S
+
+        def holds(seen: Sighting | None) -> Sighting | None:
+            if not (seen and best and folders[0].name == seen.folder and best is sound.get(folders[0])):
+                return None
+            return seen if best.tail.changed <= seen.applied <= best.tail.index else None
+
+        witnessed, noted = holds(witnessed), holds(await to_the_end(self._disk.pair))
+        if not noted:
+            with suppress(OSError):  # a disk that can't be changed counts as one that has failed
+                await to_the_end(self._disk.forget_pair)
+        self._report = replace(
+            self._report,
+            state="waiting",
+            disk="empty" if not folders else "sound" if folders[0] in sound else "unreadable",
+            rank=best.rank if best else self._report.rank,
+            term_seen=max((max(it.tail.term, it.tail.term_seen) for it in sound.values()), default=0),
+            partner=witnessed.partner if witnessed else None,
+            arbiter=witnessed.arbiter if witnessed else "",
+            pair=noted.pair if noted else "",
         )
 
     async def _is_ahead(self, tags: Tags, other: Tags) -> bool:
@@ -232,7 +242,6 @@ class Member:
     async def _waiting(self) -> AsyncIterator[None]:
         """Holds etcd's client port, which also shows that no earlier etcd of this member is alive."""
         self._disk.home.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._report = MemberReport("reading")
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if request.path == REPORT_PATH:
@@ -251,34 +260,21 @@ class Member:
         finally:
             await runner.cleanup()
 
-    async def _reports(self) -> dict[str, MemberReport]:
-        async def ask(url: str) -> MemberReport:
-            try:
-                async with asyncio.timeout(ASK_S), self._client.session.get(url + REPORT_PATH) as response:
-                    if response.status != 200:  # etcd itself, which has no such page
-                        return MemberReport("running")
-                    return msgspec.json.decode(await response.read(), type=MemberReport)
-            except (aiohttp.ClientError, OSError) as error:
-                return MemberReport("unreachable", refuses=getattr(error, "errno", None) == errno.ECONNREFUSED)
-
-        return dict(zip(self._others, await asyncio.gather(*map(ask, self._others)), strict=True))
-
-    async def _join_as_learner(self, reports: dict[str, MemberReport]) -> list[ListedMember]:
+    async def _join_as_learner(self, reports: dict[int, MemberReport]) -> list[ListedMember]:
         """Tries to become a learner. Returns the new membership if it has."""
-        for voice in (self._voices[url] for url, report in reports.items() if report.state == "running"):
+        for voice in (self._voices[index] for index, report in reports.items() if report.state == "running"):
             if roll := await voice.roll():
                 return [] if self._must_defer(reports, roll.members) else await voice.make_learner(roll, self._peer)
         return []
 
-    def _must_defer(self, reports: dict[str, MemberReport], members: list[ListedMember]) -> bool:
+    def _must_defer(self, reports: dict[int, MemberReport], members: list[ListedMember]) -> bool:
         """Members join one by one: etcd allows one learner, and silently drops a change made during another."""
-        place = self._cluster.log
-        others = [member.peers[0] for member in members if member.learner and self._peer not in member.peers]
-        if any(reports[place.endpoints[place.peers.index(peer)]].state == "running" for peer in others):
+        others = [it.peers[0] for it in members if it.learner and not (self._peer in it.peers or it.is_seat)]
+        if any(reports[self._cluster.log.peers.index(peer)].state == "running" for peer in others):
             self._deferred = 0
             return True
         self._deferred += 1
-        earlier = any(reports[url].state in STOPPED for url in place.endpoints[: self._index])
+        earlier = any(reports[index].state in STOPPED for index in range(self._index))
         return (earlier or bool(others)) and self._deferred <= DEFERRALS_MAX
 
     async def _join(self, members: list[ListedMember]) -> None:
@@ -286,6 +282,7 @@ class Member:
         self._say("joins with an empty disk")
         data, peers = await to_the_end(self._disk.fresh), self._cluster.log.peers
         me = next(member.id for member in members if self._peer in member.peers)
+        self._learner = (me,)
         names = [it.id if it.is_placeholder else f"member{peers.index(it.peers[0])}" for it in members]
         listed = ",".join(f"{name}={member.peers[0]}" for name, member in zip(names, members, strict=True))
         options = {"initial-cluster-state": "existing", "initial-cluster": listed}
@@ -321,12 +318,12 @@ class Member:
             await cancel(serving)
 
     async def _is_listed(self, me: str) -> bool:
-        rolls = await asyncio.gather(*(self._voices[url].roll() for url in self._others))
+        rolls = await asyncio.gather(*(self._voices[index].roll() for index in self._others.indices))
         return any(member.id == me for roll in rolls if roll for member in roll.members)
 
     async def _promote(self, me: str) -> bool:
-        for url in self._others:
-            if await self._voices[url].call("cluster/member/promote", {"ID": me}) is not None:
+        for index in self._others.indices:
+            if await self._voices[index].call("cluster/member/promote", {"ID": me}) is not None:
                 return True
         return await self._is_voter()  # an answer may have been lost
 
@@ -345,9 +342,10 @@ class Member:
                 checked = self._now()
             await asyncio.sleep(TICK_S / 2)
 
-    async def _found(self, term: int) -> None:
+    async def _found(self, reports: list[MemberReport]) -> None:
         self.state = "founding"
-        best = self._best
+        best, term = self._best, 1 + max(report.term_seen for report in reports)
+        names = {peer: it.names[0] for peer, it in zip(self._cluster.log.peers, reports, strict=True) if it.names}
         self._say("has the furthest disk, and restarts the log from it" if best else "starts a new log")
         copy = best.copy if best else await self._trials.new_log()
         if not (tail := await to_the_end(wal.read_tail, copy)):
@@ -357,16 +355,19 @@ class Member:
         await self._trials.clear()
         async with self._etcd.running(data, {}):
             await self._until(self._voice.serves, None)
-            await self._vote(data, closed=True)
+            await self._vote(data, names)
 
-    async def _vote(self, data: Path, closed: bool = False) -> None:
-        """Returns when this member must stop, so that all can compare their disks."""
-        self.state = "voting"
+    async def _vote(self, data: Path, awaited: dict[str, str] | None = None) -> None:
+        """Returns when this member must stop, so that all can compare their disks.
+
+        A founder gives the names of the members that were waiting with it, by their addresses.
+        """
+        self.state, self._data, closed = "voting", data, awaited is not None
         self._say("is a voter")
         healthy, reclaimed, voice = self._now(), "", self._voice
         is_open, is_copied = asyncio.Event(), asyncio.Event()
         chores = [asyncio.create_task(self._audit(is_copied)), asyncio.create_task(self._retire(data, is_open))]
-        chores.append(asyncio.create_task(self._watch_the_others()))
+        chores.append(asyncio.create_task(self._others.watch()))
         try:
             while True:
                 self._etcd.check()
@@ -375,59 +376,63 @@ class Member:
                 # An election fails the read that waited for it, just when a second would succeed.
                 if roll := await voice.roll() or await voice.roll():
                     healthy, closed = self._now(), roll.closed
-                    if any(member.learner for member in roll.members):
+                    if any(member.learner and not member.is_seat for member in roll.members):
                         is_copied.set()
                     if voice.has_enough(roll):
                         others = [it.id for it in roll.members if self._peer not in it.peers]
                         reclaimed = await voice.reclaim_space(others, reclaimed)
-                        await voice.open_log(roll) if closed else is_open.set()
-                elif await self._has_lost_quorum(data, closed, healthy):
+                        await self._open(roll, awaited) if closed else is_open.set()
+                    if len(roll.members) != 2:
+                        self._noted = ""
+                    elif not (closed or self._noted):
+                        await self._sight()
+                elif await self._has_lost_quorum(closed, healthy):
                     self._say("has lost its quorum, and stops to compare disks")
                     return
                 await asyncio.sleep(TICK_S if closed else CHECK_S)
         finally:
             await cancel(*chores)
 
-    async def _has_lost_quorum(self, data: Path, closed: bool, healthy: float) -> bool:
+    async def _open(self, roll: Roll, awaited: dict[str, str] | None) -> None:
+        """With two voters and no learner, only the founder does: it knows whether a third is on its way."""
+        if len(roll.members) == 2:
+            if awaited is None:
+                return
+            if late := [peer for peer in awaited if all(peer not in it.peers for it in roll.members)]:
+                for _ in range(round(ASK_S / TICK_S)):  # a change of its own would collide with this one
+                    await asyncio.sleep(TICK_S)
+                    if (now := await self._voice.roll()) and now.members != roll.members:
+                        return
+                return await self._voice.keep_seat(awaited.pop(late[0]))
+        await self._voice.open_log(roll)
+
+    async def _has_lost_quorum(self, closed: bool, healthy: float) -> bool:
         """Whether it has, and the log can be founded again if it stops."""
         self._etcd.check()
-        place, reports = self._cluster.log, await self._reports()
+        seen, reports = await self._sight(), await self._others.reports()
         states = [report.state for report in reports.values()]
         hopeless = not (closed or "running" in states) or self._now() > healthy + QUORUM_LOST_S
         if not (hopeless and any(state in STOPPED for state in states)):
             return False
-        if "unreachable" not in states and "running" not in states:
-            return True
-        applied, voters = await self._voice.own_view()
-        others = [place.peers.index(it.peers[0]) for it in voters if not (self._peer in it.peers or it.is_placeholder)]
-        if len(voters) == 2 and len(others) == 1 and reports[place.endpoints[others[0]]].state in STOPPED:
-            self._witnessed = data, applied, others[0]
+        if seen and founding.could_found(seen, reports):
+            self._witnessed = seen
         return self._witnessed is not None or "unreachable" not in states
 
-    async def _watch_the_others(self) -> None:
-        since: dict[str, float] = {}
-        while True:
-            await asyncio.sleep(ASK_S)
-            if len(self._others) == 2:
-                await self._remove_the_gone(since, REFUSING_S)
-            else:
-                await self._voice.remove_a_placeholder()
-
-    async def _remove_the_gone(self, since: dict[str, float], refusing_s: float) -> None:
-        """A voter whose etcd has ended must join anew anyway. With it gone, either of the other two is a witness."""
-        place = self._cluster.log
-        for url, report in (await self._reports()).items() if len(self._others) == 2 else ():
-            if report.state != "unreachable":
-                since.pop(url, None)
-                continue
-            first = since.setdefault(url, self._now())
-            if self._now() - first < (refusing_s if report.refuses else SILENT_S):
-                continue
-            peer = place.peers[place.endpoints.index(url)]
-            if roll := await self._voice.roll():
-                for member in (it for it in roll.members if peer in it.peers and not it.learner):
-                    if await self._voice.remove(roll, member) and await self._voice.commits():
-                        logger.info("log member %d has removed the absent %s from the voters", self._index, url)
+    async def _sight(self) -> Sighting | None:
+        """If its own etcd is one of two voters. With no learner, the disk notes that too."""
+        (applied, members), peers = await self._voice.own_view(), self._cluster.log.peers
+        voters = [it for it in members if not it.learner]
+        others = [peers.index(it.peers[0]) for it in voters if not (self._peer in it.peers or it.is_placeholder)]
+        if len(voters) != 2 or len(others) != 1:
+            return None
+        arbiter = next((it.name for it in members if it.learner), "")
+        pair = "" if arbiter or len(peers) > 3 else " ".join(sorted(it.id for it in voters))
+        seen = Sighting(self._data.name, applied, others[0], arbiter, pair)
+        if pair and pair != self._noted:
+            with suppress(OSError):
+                await to_the_end(self._disk.note_pair, seen)
+            self._noted = pair
+        return seen
 
     async def _audit(self, is_copied: asyncio.Event) -> None:
         """Raises if its own copy has gone bad, which etcd would hand on to every member that joins."""

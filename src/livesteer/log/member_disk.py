@@ -12,13 +12,29 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
 from livesteer.log import wal
 from livesteer.log.disk import sync_folder
+from livesteer.log.founding import Sighting
 
 
 class Disk:
     def __init__(self, home: Path) -> None:
-        self.home = home
+        self.home, self._pair = home, home / "pair"
+
+    def note_pair(self, seen: Sighting) -> None:
+        """It needn't be durable, or whole: without it the log merely waits for the third member."""
+        self._pair.write_bytes(msgspec.json.encode(seen))
+
+    def pair(self) -> Sighting | None:
+        with suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode(self._pair.read_bytes(), type=Sighting)
+        return None
+
+    def forget_pair(self) -> None:
+        self._pair.unlink(missing_ok=True)
+        sync_folder(self.home)
 
     def counted(self) -> list[Path]:
         """Those that may have voted, newest first."""

@@ -6,6 +6,9 @@ once could both leave. So each removal first takes the one `leaving` key, and wh
 
 A returning member's old identity may be such a voter, and etcd allows no second one at its address. It then becomes a
 *placeholder*: it gives up the address, and keeps counting as a voter that never answers until there is one to spare.
+
+A log of three opens with two voters. If the third is not a learner by then, its *seat* is kept: a learner that never
+answers, and whose address has one of the third's names. Either way it can be their arbiter; see founding.py.
 """
 
 from __future__ import annotations
@@ -45,6 +48,15 @@ class ListedMember(Struct, rename={"id": "ID", "peers": "peerURLs", "learner": "
     @property
     def is_placeholder(self) -> bool:
         return self.peers[0].startswith(_NOWHERE)
+
+    @property
+    def is_seat(self) -> bool:
+        return self.learner and self.is_placeholder
+
+    @property
+    def name(self) -> str:
+        """A learner's, as an arbiter."""
+        return self.peers[0].removeprefix(_NOWHERE).removesuffix(":0") if self.is_seat else self.id
 
 
 class _MemberList(Struct):
@@ -117,6 +129,9 @@ class Voice:
             return [] if rivals else await self.make_learner(after, peer)
         return []
 
+    async def keep_seat(self, name: str) -> None:
+        await self.call("cluster/member/add", {"peerURLs": [f"{_NOWHERE}{name}:0"], "isLearner": True}, CHANGE_S)
+
     def _is_needed(self, roll: Roll, member: ListedMember) -> bool:
         return member in roll.voters and len(roll.voters) <= self._voters_min
 
@@ -138,10 +153,10 @@ class Voice:
         return await self.call("cluster/member/remove", {"ID": member.id}, CHANGE_S) is not None
 
     async def own_view(self) -> tuple[int, list[ListedMember]]:
-        """With no quorum: an index that it has applied, and the voters as of that or later."""
+        """With no quorum: an index that it has applied, and the members as of that or later."""
         status = msgspec.json.decode(await self.call("maintenance/status", {}) or b"{}")
         members = _decode_members(await self.call("cluster/member/list", {}))
-        return int(status.get("raftAppliedIndex", 0)), [member for member in members if not member.learner]
+        return int(status.get("raftAppliedIndex", 0)), members
 
     async def open_log(self, roll: Roll) -> None:
         """The commit before it puts this term, and each promotion, on most members' disks."""

@@ -1,0 +1,158 @@
+"""Three members of which two vote: who may restart the log when one or both of those stop, and who may not."""
+
+import asyncio
+import signal
+from contextlib import suppress
+
+import pytest
+
+from livesteer.log import open_log
+from tests.log.members import until
+from tests.log.test_member_disks import acked, count_commands, happens, start, steer
+
+__all__ = ["start"]
+
+HELD_BACK = """
+from pathlib import Path
+from livesteer.log import member
+
+promote, gate = member.Member._promote, Path("GATE")
+
+async def promote_once_let(it, me):
+    gate.with_name("learning").touch()
+    return gate.exists() and await promote(it, me)
+
+member.Member._promote = promote_once_let
+member.main()
+"""
+NEVER_JOINS = """
+import asyncio
+from livesteer.log import member
+
+member.Member._join_as_learner = lambda *_: asyncio.sleep(0)
+member.main()
+"""
+
+
+async def log_up_to(members, count):
+    log = await asyncio.wait_for(open_log(members.cluster, members.folder), 120)
+    try:
+        for seq in range(log.head + 1, count + 1):
+            assert await until(lambda seq=seq: acked(log, seq)) == seq
+    finally:
+        await log.close()
+
+
+async def stays_closed(members, *indices):
+    """For several times as long as a restart takes, from when they have all stopped."""
+    before = {index: members.said(index).count("restarts the log") for index in indices}
+    await happens(lambda: all("waits for a quorum" in last_words(members, index) for index in indices))
+    await asyncio.sleep(8)
+    return before == {index: members.said(index).count("restarts the log") for index in indices}
+
+
+def last_words(members, index):
+    return [line for line in members.said(index).splitlines() if f"log member {index} " in line][-1]
+
+
+def freeze(members, index, number=signal.SIGSTOP):
+    members.supervisors[index].send_signal(number)
+    with suppress(AssertionError, ProcessLookupError):  # it has no etcd while it waits
+        members.signal(index, number)
+
+
+async def pair_up(members):
+    """Members 0 and 1 go on without 2."""
+    await steer(members, 1)
+    members.kill(2)
+    await happens(lambda: all((members.disk(index) / "pair").exists() for index in (0, 1)))
+
+
+async def with_a_late_third(members):
+    """Restarts all. Returns the two voters and the third, which is frozen before it has joined."""
+    await steer(members, 1)
+    members.close()
+    members.start(*members.all)
+    (founder,) = await happens(lambda: [it for it in members.all if "has the furthest disk" in members.said(it)])
+    second, third = [it for it in members.all if it != founder]
+    members.supervisors[third].send_signal(signal.SIGSTOP)
+    await log_up_to(members, 2)
+    return founder, second, third
+
+
+@pytest.mark.parametrize("old", [None, 0, 1])
+async def test_two_that_went_on_without_the_third_reopen_the_log(start, old):
+    members = start()
+    await pair_up(members)
+    if old is not None:
+        members.back_up(old)
+    await log_up_to(members, 4)
+    members.close()
+    if old is not None:
+        members.roll_back(old)
+    members.start(0, 1)
+    await log_up_to(members, 1)
+    members.start(2)
+    assert await count_commands(members) == 4
+
+
+@pytest.mark.parametrize("how", ["joined", "replaced 0"])
+async def test_a_pair_does_not_reopen_the_log_once_the_third_has_been_back(start, monkeypatch, how):
+    """Members 1 and 2 ack a command that 0 lacks, and 1's disk then goes back to when it was 0's partner."""
+    members = start()
+    await pair_up(members)
+    members.back_up(1)
+    if how == "joined":
+        members.start(2)
+        await members.whole()
+    else:  # which leaves 0's copy of the log as it was
+        members.kill(0)
+        with monkeypatch.context() as patch:
+            patch.setattr("tests.log.members._MEMBER", NEVER_JOINS)
+            members.start(0)
+        await happens(lambda: "restarts the log" in members.said(1))
+        members.start(2)
+    members.kill(0)
+    await log_up_to(members, 2)
+    members.close()
+    members.roll_back(1)
+    members.start(0, 1)
+    assert await stays_closed(members, 0, 1)
+    members.start(2)
+    assert await count_commands(members) == 2
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+async def test_a_voter_goes_on_with_the_third_while_that_is_a_learner(start, monkeypatch, lost):
+    members = start()
+    await pair_up(members)
+    gate = members.folder / "gate"
+    monkeypatch.setattr("tests.log.members._MEMBER", HELD_BACK.replace("GATE", str(gate)))
+    members.start(2)
+    await happens(gate.with_name("learning").exists)
+    await log_up_to(members, 2)
+    members.kill(lost)
+    await happens(lambda: "starts over" in members.said(2))
+    gate.touch()
+    await log_up_to(members, 3)
+    members.start(lost)
+    assert await count_commands(members) == 3
+
+
+@pytest.mark.parametrize("forgetful", ["partner", "arbiter"])
+async def test_the_voter_that_was_left_out_restarts_the_log_with_neither_of_the_others(start, forgetful):
+    """It was only cut off, and still takes itself for one of two voters. One of the others then loses its disk."""
+    members = start()
+    founder, second, third = await with_a_late_third(members)
+    freeze(members, second)
+    members.supervisors[third].send_signal(signal.SIGCONT)
+    await log_up_to(members, 4)
+    members.kill(founder, third)
+    wiped, away = (founder, third) if forgetful == "partner" else (third, founder)
+    members.wipe(wiped)
+    members.start(wiped)
+    freeze(members, second, signal.SIGCONT)
+    before = members.said(second).count("restarts the log")
+    assert await stays_closed(members, wiped) and members.said(second).count("restarts the log") == before
+    members.start(away)
+    assert await count_commands(members) == 4
