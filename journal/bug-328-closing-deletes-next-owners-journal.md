@@ -1,6 +1,6 @@
 # Bug 328: without shared locks, a gateway that paused as it closed deleted the next owner's `-wal` file
 
-State: partly fixed
+State: fixed
 
 A model noted it while reading, and another reproduced it. An acked command was lost, and the marks then refused the log.
 
@@ -13,7 +13,11 @@ A model noted it while reading, and another reproduced it. An acked command was 
 **With no room for the copy** it closed as before, and the test lost an acked command there too. It now writes one page and interrupts SQLite, whose closing then fails to fold and deletes nothing.
 It marks the log's header as closed, and renames the `-wal` file through that folder. Never closing was weighed, but the lock would keep the same process from opening the log again.
 
-**What is left.** After a disk error, or with no room for one page and a folder, SQLite closes the file itself. It deletes nothing if the log has moved, so the pause and the takeover must both fall inside that one call.
-No test can pause there, and it was not seen. The marks would refuse the log. The cure is `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE`, which Python 3.11 can't set.
+**After a disk error** SQLite still closed the file itself, so a pause and a takeover inside that one call did the same harm. Each connection now has `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE`.
+I had thought that Python 3.11 can't set it, but `ctypes` can. Trying to break this showed that closing had also thrown away a write whose sync had failed, which must not be read back as durable.
+So the gateway now empties the file itself, through its descriptor, which can't be the next owner's.
+
+A build of Python 3.11 that hides SQLite's functions keeps the earlier behaviour. The tests ran on Debian's 3.11, and only that call was tried on 3.12.
 
 **Test.** `test_a_gateway_that_pauses_as_it_closes_cannot_harm_the_next_ones_log`, in `tests/log/test_losses.py`. Its third and fifth cases failed before their fixes, and pass. The pause is patched in, and real NFS was not tried.
+`test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error`, in the same file, failed before the last fix.

@@ -344,3 +344,17 @@ async def test_a_log_may_be_a_symbolic_link(tmp_path):
     log = await open_log(CLUSTER, tmp_path)
     assert log.head == 5
     await log.close()
+
+
+async def test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error(tmp_path, monkeypatch):
+    """A pause and a takeover could fall inside that call, and the file would then be the next owner's."""
+    log, path = await open_log(CLUSTER, tmp_path), log_path(CLUSTER, tmp_path)
+    await fill(log, 3)
+    with open(f"{path}-wal", "rb") as journal, monkeypatch.context() as patch:
+        patch.setattr(log.store, "_append", Mock(side_effect=OSError(5, "Input/output error")))
+        with pytest.raises(Unavailable, match="Input/output"):
+            await log.submit(command("b", 1))
+        assert (os.fstat(journal.fileno()).st_nlink, journal.read()) == (1, b"")
+    assert await log.submit(command("b", 1)) == 4
+    await log.close()
+    assert not Path(f"{path}-wal").exists()

@@ -6,6 +6,7 @@ import ctypes
 import errno
 import os
 import sqlite3
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
@@ -32,6 +33,7 @@ _SETTINGS = (
 )
 _MALFORMED = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)  # the first: a table is missing
 _NO_ROOM = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)  # a quota gives the last two
+_NO_CKPT_ON_CLOSE = 1006
 _INSERT = "INSERT INTO records VALUES (?, ?)"
 _TABLES = (
     "run (id TEXT NOT NULL)",
@@ -131,6 +133,7 @@ class SqliteStore(Store):
             os.close(os.open(self.path, os.O_CREAT | os.O_EXCL, 0o600))
         uri = f"{self.path.as_uri()}?vfs={'unix' if ownership.locks else 'unix-none'}"
         database = self._database = sqlite3.connect(uri, uri=True, isolation_level=None, timeout=2.0)
+        _keep_wal_on_close(database)
         database.execute("PRAGMA locking_mode = EXCLUSIVE")  # before all else, so that there is no -shm file
         check_marks(database, self.path, expected)
         for setting in _SETTINGS:
@@ -237,10 +240,7 @@ class SqliteStore(Store):
             ownership.release()
 
     def _leave_one_file(self, database: sqlite3.Connection, ownership: Ownership) -> None:
-        """SQLite would delete the `-wal` file by its name, which after a pause may be the next owner's.
-
-        It leaves that alone if the log has moved, and a move can't outlive a takeover.
-        """
+        """The `-wal` file goes by a rename, which can't outlive a takeover."""
         self._check()
         try:
             ownership.move_to_new_file(self.path, marks_of(self.path, ()))
@@ -249,18 +249,31 @@ class SqliteStore(Store):
             with ownership.dropping_wal(self.path):
                 self._check()
                 self._fingerprint = None
-                _count_fold(database)  # so that closing has a page to fold
-                database.interrupt()  # which then fails, and deletes nothing
+                _count_fold(database)  # where closing can't be kept from folding, it then has a page to fold,
+                database.interrupt()  # fails, and deletes nothing
                 self._disconnect()
 
     def _disconnect(self) -> None:
         if self._database:
             with suppress(Damaged, sqlite3.Error, OSError):
                 self._check()
+                if self._fingerprint:  # a write whose sync has failed must not be found again, and taken for durable
+                    self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
         database, self._database, self._fingerprint, self._next = self._database, None, None, None
         if database:
             database.close()
         self._opened.close()
+
+
+def _keep_wal_on_close(database: sqlite3.Connection) -> None:
+    """SQLite would delete it by its name, which after a pause may be the next owner's."""
+    if sys.version_info >= (3, 12):
+        database.setconfig(_NO_CKPT_ON_CLOSE)
+        return
+    handle = ctypes.c_void_p.from_address(id(database) + object.__basicsize__)  # in 3.11, the first field
+    with suppress(AttributeError):  # a Python that has SQLite built in may hide its functions
+        library = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
+        library.sqlite3_db_config(handle, _NO_CKPT_ON_CLOSE, 1, None)
 
 
 def _count_fold(database: sqlite3.Connection) -> None:
