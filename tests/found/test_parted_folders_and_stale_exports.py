@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+import livesteer
 from livesteer.log import read_script
 from tests.found.deployment_support import SOLVER, deployment, free_ports, until
 
@@ -66,3 +67,27 @@ steering.apply(1)
 steering.publish(1, 1.0)
 steering.close()
 """
+
+
+def test_a_gateway_refuses_a_parted_copy_until_the_operator_gives_its_commands_up(site):
+    site.init()
+    roles, solver = site.roles(), site.solver()
+    with site.connect() as run:
+        run["tally"].command("note", number=1).wait()
+    site.end(solver)
+    site.kill(*roles)
+    (journal,) = site.folder.glob("runs/*/gateway0/*-wal")
+    for path in (journal, *site.folder.glob("log-marks/*"), *journal.parent.glob("*-mark")):
+        path.unlink()
+
+    def problems() -> str:
+        gateway = site.role("gateway", name=(name := f"gateway{len(site.jobs)}"))
+        until(lambda: "serving clients" in site.output(name), "the gateway")
+        with livesteer.connect(site.folder, timeout=60) as run:
+            found = " ".join(run.status().problems)
+        site.end(gateway)
+        return found
+
+    assert str(journal) in problems()
+    journal.touch()
+    assert "-wal" not in problems()

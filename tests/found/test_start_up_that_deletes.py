@@ -43,3 +43,14 @@ def test_a_resume_keeps_a_confirmed_parameter(start_cluster, tmp_path, style):
             cluster.wait_simulation()
     cluster.start_command([sys.executable, program, style.replace("clearing", "advised")])
     assert cluster.wait_simulation() == {"inflow": 5}
+
+
+@pytest.mark.xfail(strict=True, raises=LaunchError, reason="bug 341: a cycle that starts afresh makes the same calls")
+def test_a_start_up_that_deletes_resumes_unchanged(start_cluster, tmp_path):
+    (program := tmp_path / "solver.py").write_text(SOLVER)
+    cluster = start_cluster(command=[sys.executable, program, "clearing"], nodes=1, ranks=1, budget=0.5)
+    with cluster.connect(timeout=60) as run:
+        assert run["breach"].set(inflow=5).wait().status == "applied"
+    assert cluster.wait_simulation() == {"inflow": 5}
+    cluster.start_command(cluster.command)
+    assert cluster.wait_simulation() == {"inflow": 5}

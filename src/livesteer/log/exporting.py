@@ -16,9 +16,9 @@ from livesteer.log import chain, marks
 from livesteer.log.command_log import CommandLog
 from livesteer.log.disk import sync_folder
 from livesteer.log.opening import etcd_name, etcd_store, log_path, marks_in, with_credentials_in
-from livesteer.log.records import Damaged, decode_record, first_link, tag_of
+from livesteer.log.records import decode_record, first_link, tag_of
 from livesteer.log.sqlite import SqliteStore
-from livesteer.log.sqlite_files import is_parted
+from livesteer.log.sqlite_files import check_not_parted
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.entries import Blob
@@ -47,11 +47,7 @@ async def export_run(folder: str | Path, path: str | Path, data: str | Path | No
         store = etcd_store(cluster, 0)
     else:
         log = _find_log(cluster, folder, data)
-        if is_parted(log, heeded):
-            raise Damaged(
-                f"{log} was copied while in use or after a crash, without the -wal file that has its newest commands. "
-                "Put that beside it. To give those commands up, start a gateway on this log and end it"
-            )
+        check_not_parted(log, heeded)
         store = SqliteStore(log, cluster.run_id, read_only=True, marks=heeded)
     try:
         if store.shared:

@@ -16,16 +16,17 @@ from typing import Any, NoReturn, TypeVar
 from livesteer.log.disk import sync_folder
 from livesteer.log.fingerprint import Fingerprint
 from livesteer.log.records import Damaged, decode_record, first_link, tag_of
-from livesteer.log.sqlite_files import Ownership, check_marks, marks_of, reading
+from livesteer.log.sqlite_files import Ownership, check_marks, check_not_parted, marks_of, reading
 from livesteer.log.store import READ_RECORDS_MAX, Store, page
 from livesteer.log.thread import DiskThread
 from livesteer.model.errors import Unavailable
 
 T = TypeVar("T")
 JOURNAL_BYTES_MAX = 4 << 20
+_PAGE_BYTES = 1024  # a sync that needs a new block takes twice as long, and most records then need none
 
 _SETTINGS = (
-    "page_size = 1024",  # a sync that needs a new block takes twice as long, and most records then need none
+    f"page_size = {_PAGE_BYTES}",
     "journal_mode = WAL",
     "wal_autocheckpoint = 0",
     "synchronous = FULL",
@@ -128,6 +129,8 @@ class SqliteStore(Store):
 
     def _open_for_writing(self) -> sqlite3.Connection:
         expected = marks_of(self.path, self._marks)
+        if not self._ownership and self.path.is_file() and self.path.stat().st_size > _PAGE_BYTES:  # it has tables
+            check_not_parted(self.path, self._marks)
         ownership = self._ownership = self._ownership or Ownership(self.path, expected)
         with suppress(FileExistsError):  # SQLite gives its side files the same mode
             os.close(os.open(self.path, os.O_CREAT | os.O_EXCL, 0o600))

@@ -45,18 +45,15 @@ def reading(path: Path, more_marks: Sequence[Path] = ()) -> Iterator[sqlite3.Con
         yield database
 
 
-def is_parted(path: Path, more_marks: Sequence[Path] = ()) -> bool:
-    """Whether the log was in use when it was copied, and has neither its `-wal` file nor a mark."""
+def check_not_parted(path: Path, more_marks: Sequence[Path] = ()) -> None:
+    """Raises if the log was in use when it was copied, and has neither its `-wal` file nor a mark."""
     path = path.resolve()
     is_alone = not (_has_side_files(path) or marks.read_marks([marks.mark_beside(path), *more_marks]))
-    return path.is_file() and is_alone and _mode(path) == _IN_USE
-
-
-def check_not_parted(path: Path) -> None:
-    if is_parted(path):
+    if path.is_file() and is_alone and _mode(path) == _IN_USE:
         raise Damaged(
-            "it was copied while in use or after a crash, without the -wal file that has its newest commands. "
-            "Put that beside it, or make the copy with `livesteer history --export`"
+            f"{path} was copied while in use or after a crash, without the -wal file that has its newest commands. "
+            "Put that beside it, or make the copy with `livesteer history --export`. To give those commands up, "
+            f"create an empty {path}-wal"
         )
 
 
