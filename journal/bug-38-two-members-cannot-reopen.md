@@ -19,9 +19,14 @@ the witness found with *either* other member fails since both of a pair are witn
 
 Cost: a member that is cut off for over 60 s must copy the log again, and needs both others for that.
 
+## With one member gone, a restart of both others stopped commands
+
+I had counted this as impossible too, but the proof below needs the third to have been a voter. Once it has been removed, each of the two notes their *pair* on its disk, and two such disks [reopen the log](log-two-voters.md).
+`test_two_that_went_on_without_the_third_reopen_the_log`, in `tests/log/test_member_pairs.py`, shows it, also with either disk rolled back.
+
 ## What can't be fixed
 
-If the third is absent and both others have stopped, the log still waits. Take two histories. In one, 0 and 1 hold everything. In the other,
+If all three stopped together and one stays away, the log still waits. Take two histories. In one, 0 and 1 hold everything. In the other,
 1 and 2 went on acking after 0 stopped, and 1's disk was then restored to that moment. One disk has gone back, which the log promises to
 survive. The disks of 0 and 1 are the same bytes in both, so any rule that opens the first loses acks in the second. The same holds if the
 second member dies before the first has been removed. `test_two_sound_members_reopen_the_log_after_all_have_stopped` is the expected failure.

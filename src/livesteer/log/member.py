@@ -7,6 +7,7 @@ votes. The supervisor *waits*, answering on etcd's client port with how far its 
   learner, which is made a voter once it has caught up.
 - Every member is waiting, and its disk goes furthest; see founding.py. It *founds* the cluster again from that disk,
   and the others join. This is also how a new run starts.
+- It was one of only two voters, and has another member's word that it founds alone; see founding.py again.
 
 A disk goes as far as the records that have been read from it, whole. No folder is deleted until a newer one is seen
 to hold all that it does.
