@@ -33,12 +33,9 @@ for step in range(max(steering.step, 0) + 1, 10**9):
     if step == 1:
         (folder / "checkpoint").write_bytes(steering.checkpoint())
 """
-EARLY = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="bug 452: only the gateway that answered knows the newest step"
-)
 
 
-@pytest.mark.parametrize("gateway", [*(pytest.param(it, marks=EARLY) for it in ("restarted", "another")), "the same"])
+@pytest.mark.parametrize("gateway", ["restarted", "another", "the same"])
 def test_a_command_follows_what_its_sender_saw(start_cluster, tmp_path, gateway):
     if gateway == "another" and not shutil.which("etcd"):
         pytest.skip("etcd is not on the PATH")
@@ -54,7 +51,24 @@ def test_a_command_follows_what_its_sender_saw(start_cluster, tmp_path, gateway)
         wait_until(lambda: not cluster.simulation_running(), 30, "the solver's end")
         if gateway == "restarted":
             cluster.restart("gateway0")
+        wait_until(lambda: (last.status().step or 0) >= seen, 30, "news of that step")  # `last` has seen nothing
         ticket = last["water"].add("level", 1.0)
         cluster.start_command([*command, "resume"])
         wait_until(lambda: last.status().attempt == 2, 60, "the resume")
+        assert ticket.wait().step > seen
+
+
+def test_a_client_says_what_it_has_seen_though_its_gateway_has_yet_to_hear(start_cluster, tmp_path):
+    (program := tmp_path / "solver.py").write_text(SOLVER)
+    command = [sys.executable, str(program), str(tmp_path)]
+    cluster = start_cluster(command=command, nodes=1, ranks=1)
+    with cluster.connect(timeout=60) as run:
+        wait_until(lambda: run["water"].probe("level", (0.5, 0.5)).step > 1)
+        cluster.signal_simulation(9)
+        wait_until(lambda: run.status().state == "dead", 30, "the solver's end")
+        seen = run.status().step + 500
+        run._inner.session.note(1, seen)  # as a reply from another gateway does
+        ticket = run["water"].add("level", 1.0)
+        cluster.start_command([*command, "resume"])
+        wait_until(lambda: run.status().attempt == 2, 60, "the resume")
         assert ticket.wait().step > seen

@@ -373,6 +373,7 @@ class Boundary:
         if news:
             self._charge_commands()
         if self._answering:
+            self._show_state(step, time)  # so that every gateway hears of a step that a client may have seen
             self._words[ANSWERING] = 1
             self._lane.answer(node, int(step), time, self._ledger.applied, self._ordinal)
             self._words[ANSWERING] = 0

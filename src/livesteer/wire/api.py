@@ -172,6 +172,7 @@ class Submit(Message):
     void: bool = False
     proof: str = ""  # from the Ack of `acked`
     untyped: dict[str, Any] = {}  # arguments from a URL as they read with no declaration, by which a repeat is known
+    seen: Seen = Seen()  # a resumed run applies it only after that step
 
 
 class Ack(Message):
