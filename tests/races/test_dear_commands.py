@@ -138,6 +138,19 @@ def test_a_first_burst_is_spread_over_boundaries(boot, cost_s, frozen):
     assert 0.05 < spent.total() < 0.05 * 11 + 5 * cost_s + 4 * cost_s * frozen
 
 
+def test_a_burst_is_not_acked_for_the_hold_up_that_its_own_first_handler_causes(boot):
+    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 3.0}), **SMALL)
+    user = world.user("ann").ready()
+    world.run(2)
+
+    async def send():
+        await asyncio.gather(*[user.run["knobs"].compute() for _ in range(100)], return_exceptions=True)
+
+    user.process.create_task(send())
+    world.run(5)
+    assert 0 < world.roles["gateway0"].log.head <= 11
+
+
 def test_a_few_untimed_commands_are_acked_at_once_though_the_ranks_have_just_stopped(boot):
     world = boot(**SMALL)
     user = world.user("ann").ready()

@@ -9,7 +9,6 @@ from collections import Counter
 import pytest
 
 from livesteer.front import tokens
-from livesteer.gateway import command_queue
 from livesteer.grant import constants
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded
@@ -109,9 +108,8 @@ def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot, 
     flood = [pressing.send(timeout_s=1.5) for _ in range(200)]
     world.run(2)
     funds, count = world.roles["gateway0"].run_state.funds, sum(bool(it.index) for it in flood)
-    price_s = funds.command_s if timed else command_queue._UNTIMED_S
-    assert count == math.ceil(funds.full_s / 2 / price_s) < 180 and all(it.index for it in flood[:count])
-    assert count >= (107 if timed else 6)
+    assert count == math.ceil(funds.full_s / 2 / funds.command_s) < 180 and all(it.index for it in flood[:count])
+    assert count >= 107
     assert all(isinstance(it.error, Overloaded) for it in flood[count:])
     sent = acked(world, modest.send())
     assert sent.acked_at - sent.began < WAIT_FOR_TURN_S / 10

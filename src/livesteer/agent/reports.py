@@ -85,6 +85,7 @@ class Reporter:
             state.funds,
             state.shares,
             self._ranks.board.staged() if self._ranks.board else [],
+            any([reader.ints[control.ANSWERING] > 1 for reader in frames.readers]),
         )
         if urgent or vitals != before:
             self._vitals = vitals

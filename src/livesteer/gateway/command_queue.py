@@ -42,6 +42,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _FEW_OPEN, _PASSED_STEPS = 4, 3  # of one caller; and how long a command's way to the ranks may take
+_REPORTED_S = 0.7  # by then the gateway has heard of a rank that is busy with a command, or misses its node
 _RECENT_S, _LEFT_MAX = 1.0, 3 / 8  # how fast commands are forgotten, and how much more of the savings is left for them
 _UNTIMED_S = 0.004  # so that a handful are let in, which the ranks take one at a time until they prove cheap
 _IDLE = 0.4  # recent commands: a caller with fewer has had none for a second
@@ -157,9 +158,8 @@ class CommandQueue:
     def _owed_s(self) -> float:
         """While something else holds commands up, none can be timed, so that is not waited for."""
         run_state, usual_s = self._run_state, self._run_state.funds.command_s
-        passed_over = run_state.stepped_at > self._moved_at + max(
-            WAIT_FOR_TURN_S, _PASSED_STEPS * run_state.vitals.step_s
-        )
+        late = self._loop.time() > self._moved_at + _REPORTED_S + _PASSED_STEPS * run_state.vitals.step_s
+        passed_over = late and not run_state.vitals.commanded
         untimed_s = 0.0 if passed_over or run_state.held_up_by_itself or not run_state.is_whole else _UNTIMED_S
         owed_s = self._unbilled_s + usual_s * max(self._log.head - self._applied - len(self._open), 0)
         for count, total in self._kinds.values():

@@ -107,6 +107,7 @@ class Vitals(Struct, frozen=True, array_like=True):
     funds: Funds = Funds()
     shares: tuple[float, ...] = ()  # of step time, for each of the grant's KINDS
     staged: list[int] = []  # each gateway's newest batch for the ranks
+    commanded: bool = False  # some rank is busy with a command or its effects, as of the last report
 
     @property
     def progress(self) -> tuple[int, int, bool, bool]:
