@@ -175,16 +175,12 @@ def test_a_second_charge_beyond_the_savings_is_a_debt_that_stops_queries(grant):
     assert grant.loan_us <= 1_000_000 and grant.queries_us < -900_000
 
 
-def test_a_slow_query_that_nodes_finish_in_different_periods_is_one_loan_but_a_third_one_is_a_debt(grant):
-    settle(grant, 2, agents_us=600_000)
-    assert grant.loan_us > 1_100_000 and grant.queries_us > 0
-    settle(grant, 1 + 600_000 // (STEPS * STEP_US))
-    settle(grant, 2, agents_us=600_000)
-    assert grant.loan_us > 2_200_000 and grant.queries_us > 0
-    settle(grant, 1 + 600_000 // (STEPS * STEP_US))
+def test_slow_views_are_all_lent_and_shown_but_a_second_charge_for_the_agents_other_work_is_a_debt(grant):
+    settle(grant, 5, views_us=600_000)
+    assert 2_950_000 < grant.loan_us <= 3_000_000 and grant.queries_us > 0 and grant.shares[-1] > 0.5
     lent_us = grant.loan_us
     assert settle(grant, agents_us=600_000).queries_us < -500_000
-    assert grant.loan_us <= lent_us <= 4 * 600_000
+    assert grant.loan_us <= lent_us
 
 
 def test_a_long_step_pays_for_the_agents_work_in_it_and_status_counts_its_time(grant):
@@ -238,7 +234,7 @@ def test_a_gateway_lets_two_users_borrow_for_untimed_views_and_then_only_small_q
     for user in ("ann", "bo"):
         assert spending.may_try(user, 0.025, 0.0)
         spending.expect_loan(user)
-        settle(grant, agents_us=600_000)
+        settle(grant, views_us=600_000)
         hear(10)
     assert not spending.may_try("cy", 0.025, 0.0)
     assert spending.may_try("cy", 1e-4, 0.0) and spending.affords(1e-4, spending.saved_s(0.0, 0.02), False)

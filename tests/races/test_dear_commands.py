@@ -144,11 +144,11 @@ def test_a_burst_is_not_acked_for_the_hold_up_that_its_own_first_handler_causes(
     world.run(2)
 
     async def send():
-        await asyncio.gather(*[user.run["knobs"].compute() for _ in range(100)], return_exceptions=True)
+        await asyncio.gather(*[user.run["knobs"].wait() for _ in range(100)], return_exceptions=True)
 
     user.process.create_task(send())
-    world.run(5)
-    assert 0 < world.roles["gateway0"].log.head <= 11
+    world.run(2.5)
+    assert world.roles["gateway0"].log.head == 6
 
 
 def test_a_few_untimed_commands_are_acked_at_once_though_the_ranks_have_just_stopped(boot):

@@ -86,9 +86,13 @@ class Meter:
         self._handed_over_until = monotonic() + _HANDED_OVER_S
         self.choose_who_answers()
 
-    def charge_own_view(self) -> None:
-        self._other_work_at = monotonic()
-        self.charge()
+    def charge_view(self, own: bool) -> None:
+        """As `charge`, from one view's thread. It is lent if no savings could pay for it at the gateways' price."""
+        if own:
+            self._other_work_at = monotonic()
+        cpu_s = self._spent_s()
+        lent = cpu_s * self.price > self._ranks.state().funds.full_s > 0
+        self._add(board.AGENT_LENT_S if lent else board.AGENT_S, self._cost_s(cpu_s, self._fixed_price))
 
     def charge(self, total: int = board.AGENT_S) -> None:
         """Add this thread's CPU time since its last charge to one of the board's totals."""

@@ -101,7 +101,7 @@ class SlowViews:
             if frame.reads.reused():
                 raise Abort
 
-        answer, charge = None, self._meter.charge_own_view if batch.ask else self._meter.charge
+        answer, charge = None, partial(self._meter.charge_view, bool(batch.ask))
         try:
             charge()
             try:

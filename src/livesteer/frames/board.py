@@ -32,7 +32,7 @@ STATE, _CHECKSUM = struct.Struct("qdddqq8d5d"), struct.Struct("I")
 _STATE_BYTES = slice(64, 64 + STATE.size + _CHECKSUM.size)
 # More integer words of the agent's: its listener for late bells, if it wants them, and whether the ranks should answer.
 LISTENER, HANDED_OVER = 32, 33
-FOLLOWED_UNTIL = 34  # one more of its float words
+FOLLOWED_UNTIL, AGENT_LENT_S = 34, 35  # more of its float words; the second is the total of views beyond the savings
 COSTS = 2  # running totals for each group of ranks that share cores
 
 _WORDS = 64

@@ -160,8 +160,11 @@ class Queries:
             untimed_s = self._untimed_s[0].pop(flight, 0.0) + self._untimed_s[1].pop(flight, 0.0)
             self._spending.land(flight.cost_s, flight.sent, flight.lent_s, timed_s)
             # One that has gone unanswered for long may be the very cause.
-            overdue = not timed_s and self._loop.time() > flight.arrived_at + _PUT_OFF_S
-            if flight.sent and self._spending.may_be_lent(timed_s or (flight.cost_s + untimed_s) * overdue):
+            now, worst_s = self._loop.time(), flight.cost_s + untimed_s
+            if flight.slow and not flight.path:
+                worst_s = max(worst_s, (now - flight.let_in_at) * flight.price)
+            overdue = now > min(flight.arrived_at + _PUT_OFF_S, flight.deadline)
+            if flight.sent and self._spending.may_be_lent(timed_s or worst_s * overdue):
                 self._spending.expect_loan(flight.caller.user)
             flight.sent = False
             flight.share = flight.cost_s = 0.0
@@ -258,11 +261,12 @@ class Queries:
         part = window.OLD if account is self._second_tries else int(self._queue.is_heavy(account))
         reserve = spending.reserve  # which only the modest may use
         pressing = account.is_pressing(now) or (reserve.is_kept(now) if part else reserve.is_spent(now))
+        held = flight.slow and from_frame and not (flight.path or self._is_free) and spending.holds_views()
         roomy = self._window.used < window.ROOMY and len(self._flights.open) < FLIGHTS_MAX
         plain = roomy and flight.stock and not untimed and not self._queue.saver and spending.is_ample(cost_s)
-        if not plain and not self._flights.leader(flight, mark):
+        if (held or not plain) and not self._flights.leader(flight, mark):
             in_vain = not from_frame and flight.deadline - now < cpu_s < flight.deadline - flight.arrived_at
-            if in_vain or (untimed and not self._may_try(flight, untimed, from_frame)):
+            if held or in_vain or (untimed and not self._may_try(flight, untimed, from_frame)):
                 return Turn.SKIP
             turn = self._turn(flight, cost_s, part, from_frame, pressing, now)
             if turn is not Turn.GO:

@@ -8,7 +8,7 @@ COMMANDS_SHARE = 0.5  # of what is left after upkeep and the loan, at most; quer
 LEAST_FRAMES_SHARE = 0.1  # of the income is for fresh frames, whatever upkeep takes; what they take beyond is a loan
 # Of what is left after upkeep, for the loans of queries, commands and frames. They also get what no balance can hold.
 LOAN_SHARES = (0.25, 0.1, 0.1)
-BORROWERS = 2  # users whose slow views the queries' loan may be for
+BORROWERS = 2  # users whose untimed views the queries' loan may be for; after one more slow view, all such wait
 SAVED_S, SAVED_STEPS = 1.0, 4  # each balance can hold the income of a second, or of four steps or periods
 ARREARS_S = 2.0  # commands may save this much more, if they have lately spent as much
 # Four long steps hold few commands, whose costs vary widely. So commands may overdraw their balance.

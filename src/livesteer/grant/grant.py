@@ -7,7 +7,8 @@ Income is a fixed share of the time that passes. Upkeep and fresh frames are pai
 one for commands and one for queries, and what one can't hold goes to the other. A copy of the whole state, a
 command that costs more than a balance can hold, or a costly query that would overdraw its own, becomes a loan. That is
 repaid from part of the income, so that it doesn't stop everybody's work. Commands and queries have one loan each, and
-until that is repaid any further charge but one slow view is their balance's, whose debt stops them all.
+until that is repaid any further charge is their balance's, whose debt stops them all. Only an agent's view that costs
+more than the savings is always lent, since a gateway sees each of those and holds the next ones back.
 Where steps are long, commands may also overdraw their balance by a fixed amount.
 """
 
@@ -52,6 +53,7 @@ class Usage(NamedTuple):
     voting_us: int = -1  # the part of upkeep that fewer ballots would save; -1 for all
     followed: int = 0  # somebody has lately asked for a particular step, as a subscription does
     plain_frame_us: int = 0  # what a fresh frame takes if little has changed, as after a step with no regrid
+    views_us: int = 0  # agents' views that each cost more than the savings; not part of `agents_us`
 
 
 class Funds(Struct, frozen=True, array_like=True, gc=False):
@@ -95,8 +97,6 @@ class Grant:
         self._stepless_us = 0  # periods in which the solver only tried steps belong to the next that it accepts
         self._loans_us = [0, 0, 0]
         self._spent_us = 0  # on queries
-        self._straggling_us = 0  # for so long, other nodes may yet finish the slow query that the loan is for
-        self._borrowers = 1  # how many slow queries that loan is for
         self._overspent_us = 0  # the part of the frames' loan that is for fresh ones
         self._doubts = self._doubted_us = 0
         self._promised_us = 0  # to commands, in this period
@@ -172,8 +172,11 @@ class Grant:
         self._earn(elapsed_us, usage)
         # What seems a pause may have been a long step, so it pays for the agents' work in it, as far as it would earn.
         earned_us = int((usage.elapsed_us - elapsed_us) * self.budget * constants.EARNED_SHARE)
-        agents_us = self._lend_to_stragglers(max(usage.agents_us - earned_us, 0), usage.elapsed_us)
+        agents_us = max(usage.agents_us - earned_us, 0)
         self._charge(usage.commands_us, usage.answers_us + agents_us, usage.lasting_us)
+        lent_us = max(usage.agents_us + usage.views_us - earned_us, 0) - agents_us
+        self._loans_us[_QUERIES] += lent_us
+        self._spent_us += lent_us
         cheap = commands and 4 * usage.commands_us < self.full_us
         self.untimed_us = self.untimed_us // 3 if cheap else _UNTIMED_US
         # As soon as steps lengthen, none is left out. A pause that is over says nothing about those to come.
@@ -184,7 +187,8 @@ class Grant:
         self._choose_lane(usage, step_us * max(steps / (ballots or 1), self.skipped_steps + 1))
         self._plan_frames(usage, step_us)
         kept = max(1 - elapsed_us / (constants.RECENT_S * 1e6), 0.5)
-        spent_us = (usage.elapsed_us, *usage._replace(frames_us=usage.frames_us + usage.lasting_us)[1 : 1 + len(KINDS)])
+        shown = usage._replace(frames_us=usage.frames_us + usage.lasting_us, agents_us=usage.agents_us + usage.views_us)
+        spent_us = shown[: 1 + len(KINDS)]
         self._recent_us = [int(old * kept) + new for old, new in zip(self._recent_us, spent_us, strict=True)]
 
     def believe(self, commands_us: int, sure_us: int) -> int:
@@ -243,22 +247,6 @@ class Grant:
         repaid_us = min(most_us, self._loans_us[loan])
         self._loans_us[loan] -= repaid_us
         return repaid_us
-
-    def _lend_to_stragglers(self, agents_us: int, elapsed_us: int) -> int:
-        """Each node charges a slow query as it finishes, and all of that is lent. Returns the rest.
-
-        So is another user's, which a gateway had to let in untimed. After that it holds such queries back.
-        """
-        straggling, self._straggling_us = self._straggling_us > 0, max(self._straggling_us - elapsed_us, 0)
-        if not self._loans_us[_QUERIES]:
-            self._straggling_us, self._borrowers = agents_us * (agents_us > self.full_us), 1
-        elif agents_us > self.full_us and (straggling or self._borrowers < constants.BORROWERS):
-            if not straggling:
-                self._straggling_us, self._borrowers = agents_us, self._borrowers + 1
-            self._loans_us[_QUERIES] += agents_us
-            self._spent_us += agents_us
-            return 0
-        return agents_us
 
     def _charge(self, commands_us: int, queries_us: int, lasting_us: int) -> None:
         loans_us = self._loans_us

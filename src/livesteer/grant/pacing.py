@@ -43,6 +43,7 @@ class Spending:
         self._times, self._sizes = Prices(), Prices()
         self._unbilled = 0  # reports to come, until one has counted the last costly query
         self._debtors: set[object] = set()  # the users whose queries the loan may be for
+        self._loans = 0  # and how many queries
         self._saving_since = math.inf
         self.reserve, self._bursting = Reserve(), False
         self._stalled, self._watched_at = False, 0.0
@@ -65,6 +66,8 @@ class Spending:
             self._landed_s = self._stalled_s = self._repaid_s = 0.0
             if self._debtors and not self._has_loan():
                 self._debtors.clear()
+            if not self._owes_much() and not self._is_unbilled():
+                self._loans = 0
             spare_s = (min(funds.queries_s, funds.full_s) - funds.full_s / 2) / self._scale
             self._ample_s = min(spare_s, COSTLY_SHARE * funds.full_s) if funds.ballot else math.inf
 
@@ -106,7 +109,11 @@ class Spending:
     def expect_loan(self, user: object) -> None:
         """One of this user's queries has been costly, or may have."""
         self._debtors.add(user)
-        self._unbilled = _BILLED_AFTER
+        self._loans, self._unbilled = self._loans + 1, _BILLED_AFTER
+
+    def holds_views(self) -> bool:
+        """Whether no query may have an agent's thread, whatever its price, since too many have proved slow."""
+        return self._loans > BORROWERS and self._owes_much()
 
     def may_try(self, user: object, untimed_s: float, others_s: float) -> bool:
         """Whether a query whose cost isn't known may go beside others. Both amounts are what they may well cost."""
@@ -173,6 +180,10 @@ class Spending:
 
     def _is_unbilled(self) -> bool:
         return self._unbilled > 0 and not self._stalled
+
+    def _owes_much(self) -> bool:
+        """An overload may take one small loan after another."""
+        return self.may_be_lent(self._funds.lent_s - self._repaid_s)
 
     def _has_loan(self) -> bool:
         return self._funds.lent_s > self._repaid_s or self._is_unbilled()

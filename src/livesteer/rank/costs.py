@@ -32,7 +32,7 @@ _SPREAD_S, _LANE_TURN_S = 2.0, 3.0
 class Costs:
     """The costs are seconds that have yet to be charged. The last two are common to all ranks."""
 
-    WIDTH = 19
+    WIDTH = 20
 
     def __init__(self, budget: float, rank: int, size: int) -> None:
         self.grant, self.habit = Grant(budget), Habit()
@@ -55,6 +55,7 @@ class Costs:
         self._agent_s: float | None = None
         self._agent_commands_s: float | None = None
         self._agent_upkeep_s: float | None = None
+        self._agent_lent_s: float | None = None
         self._frame_s = self._plain_frame_s = self._lasting_s = self._aftermath_s = self._plain_s = 0.0
         self._held_s = self._own_cpu_s = 0.0  # by commands and their effects, in this period
         self._surplus_s = 0.0  # how much less than usual the solver has lately taken after commands
@@ -124,6 +125,7 @@ class Costs:
     def cast(self, node: Node | None, now: float, wait_s: float) -> tuple[float, ...]:
         """Votes, to be combined by minimum. `wait_s` is what a collective takes."""
         budget, watched, followed, crowding, staging_s, cramped = 0.0, False, False, 1.0, 0.0, self.cramped
+        lent_s = 0.0
         if node:
             floats, words = node.board.floats, node.outbox.ints
             if (group := words[outbox.GROUP] * board.COSTS) != self._group:
@@ -135,6 +137,8 @@ class Costs:
                 crowding = words[outbox.SHARERS] / words[outbox.CORES]
             before, self._agent_commands_s = self._agent_commands_s, floats[board.AGENT_COMMANDS_S]
             staging_s = 0.0 if before is None else self._agent_commands_s - before
+            before, self._agent_lent_s = self._agent_lent_s, floats[board.AGENT_LENT_S]
+            lent_s = 0.0 if before is None else self._agent_lent_s - before
             before, self._agent_upkeep_s = self._agent_upkeep_s, floats[board.AGENT_UPKEEP_S]
             self.frames_s += 0.0 if before is None else (self._agent_upkeep_s - before) / crowding  # mostly reports
             budget, watched = floats[board.BUDGET], floats[board.WATCHED_UNTIL] > now
@@ -165,6 +169,7 @@ class Costs:
             -upkeep_s * crowding * self._sampled,
             -followed,
             -self._plain_frame_s * crowding,
+            -lent_s,
         )
         self._counts, self._cast_at = (self.steps, self.ballots, self.commands), now
         self.steps = self.ballots = self.commands = self.collectives = self._called_steps = 0
