@@ -26,7 +26,7 @@ copy for 1 s at most, and applies the entries that a mark shows to be durable, u
 
 It takes large arrays from beside a SQLite log, or from a gateway's data folder inside the run's. `test_closing_takes_a_large_array_from_a_frozen_gateways_folder` failed before and passes.
 
-**What is left.** The log or an array may be on a disk that rank 0 can't see, or etcd's first member may hang for those 3 s. If the log can't be reached
+**What is left.** The log or an array may be on a disk that rank 0 can't see. A frozen first member of etcd was feared too, but the client asks the others, as that test's `member` case shows. [Bug 436](bug-436-closing-misses-arrays-under-data.md) was the last gap that could be closed. If the log can't be reached
 at all, no fix is possible: closing must end, and nothing near the ranks has the command. It is reported as `not_applied`, and a resume applies it.
 `test_a_command_that_only_an_absent_gateway_knows_applies_at_the_end` shows that.
 

@@ -1,6 +1,7 @@
 """The ways in which a solver ends and starts again, with real steering processes around it."""
 
 import errno
+import os
 import shutil
 import signal
 import sys
@@ -14,16 +15,27 @@ import pytest
 import livesteer
 from livesteer import Field, Param, UsageError
 from livesteer.launch import LocalCluster
+from livesteer.log.member import etcd_pid
 from livesteer.wire import bulk
 from tests.examples.test_misuse import MESH, keep_stepping
 from tests.support import wait_until
 
 
 @pytest.fixture
-def cluster(tmp_path, request):
+def settings():
+    return {}
+
+
+# A gateway that has noticed the silence of its only agent takes no commands, and these send some after freezing it.
+SLOW_TO_NOTICE = pytest.mark.parametrize("settings", [{"silence_s": 30.0}], ids=[""])
+
+
+@pytest.fixture
+def cluster(tmp_path, request, settings):
     if (gateways := getattr(request, "param", 1)) > 1 and not shutil.which("etcd"):
         pytest.skip("etcd is not on the PATH")
-    with LocalCluster(tmp_path / "run", nodes=1, saltmarsh=None, budget=1.0, gateways=gateways) as cluster:
+    options = {"nodes": 1, "saltmarsh": None, "budget": 1.0, "gateways": gateways, "settings": settings}
+    with LocalCluster(tmp_path / "run", **options) as cluster:
         yield cluster
 
 
@@ -78,6 +90,7 @@ def test_a_checkpoint_that_is_larger_than_any_message_resumes(cluster):
         assert resumed.parameters("forcing", rain=Param(np.zeros(1)))["rain"].sum() == 9_000_000
 
 
+@SLOW_TO_NOTICE
 def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkeypatch):
     monkeypatch.setattr("livesteer.wire.blobs._DOWNLOAD_S", 600.0)
     steering = attach(cluster)
@@ -94,8 +107,11 @@ def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkey
         assert first.wait().status == "applied"
 
 
-@pytest.mark.parametrize("cluster", [1, 2], ids=["sqlite", "etcd"], indirect=True)
-def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster):
+@pytest.mark.parametrize(
+    ("cluster", "member"), [(1, False), (2, False), (2, True)], ids=["sqlite", "etcd", "member"], indirect=["cluster"]
+)
+@SLOW_TO_NOTICE
+def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster, member):
     gateways = [f"gateway{it}" for it in range(cluster.gateways)]
     steering = attach(cluster)
     knobs = steering.parameters("knobs", gain=Param(1.0))
@@ -104,6 +120,8 @@ def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster):
         wait_until(lambda: step(steering) or steering.index)
         cluster.signal("agent0", signal.SIGSTOP)
         _, ticket = run["knobs"].set(gain=3), run["knobs"].set(gain=4)
+        if member:  # the first that rank 0 asks; it stays frozen
+            os.kill(etcd_pid(cluster.cluster, cluster.data("log0"), 0), signal.SIGSTOP)
         for name in gateways:
             cluster.signal(name, signal.SIGSTOP)
         steering.close()
@@ -115,6 +133,7 @@ def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster):
 
 @pytest.mark.parametrize("cluster", [1, 2], ids=["sqlite", "etcd"], indirect=True)
 @pytest.mark.parametrize("kept", [True, False])
+@SLOW_TO_NOTICE
 def test_closing_takes_a_large_array_from_a_frozen_gateways_folder(cluster, kept):
     steering, gateways = attach(cluster), [f"gateway{it}" for it in range(cluster.gateways)]
     forcing = steering.parameters("forcing", rain=Param(np.zeros(1)), gain=Param(1.0))

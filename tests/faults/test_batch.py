@@ -15,7 +15,7 @@ import pytest
 from faults import checks, scenarios
 from faults.campaign import SETTINGS
 from faults.clients import Crowd
-from faults.stage import Setting, perform
+from faults.stage import Setting, Stuck, perform
 
 
 def light(seed, gateways):
@@ -73,6 +73,16 @@ def test_a_lone_gateway_with_an_old_empty_or_full_disk_never_forks(tmp_path):
 def test_a_damaged_disk_loses_no_command(tmp_path, seed, gateways):
     trial = play(tmp_path, light(seed, gateways), partial(scenarios.damaged_disks, damages=("bits in journal",)))
     assert "bits in journal" in {fault.kind for fault in trial.faults}
+
+
+@pytest.mark.xfail(strict=False, raises=Stuck, reason="bug 401: one core is too few for five members under load")
+def test_the_trial_of_five_members_needs_only_one_core(tmp_path):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cores)})
+    try:
+        perform(tmp_path, light(14, 5), partial(scenarios.damaged_disks, damages=("bits in journal",)))
+    finally:
+        os.sched_setaffinity(0, cores)
 
 
 def test_a_paused_node_is_named_and_spoils_only_the_queries_that_touch_it(tmp_path):
