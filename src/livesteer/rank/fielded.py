@@ -113,6 +113,7 @@ class Fielded(Steerable):
         self.rhythms: dict[str, Rhythm] = {}  # the same for a compiled solver
         self.rebound: set[str] = set()  # since the last boundary
         self.stirred: dict[Fielded, None] = {}  # it enters itself whenever the next boundary must call `touched`
+        self.reads_on = False  # the next that is readable must, in any case
         self.handling = False  # a command's handler or check is running
         self.reacting = False  # a reaction to one is, which is the solver's own code
         self.repeating = False  # that command has run before, so no doubt about a binding may hold it back
@@ -287,7 +288,8 @@ class Fielded(Steerable):
             due = [it for it in self.swaps.values() if it.due]
             self._swaps_open, self._swaps_due = bool(due), any([readable or it.is_closely_watched for it in due])
         self.rebound.clear()
-        return bool(self._swaps_due or self._swaps_open or self._orphans or self._rivals or self.rhythms)
+        self.reads_on = bool(self._swaps_open or self._orphans or self._rivals)
+        return bool(self._swaps_due or self.rhythms)
 
     def interrupt(self) -> None:
         """What changes in the arrays up to the next boundary is not all the step's work."""

@@ -295,7 +295,7 @@ class Trails:
                 trail.pass_boundary(self._passed, readable)
             if not (owner.touched(readable) or (steered and owner.table is not trail.table)):
                 del stirred[owner]
-                if steered and trail.habit:
+                if owner.reads_on or (steered and trail.habit):
                     habitual[owner] = None
 
     def _go_on_searching(self, step_s: float) -> None:
