@@ -28,7 +28,7 @@ WATCHED_UNTIL, BUDGET, AGENT_S, AGENT_COMMANDS_S, AGENT_UPKEEP_S = range(3, 8)
 # The ranks' state at their last ballot: the step, the time, the step's length, when the ballot was counted, and the
 # serial from which all frames are fresh (or 0). Then come the fields of Funds, and the shares of the grant's KINDS.
 # A checksum follows: any rank may write them until the agent has chosen one, and may be stopped or die halfway.
-STATE, _CHECKSUM = struct.Struct("qdddqq8d5d"), struct.Struct("I")
+STATE, _CHECKSUM = struct.Struct("qdddqq9d5d"), struct.Struct("I")
 _STATE_BYTES = slice(64, 64 + STATE.size + _CHECKSUM.size)
 # More integer words of the agent's: its listener for late bells, if it wants them, and whether the ranks should answer.
 LISTENER, HANDED_OVER = 32, 33

@@ -33,14 +33,14 @@ class Lanes:
         mark, ended = run_state.mark, run_state.vitals.ended
         if flight.losses and flight.needs_frame:
             self._want(now)
+        if flight.request.step_min >= 0 and now > self._followed_at + tree.FOLLOWED_S / 5:
+            self._followed_at = now
+            run_state.want_frame(each_step=True)
         if ended or run_state.stuck:
             mark = self._last_kept(flight)
             if mark and flight.request.last_kept and run_state.stops_at(mark):
                 return mark
         elif run_state.regular and flight.losses < _LOSSES_MAX and not flight.path:
-            if flight.request.step_min >= 0 and now > self._followed_at + tree.FOLLOWED_S / 5:
-                self._followed_at = now
-                run_state.want_frame(each_step=True)
             if mark and (mark.serial <= flight.lost_serial or mark.serial == self.gone_serial):
                 return None
         elif flight.needs_frame:

@@ -63,7 +63,7 @@ class Queries:
         self._gathers: Account[Flight] = Account(None, patient=True)  # they go first, unless they are heavy
         self._state: tuple[object, ...] = ()
         self._attempt = 0
-        self._blocked_at = self._awaited_until = -math.inf
+        self._blocked_at = self._awaited_until = self._short_at = -math.inf
         self._is_prompt = False  # batches for the agents need no gap between them
         self._stopped: Turn | None = None  # the first in the queue lacks something that others need
 
@@ -394,6 +394,10 @@ class Queries:
             due_at = pacing.boundary_due_at(
                 self._sent_at[1], run_state.answered_at, step_s, run_state.shortest_s, run_state.price, shortage
             )
+            if shortage or self._queue.size:  # an overload would spend whatever a wider gap saved
+                self._short_at = now
+            elif now > self._short_at + constants.SAVED_S:
+                due_at = max(due_at, self._sent_at[1] + run_state.funds.batch_gap_s)
         else:
             self._gap_s = pacing.frame_gap_s(step_s, run_state.vitals.shared, run_state.price, self._nodes, shortage)
             due_at = self._sent_at[0] + self._gap_s

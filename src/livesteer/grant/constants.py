@@ -20,7 +20,9 @@ BALLOTS_SHARE = 0.1  # if steps are too short for a ballot each, some boundaries
 FRAMES_SHARE = 0.3  # fresh frames are kept if they cost less, and otherwise the ranks answer queries themselves
 WANTED_FRAMES_SHARE = 0.2  # for gathers and a simulation's own views, even while queries leave nothing over
 SPARE_FRAMES_SHARE = 0.04  # for a frame now and then, so that a hung or dead run can be inspected
-LAVISH_SHARE = 0.5  # with no subscriber, each short step is kept only if all work together then takes less
+# With no subscriber, each short step is kept or answered at only while all work takes less than the first share. From
+# the second on, batches for the ranks are as far apart as fresh frames. That leaves room for what no clock shows.
+LAVISH_SHARE, FRUGAL_SHARE = 0.5, 0.6
 FRESH_S = 0.05  # frames this far apart are fresh, however short the steps
 
 # An agent on its ranks' cores hands the queries over to them once it, frames and upkeep take the first share of the

@@ -31,6 +31,7 @@ _COPIES = 2  # are made at the start, since getting pages for one takes ten time
 _HYSTERESIS, _PERIOD_S_MAX = 1.25, 0.7
 _FIRST_COMMAND_US, _FIRST_PERIODS = 200, 4
 _UNTIMED_US = int(2e6 * constants.UNTIMED_S)
+_LIGHT_SHARE = 0.1  # of the budget; queries that take less aren't worth delaying
 _DOUBTS, _FORGETTING = 2, 0.25  # see `believe`; the second is a share of the budget
 _QUERIES, _COMMANDS, _FRAMES = range(3)  # the loans
 
@@ -68,6 +69,7 @@ class Funds(Struct, frozen=True, array_like=True, gc=False):
     command_s: float = 0.0  # what one command has cost lately
     spent_s: float = 0.0  # on queries, since the attempt began
     lent_s: float = 0.0  # the queries' part of the loans
+    batch_gap_s: float = 0.0  # the least time between two batches for the ranks
 
 
 def overdraft_s(income: float, step_s: float) -> float:
@@ -102,6 +104,8 @@ class Grant:
         self._promised_us = 0  # to commands, in this period
         self._unlasting_us = self._lasting_frames = 0  # since the last lasting frame, and how many there have been
         self._recent_us = [0] * (1 + len(KINDS))  # time passed and time spent, both fading
+        self._unpaused_us = list(self._recent_us)  # the same, without periods whose pauses make work seem light
+        self._batch_gap_s = 0.0
 
     @property
     def period_s(self) -> float:
@@ -139,8 +143,7 @@ class Grant:
     @property
     def shares(self) -> list[float]:
         """The part of step time that each of KINDS has taken lately."""
-        elapsed_us, *spent_us = self._recent_us
-        return [it / elapsed_us if elapsed_us else 0.0 for it in spent_us]
+        return _shares(self._recent_us)
 
     def funds(self) -> tuple[float, ...]:
         """The fields of Funds."""
@@ -154,6 +157,7 @@ class Grant:
             self.command_us / 1e6,
             self._spent_us / 1e6,
             self._loans_us[_QUERIES] / 1e6,
+            self._batch_gap_s,
         )
 
     def settle(self, usage: Usage, steps: int, ballots: int, commands: int) -> None:
@@ -186,10 +190,13 @@ class Grant:
         self._plan_ballots(voting_us // (ballots or 1), step_us)
         self._choose_lane(usage, step_us * max(steps / (ballots or 1), self.skipped_steps + 1))
         self._plan_frames(usage, step_us)
+        self._plan_batches(usage, step_us)
         kept = max(1 - elapsed_us / (constants.RECENT_S * 1e6), 0.5)
         shown = usage._replace(frames_us=usage.frames_us + usage.lasting_us, agents_us=usage.agents_us + usage.views_us)
         spent_us = shown[: 1 + len(KINDS)]
         self._recent_us = [int(old * kept) + new for old, new in zip(self._recent_us, spent_us, strict=True)]
+        if elapsed_us == usage.elapsed_us:
+            self._unpaused_us = [int(old * kept) + new for old, new in zip(self._unpaused_us, spent_us, strict=True)]
 
     def believe(self, commands_us: int, sure_us: int) -> int:
         """What to charge for a period's commands, on which every rank has computed for at least `sure_us`.
@@ -310,13 +317,28 @@ class Grant:
 
     def _affords_each_step(self, usage: Usage, step_us: int) -> bool:
         """Further frames would be plain ones, since the work for a regrid is done once however many follow it."""
-        shares, further = dict(zip(KINDS, self.shares, strict=True)), 1 - 1 / self.frame_steps
+        shares, further = dict(zip(KINDS, _shares(self._unpaused_us), strict=True)), 1 - 1 / self.frame_steps
         shares["frames"] += further * usage.plain_frame_us / step_us
         cheap = self.frame_us <= step_us * self.budget * constants.FRAMES_SHARE * _HYSTERESIS
         if not usage.followed:
             return cheap and sum(shares.values()) <= self.budget * constants.LAVISH_SHARE
         unasked = self.budget * constants.EARNED_SHARE * constants.UPKEEP_SHARE
         return cheap or shares["upkeep"] + shares["frames"] <= unasked
+
+    def _plan_batches(self, usage: Usage, step_us: int) -> None:
+        """Much of what a boundary's answers cost is the same however many they are, so it pays to wait for company."""
+        self._batch_gap_s = 0.0
+        if self.rich and not usage.followed and step_us < constants.FRESH_S * 1e6:
+            beyond = sum(_shares(self._unpaused_us)) / self.budget - constants.LAVISH_SHARE
+            asked = (usage.answers_us + usage.agents_us) / (usage.elapsed_us or 1)
+            beyond = min(beyond, asked / self.budget - _LIGHT_SHARE)
+            strain = beyond / (constants.FRUGAL_SHARE - constants.LAVISH_SHARE)
+            self._batch_gap_s = constants.FRESH_S * min(max(strain, 0.0), 1.0)
+
+
+def _shares(recent_us: list[int]) -> list[float]:
+    elapsed_us, *spent_us = recent_us
+    return [it / elapsed_us if elapsed_us else 0.0 for it in spent_us]
 
 
 def _follow(usual: int, reading: int, slowness: int) -> int:

@@ -18,7 +18,7 @@ from livesteer.model.entries import Entry, Outcome, Progress, Script
 from livesteer.wire.receipts import Receipts, Rewind
 
 WATCHED_S = 60.0  # after a query or a command, in which the ranks keep fresh frames if they can afford them
-FOLLOWED_S = 5.0  # after a query that names a step, as a subscription's do, in which they keep one at each if they can
+FOLLOWED_S = 5.0  # after a query that names a step, as a subscription's do, in which they show each if they can
 NODE, BOUNDARY = 0, -1  # in place of a frame's serial: a question for the agent itself, or for the ranks
 
 
@@ -188,7 +188,7 @@ class Keep(Message):
     """Asks the ranks for a lasting frame. It is enough that one node hears of it."""
 
     slowly: bool = False  # and to keep no fresh frames for a while, since each is gone before a query reaches it
-    each_step: bool = False  # or instead for a fresh frame at each step, for FOLLOWED_S
+    each_step: bool = False  # or instead to show each step, for FOLLOWED_S
 
 
 class Want(Message):
