@@ -30,6 +30,7 @@ def test_an_edit_of_one_row_costs_far_less_than_a_copy(tmp_path, every):
     wells = scene.points("wells", bed=Field(static=True))
     wells.set_rows(np.arange(count), np.zeros((count, 2)))
     wells["bed"] = bed = np.add(np.zeros((count, 1000)), 0, out=scene.publisher.empty((count, 1000), float))
+    wells.touched()  # a boundary; before the first, each fetch looks at the solver's stack
     edits_s, copies_s, other = [], [], np.ones_like(bed)
     for turn in range(12):
         began = thread_time()
