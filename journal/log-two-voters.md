@@ -42,4 +42,4 @@ Only then does the log open. A seat whose member is gone is removed like a voter
 `tests/log/test_member_pairs.py` runs each rule and each danger on real members. With the second and third rejected options built in, or the note not forgotten, its tests of those dangers failed.
 
 A model's soak had two writers, and killed, ended, froze, restarted, wiped and rolled back members, with one harmed disk at most between recoveries. In three seeds of ten minutes there were about 600 actions, 34 harmed disks and 101 restarts of the log.
-All 5,455 acked commands were at their indices, and the log came back after each round. Freezing stood in for a cut link. It ran on etcd 3.4.23; 3.5 and 3.6 are untested.
+All 5,455 acked commands were at their indices, and the log came back after each round. Freezing stood in for a cut link. It ran on etcd 3.4.23, and the tests also on 3.4.16; 3.5 and 3.6 are untested.
