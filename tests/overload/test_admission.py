@@ -501,3 +501,12 @@ def test_a_query_that_loses_its_frame_after_a_wait_in_the_queue_is_not_put_off()
     model.ask(modest, CHEAP_S)
     model.run(3, load)
     assert model.counters["queries_retried"] and 0.25 < model.waits[modest][0] < 1.2
+
+
+@pytest.mark.parametrize("lane", ["spare", *PAID])
+def test_an_overload_of_many_users_has_short_waits_too(lane):
+    model, crowd = Model(lane), [callers(1, f"user{it}")[0] for it in range(400)]
+    load = (crowd, 10 / COST_S, COST_S) if lane == "spare" else (crowd, 10 * CHEAP_RATE, CHEAP_S)
+    model.run(3, load)
+    model.run(2, load)
+    assert max(of(model.waits, crowd)) < 0.45 and max(of(model.refusals, crowd)) < 0.45

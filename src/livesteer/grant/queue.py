@@ -79,7 +79,7 @@ class FairQueue(Generic[_Item]):
         self._waiting: dict[Account[_Item], None] = {}
         self._users: dict[Hashable, float] = {}
         self._total, self._epoch = 0.0, 0
-        self._served_at = self._held_at = self._crowd_cut_at = self._shed_at = -math.inf
+        self._served_at = self._in_turn_at = self._held_at = self._crowd_cut_at = self._shed_at = -math.inf
         self._slack_s = 0.0
         self._excess = 0  # of the crowd's queries that have come, over those that have been served
         self._excesses: deque[tuple[float, int]] = deque()  # lately
@@ -162,6 +162,8 @@ class FairQueue(Generic[_Item]):
                 account.served_at = now
                 if passing:
                     account.note_waiting(now)
+                else:
+                    self._in_turn_at = now
                 self._take(account)
                 if account.items:
                     heapq.heappush(heap, (self._turn(account, now), place, account))
@@ -254,14 +256,15 @@ class FairQueue(Generic[_Item]):
         return max(self._waiting, key=lambda account: len(account.items))
 
     def _is_owed(self, account: Account[_Item], now: float) -> bool:
-        """Whether its turn is near, however long others must wait.
+        """Whether it is likely to be next, however long others must wait.
 
-        Either it is new and nobody has been served since it came, or its user has had less than an even share.
+        No turns have been given without it since its query came, and it is new or its user has had under an even share.
         """
-        if not account.used and account.items[0][0] > self._served_at and not account.is_pressing(now):
-            return True
+        if max(account.items[0][0], account.served_at) < self._in_turn_at:
+            return False
         users = len(self._users) + (account.user not in self._users)
-        return users > 1 and users * self._users.get(account.user, 0.0) < self._total
+        behind = users > 1 and users * self._users.get(account.user, 0.0) < self._total
+        return behind or not (account.used or account.is_pressing(now))
 
     def _users_turn(self, account: Account[_Item]) -> float:
         if account.patient:
