@@ -33,9 +33,16 @@ The check wants six of twelve replies to one connection within 0.26 s each. A ba
 And the connection is one of 300 of a single user. **No order of admission gives that within 5%.** Upkeep would have to fall to about 2.5%, and the largest part is a check against wrong answers ([164](bug-164-short-steps-exceed-when-idle.md)).
 With `--budget 0.1` on a busier machine upkeep was over 7%, and the first timing had not ended after a minute.
 
-The accounts also showed [three faults in admission](bug-167-late-service-after-faults.md), which are fixed. Two more remain in that famine. Among hundreds of connections that have all had next to nothing, the cheapest queries always go first, so a dearer one may never be served.
-And the clients' repeats of refused commands take all of the gateway's core, a third of it for checking their token on another thread.
+The accounts also showed [faults in admission](bug-167-late-service-after-faults.md), which are fixed, as is [the starving of dearer queries](overload-reserve.md).
+The clients' repeats of refused commands take all of the gateway's core, a third of it for checking their token on another thread.
+
+**A second attempt** rebuilt [who goes first in an overload](overload-reserve.md), after the samples for `close` had been cut. Refusals now come in 0.2 s, and not 2. But the trial still doesn't end.
+On four cores of a busy machine, upkeep was 3.7 to 5.2% and frames 0.8 to 1.5%, so queries had their floor of 3 ms a second. The timing client got 21 of its 204 replies in 170 s, and 149 in 200 s with `--budget 0.1`.
+It can't take long over them, since a WebSocket client's commands pile up meanwhile, and must settle within 90 s. At 1.5 ms a batch, its 204 would take all the queries' income for 100 s.
+With `--budget 1` the trial passes in 40 s.
+
+A larger floor would pass it, but would break the 5% wherever upkeep is between 3 and 5%. What is left to try is on the side of charges: these ranks sleep for most of a step, and yet pay in full for their agents' time.
 
 **Tried for the trial.** Having its clients withdraw commands after 30 s was taken back, since it didn't end with that either. The trial is unchanged.
 
-**`timers --seed 4` passes,** and did on idle cores before: see [bug 376](bug-376-newcomer-waits-in-crowd.md).
+**`timers` passes** at the default budget: see [bug 376](bug-376-newcomer-waits-in-crowd.md).

@@ -35,8 +35,11 @@ Gateways now count with what upkeep leaves, and a debt of over a second of that 
 
 Each has a test that failed before, in `tests/overload/test_admission.py` or `tests/grant`.
 
-**Tried and taken back.** Queries there are charged 2.5 times their estimates, for the agents' carrying, and a gateway learns no ratio over 1. One burst spent 90 ms with 19 saved. Letting it learn up to 4 cut the deepest debt from 21 to 44 ms to 14.
-It was taken out when `timers` served fewer queries. But that loss stayed, and is [probably another change's](bug-376-newcomer-waits-in-crowd.md), so this may be worth trying again.
+**A fourth cause.** Queries for the ranks were priced without the agents' carrying, and a gateway learnt no better from so little work. One burst spent 25 times its estimate.
+Carrying is now in the price, and while savings are short, work adds up until the gateway can learn from it.
+
+**Tried and taken back.** Letting a gateway learn a ratio of up to 4 cut the deepest debt, but served fewer queries. That is because batches then [shrink to one query](overload-reserve.md).
 A report may also not yet count the last batch, so a gateway can spend the same savings twice. Carrying the shortfall over to the next period failed three tests of costly queries and overloads.
 
-**Left.** Where upkeep leaves so little, an overload still brings gaps of 5 to 20 s, since one batch or gather costs seconds of income.
+**Left.** Where upkeep takes the whole budget, one batch or gather costs a second of income or more. In `abacus-timers`, 19 of 85 spans of 2 s served no query, and never more than two in a row. Before, 9 of 16 did, and three in a row.
+That ends only with [less upkeep](bug-161-pipelining-client-starved.md).

@@ -17,3 +17,5 @@ With half, two tests of waits failed, and with an eighth it got too little.
 **Limit.** A crowd of one user's short connections still can't be told from that user's newcomer.
 
 **Cost.** Not resolved. In one pair of `timers` trials, 136 queries a second were served in the overload, against 152 before. An overloaded benchmark on two ranks served 105 and 211, against 175.
+
+[A reserve](overload-reserve.md) has since replaced the even share.

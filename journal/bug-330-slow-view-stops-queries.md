@@ -1,18 +1,23 @@
 # Bug 330: one slow view stopped everybody's queries for 14 s
 
-State: partly fixed
+State: fixed
 
 Found by a model, following up old leads. On shared cores, one view of 0.3 s made another user's probe wait 14 s, and two made it wait 29 s.
 
-**Cause.** Each agent charges a slow view as it finishes. The first charge became the loan. Another node's, a period later, counted as a second costly query, and so as a debt.
+**Cause.** Each agent charges a slow view as it finishes. The first charge became the loan. Another node's, a period later, or another view's, was a debt, which stops all queries.
+The ranks couldn't lend without limit, since a debt is their only way to stop a gateway whose prices are wrong, and they couldn't tell a slow view from such a burst.
 
-**Fix.** For as long as the first charge was large, further large charges of agents join its loan. On three nodes, probes had waited 13 to 27 s in three runs of four. Now the longest wait in four runs was 0.2 s.
+**Fix.** The agent can. A single view that costs more than the savings goes into a total of its own, which the ranks always lend. A gateway sees each such view, so it does the stopping.
+After two users' views it holds back those that have not been timed. After three slow views it holds back all that would run in an agent's thread, until the loan is nearly repaid. Stock queries go on.
+A view that is given up at its timeout counts by how long it was out.
 
-A second user's untimed view, during that loan, was still a debt. It is now lent too. A gateway then holds back everybody's untimed slow views until the loan is repaid, so forty users can't overdraw forty times, and small queries go on.
+**Wrong versions.** The first fix guessed from the charges' timing which belonged together, and lent for two views only. The third was still a debt.
+The second missed a view that keeps its agent from speaking, since that looks stranded and gives up its credit before it is timed. Only real processes showed that.
 
-**Tests.** In `tests/grant/test_grant.py`, one for the grant and one for the gateway, and `test_slow_views_in_a_row_leave_credit_for_small_queries`. All failed before. The last is expected to fail with three views.
+RESULT
 
-**Cost.** A third user's first call of a view waits for both loans. On real processes, three users called a view of 0.3 s, 2 s apart. They waited 0.3, 0.3 and 26 s, and the longest of 322 probes took 0.09 s.
+**Tests.** `test_views_that_turn_slow_stop_no_small_query_and_are_held_to_the_budget`, in `tests/races/test_dear_queries.py`, failed before. Two in `tests/grant/test_grant.py` cover the grant and the gateway.
 
-**Left.** A third slow charge is a debt that stops all queries. That now takes a view that was timed as cheap and turns slow, or users at different gateways, or a gateway's restart. The ranks can't lend without limit, since a debt is their only way to stop a gateway whose prices are wrong.
-The nodes' charges are also still added up, though they ran side by side.
+**Cost.** While views are held back, cheap ones of the simulation's own wait too. Each gateway counts its three by itself, and afresh after a restart.
+
+**Limits.** The nodes' charges are added up if they come in different periods, though they ran side by side. A stock query that wrongly seemed quick is given up after 0.1 s, and during a loan that much is a debt.

@@ -1,25 +1,35 @@
 # Bug 376: forty callers' overload left nothing for a newcomer
 
-State: partly fixed
+State: fixed
 
-Found by a model, in the fault trials. On a loaded machine, `timers --seed 519898` said that an agent seemed deaf, since steps were seen 0.26 s apart.
+Found by a model, in the fault trials. On a loaded machine, `timers --seed 519898` and `--seed 915996` said that an agent seemed deaf, since steps were seen 0.26 s apart.
 
-**Cause.** The agent heard well. A log of the timing client's queries showed most of them refused, and the rest waiting for credit. A caller [presses](bug-327-crowd-refuses-newcomer.md) once it has had part of an even share,
-and that share was worked out from the callers who were waiting at that moment. An overload cuts waits short, so those were 12 of 45. Hardly anybody pressed, and no savings were left.
+**Causes.** The agent heard well. We logged the accounts, and each query of the client that does the timing.
 
-**Fix.** Those who have queued in the last few seconds count too, up to 64.
-In whole trials the median timing is now 0.08 to 0.09 s, which is the gap between batches, where it was 0.09 to 0.14. The worst is little better: 0.13 to 0.24 s against 0.14 to 0.26, with a limit of about 0.26. So the trial may still fail now and then.
+| Cause | Fix |
+|---|---|
+| The crowd left savings only once it had had part of an even share, and most of it hadn't | [A reserve](overload-reserve.md), which all leave who have been part of the overload for 2 s |
+| A query that had queued and then lost its frame counted as old, and was put off for a second. Such replies took 1.4 to 2.7 s | Its age counts from when it left the queue |
+| While the crowd repaid an overdraft, nobody was served, so growth was taken to say nothing, and waits went up to 2 s | An overload that is being cut goes on being cut. A new caller, or a user who has had little, waits for the next turns |
+| Gathers went before all queries, and ate the savings that the crowd left | With over a quarter of the work, they go last |
 
-**Wrong versions.** The part had been a third. With the larger count, that starved a pressing caller beside patient ones, and a half made a joining crowd wait too long. Two fifths passes both tests, with little to spare.
-Counting without a limit gave dear queries 77% of the time, and counting half of the next query's cost gave them 9%.
+| `timers`, 17 timings each, on four cores of a busy machine | Median; worst, s | Trial, s | Queries served |
+|---|---|---|---|
+| Seed 915996, before | 0.102; 0.245 | 180 | 14% |
+| The same, after, twice | 0.136; 0.175 and 0.082; 0.140 | 85 and 69 | 18% and 18% |
+| Seeds 4 and 519898, after | 0.076; 0.112 and 0.081; 0.093 | 59 and 59 | 25% and 21% |
 
-**Another check was tried for the trial,** since this one counts waits for credit. The age of the step in each reply leaves those out. But with a deaf agent planted it read 0.08 to 0.47 s, where the present check reads 0.38 to 0.72. It is less strict, so the trial is unchanged.
+The limit is about 0.26 s. The trial is unchanged. Our one run before the fix came near the limit, but passed.
 
-**Test.** `test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer`, in `tests/overload/test_admission.py`. It failed before.
+**The share that is served** had been 51 to 55% before the [fixes to admission](bug-167-late-service-after-faults.md), and has not come back. In these runs queries earn 5 to 10 ms a second, and spend it all.
+Upkeep, frames and commands have the rest. Gathers and the timing client take much of it, since each of their batches costs as much as ten queries. The older commit was not run again.
 
-**Cost.** Fewer queries are served in that overload: 23% in one whole trial, against 37% in one with only this change left out, and 51 to 55% in three before the [fixes to admission](bug-167-late-service-after-faults.md). With no faults, two pairs of runs showed no difference.
-The cause was not traced. More gathers and streams finish, so they may be taking the income, but leaving only a quarter of the savings gained nothing.
+**The first fix** counted more callers in the even share, and its constant was [tuned to two tests](review-third.md). Sixty callers that seldom ask still left nothing, and so did forty with other arrivals.
 
-**Limit.** The savings are put by from a tenth of what upkeep leaves, which can take a minute. A newcomer that is refused before then is one of the crowd. Sixty callers that each seldom ask still leave nothing, and that case of the test is expected to fail.
+**Another check was tried for the trial,** since this one counts waits for credit. The age of the step in each reply leaves those out. But with a deaf agent planted it read 0.08 to 0.47 s, where the present check reads 0.38 to 0.72, so it is less strict.
 
-A second reader found that forty callers also leave a newcomer too little, in one seed of six. [The review](review-third.md) has the figures.
+**Tests.** In `tests/overload/test_admission.py`, the four cases that were expected to fail now pass. The tests from `famine` on are new, and each fails without its rule.
+
+**Cost.** In a lasting overload, a caller that has had its share is refused within 0.2 s during a stall, where it might have been served after 2.
+
+**Limit.** One user's connections have no claim against each other beyond their turns. A client that comes back every few seconds is new each time, but all such share a tenth of the income.

@@ -47,7 +47,7 @@ These hide nothing, but users get less than the first test asked for.
 | Bugs 308 and 343 | That the corrected advice works. The first advice still doesn't |
 | Bug 337 | A failed group is not taken back once a reaction has run |
 | `test_grant.py` | A third slow query is a debt, where the second was. That is the fix of bug 330 |
-| `test_accounts.py`, `test_storms.py`, `test_costly.py` | Still looser than the release's: three waiting effects and not two, 6 untimed commands and not 107, and gaps of 30 steps and not 10 at the default budget. The last review has the reasons |
+| `test_accounts.py`, `test_storms.py`, `test_costly.py` | They were looser than the release's: three waiting effects and not two, 6 untimed commands and not 107, and gaps of 30 steps and not 10 at the default budget. [See below](#the-releases-three-limits) |
 
 What is left of [bug 362](bug-362-equal-nameless-commands.md) can't be fixed. While the first connection is open, a repeat and a second command that is meant look the same, so any rule
 would lose one or double the other.
@@ -86,4 +86,14 @@ All of `test_admission.py` passes at 2.25 and 2.5, and fails at 2, 2.75 and 3. I
 | A crowd leaves savings for a newcomer | not run | 1 of 6 | not run |
 
 So 2.5 is a real compromise, and no accident of one seed, but the one seed hid two misses. With seed 6, the joining crowd's 98th percentile is 0.309 s, against a limit of 0.3.
-That seed also fails with the fix of bug 376 switched off. With seed 3, the savings reach 27% of full, where 40% are wanted. Both are now tests that are expected to fail.
+That seed also fails with the fix of bug 376 switched off. With seed 3, the savings reach 27% of full, where 40% are wanted. Both are now tests that are expected to fail. [A reserve](overload-reserve.md) has since replaced the constant, and both pass.
+
+## The release's three limits
+
+A model that works on admission tried to restore each.
+
+| Test | Result |
+|---|---|
+| `test_storms.py`: 107 untimed commands while the step is stuck | **Restored.** Agents now report whether a rank is busy with a command. If none is, and nothing has applied for 0.7 s, a gateway stops waiting to time them. Before, it needed a stall to be declared |
+| `test_costly.py`: no gap of 10 steps at the default budget | **Not restored.** It failed in two runs of four. Upkeep took 2.2% and frames 3%, which leaves queries 6 ms a second, and each takes 10. The limit holds at a budget of 20% |
+| `test_accounts.py`: two effects that wait, and not three | **Not restored.** The ranks see the same in two pauses, which must [shut nobody out](bug-155-pause-charged-to-commands.md). Holding back only the sender would pass both tests, but would refuse the user of that bug for minutes again. It takes evidence of a pause, such as a thread that ticks in each rank |
