@@ -13,8 +13,9 @@ A view that is given up at its timeout counts by how long it was out.
 
 **Wrong versions.** The first fix guessed from the charges' timing which belonged together, and lent for two views only. The third was still a debt.
 The second missed a view that keeps its agent from speaking, since that looks stranded and gives up its credit before it is timed. Only real processes showed that.
+It also judged a view by the agent's usual price, which on shared cores can be a seventh of what a slow one costs.
 
-RESULT
+On real processes, five users each called a view that had been timed as cheap and now took 0.3 s, 2 s apart. Before, a probe waited 54 s. Now the longest of 152 took 0.03 s; three views were served, and two refused after their 8 s.
 
 **Tests.** `test_views_that_turn_slow_stop_no_small_query_and_are_held_to_the_budget`, in `tests/races/test_dear_queries.py`, failed before. Two in `tests/grant/test_grant.py` cover the grant and the gateway.
 

@@ -510,3 +510,17 @@ def test_an_overload_of_many_users_has_short_waits_too(lane):
     model.run(3, load)
     model.run(2, load)
     assert max(of(model.waits, crowd)) < 0.45 and max(of(model.refusals, crowd)) < 0.45
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_a_query_that_waits_for_a_loan_to_be_repaid_does_not_stop_a_heavy_caller(lane):
+    model, (asker, heavy) = Model(lane), callers(2)
+    model.run(1)
+    model.ask(asker, 10 * SHARE)
+    model.run(12, load := ([heavy], CHEAP_RATE / 2, CHEAP_S))
+    model.grant._loans_us[0] += 1_000_000
+    model.run(0.5, load)
+    model.ask(asker, 10 * SHARE)
+    model.run(3, load)
+    model.run(3, load)
+    assert model.queries.any_waiting and len(model.waits[heavy]) > CHEAP_RATE

@@ -13,6 +13,7 @@ from livesteer.agent.answers import Answerer
 from livesteer.agent.slow_views import Worker
 from livesteer.front import tokens
 from livesteer.gateway.run_state import RunState
+from livesteer.gateway.tallies import Tallies
 from livesteer.model.errors import Overloaded, SteeringError
 from livesteer.rank import lane
 from livesteer.views import batch
@@ -162,36 +163,52 @@ def test_a_view_that_has_run_for_long_keeps_its_frame_for_as_long_as_its_agent_m
         assert answered(world, asked).reply.complete and len(jobs) == 1
 
 
-@pytest.mark.parametrize(("users", "timeout_s"), [(3, 10), (8, 10), (8, 0.25)])
-def test_views_that_turn_slow_stop_no_small_query_and_are_held_to_the_budget(boot, users, timeout_s):
-    """Each user's view has been timed as cheap. With the short timeout, no answer ever says that it is not."""
+@pytest.mark.parametrize(
+    ("users", "timeout_s", "mute"), [(3, 10, False), (8, 10, False), (8, 0.25, False), (8, 10, True)]
+)
+def test_views_that_turn_slow_stop_no_small_query_and_are_held_to_the_budget(boot, users, timeout_s, mute):
+    """Each user's view has been timed as cheap. With the short timeout, no answer ever says that it is not.
+
+    A view that holds the interpreter's lock keeps its agent `mute`, so its query seems stranded.
+    """
     world, read, ran = boot(nodes=1, ranks=1, stations=1, shared_cores=True, step_s=0.025), Answerer.read, []
     viewers = [world.user(f"u{it}", token=tokens.issue(world.folder, f"u{it}", False)).ready() for it in range(users)]
     prober = world.user("ann").ready()
     for user in viewers:
         user.call(lambda run: run["row"].census())
 
-    def slowly(batch, frame, pause, *args):
-        world.answer_s = 0.3 if batch.ask else 2e-5
-        if batch.ask:
+    slow, split = set(), batch.split
+
+    def priced(answers):
+        found = split(answers)
+        for number in found.keys() & slow:
+            found[number].cost_s = 0.3
+        return found
+
+    def slowly(asked, frame, pause, *args):
+        if asked.ask:
+            slow.update(batch.numbers(asked.questions))
             ran.append(world.now)
             world.scheduler.running.cpu_s += 0.3
             pause()
-        return read(batch, frame, pause, *args)
+        return read(asked, frame, pause, *args)
 
     async def view(user, nonce):
-        await asyncio.sleep(nonce)
+        await asyncio.sleep(2 * nonce)
         while True:
             with contextlib.suppress(SteeringError):
                 await user.run["row"].census(nonce=nonce, timeout=timeout_s)
+            await asyncio.sleep(16 * mute)
 
     world.enter_context(patch.object(Answerer, "read", staticmethod(slowly)))
     world.enter_context(patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_later(0.3, job)))
+    world.enter_context(patch.object(batch, "split", priced))
+    if mute:
+        world.enter_context(patch.object(Tallies, "is_stranded", lambda *_: True))
     for nonce, user in enumerate(viewers):
         user.process.create_task(view(user, nonce))
     began = world.now
     while world.now < began + 200:
         assert prober.call(lambda run: run["row"].sum("level", timeout=1)).complete
         world.run(0.5)
-    cost_s = 0.3 * world.roles["agent0"].meter.price
-    assert 5 < len(ran) < 0.05 * 200 / cost_s + 4
+    assert 5 < len(ran) < 0.05 * 200 / 0.3 + 4 and sum([it < began + 30 for it in ran]) < 12

@@ -24,6 +24,7 @@ from livesteer.frames import board, life, outbox
 from livesteer.frames.reader import RankReader
 from livesteer.grant import constants
 from livesteer.grant.handover import hands_over
+from livesteer.grant.prices import slow_price
 from livesteer.wire.link import Link
 
 _HALO_STEP_S_MIN = 0.005
@@ -87,12 +88,13 @@ class Meter:
         self.choose_who_answers()
 
     def charge_view(self, own: bool) -> None:
-        """As `charge`, from one view's thread. It is lent if no savings could pay for it at the gateways' price."""
+        """As `charge`, from one view's thread. It is lent if no savings could pay for it, and its gateway can tell."""
         if own:
             self._other_work_at = monotonic()
         cpu_s = self._spent_s()
-        lent = cpu_s * self.price > self._ranks.state().funds.full_s > 0
-        self._add(board.AGENT_LENT_S if lent else board.AGENT_S, self._cost_s(cpu_s, self._fixed_price))
+        cost_s, seen_s = self._cost_s(cpu_s, self._fixed_price), cpu_s * slow_price(self.price, self.shared)
+        lent = min(cost_s * self._turns, seen_s) > self._ranks.state().funds.full_s > 0
+        self._add(board.AGENT_LENT_S if lent else board.AGENT_S, cost_s)
 
     def charge(self, total: int = board.AGENT_S) -> None:
         """Add this thread's CPU time since its last charge to one of the board's totals."""

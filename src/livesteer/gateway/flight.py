@@ -62,7 +62,7 @@ class Flight(Struct, eq=False, gc=False):
     share: float = 0.0
     cost_s: float = 0.0
     lent_s: float = 0.0  # of that
-    sent: bool = False  # so that credit has been spent
+    sent: bool = False  # so that credit has been spent, and perhaps a loan taken
     part: int = 0  # of the window
     work_s: float = 0.0  # as estimated then
     price: float = 1.0  # of a second of that, in its lane

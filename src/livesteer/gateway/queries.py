@@ -21,6 +21,7 @@ from livesteer.gateway.run_state import RunState
 from livesteer.gateway.status import explain_budget
 from livesteer.gateway.tallies import Tallies
 from livesteer.grant import constants, pacing, window
+from livesteer.grant.prices import slow_price
 from livesteer.grant.queue import Account, FairQueue, Turn
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
@@ -154,22 +155,29 @@ class Queries:
         if held_bytes < flight.reserved_bytes:
             flight.caller.memory.release(flight.reserved_bytes - held_bytes)
             flight.reserved_bytes = held_bytes
+        if not (flight.cost_s or flight.sent):
+            return
+        timed_s, worst_s = flight.price * sum([item.timed_s for item in flight.items]), flight.cost_s
         if flight.cost_s:
             self._window.free(flight.share, flight.part)
-            timed_s = flight.price * sum([item.timed_s for item in flight.items])
-            untimed_s = self._untimed_s[0].pop(flight, 0.0) + self._untimed_s[1].pop(flight, 0.0)
+            worst_s += self._untimed_s[0].pop(flight, 0.0) + self._untimed_s[1].pop(flight, 0.0)
             self._spending.land(flight.cost_s, flight.sent, flight.lent_s, timed_s)
-            # One that has gone unanswered for long may be the very cause.
-            now, worst_s = self._loop.time(), flight.cost_s + untimed_s
-            if flight.slow and not flight.path:
-                worst_s = max(worst_s, (now - flight.let_in_at) * flight.price)
-            overdue = now > min(flight.arrived_at + _PUT_OFF_S, flight.deadline)
-            if flight.sent and self._spending.may_be_lent(timed_s or worst_s * overdue):
-                self._spending.expect_loan(flight.caller.user)
-            flight.sent = False
             flight.share = flight.cost_s = 0.0
             if self._untried:
                 self._untried = {kind: it for kind, it in self._untried.items() if it is not flight}
+        if flight.sent:
+            self._watch_for_loan(flight, timed_s, worst_s)
+
+    def _watch_for_loan(self, flight: Flight, timed_s: float, worst_s: float) -> None:
+        """One that has gone unanswered for long may be the very cause. One that seems stranded may yet prove to be."""
+        now = self._loop.time()
+        if flight.slow and not flight.path:
+            price = slow_price(flight.price, self._run_state.vitals.shared)
+            timed_s, worst_s = timed_s * price / flight.price, max(worst_s, (now - flight.let_in_at) * price)
+        overdue = now > min(flight.arrived_at + _PUT_OFF_S, flight.deadline)
+        if lent := self._spending.may_be_lent(timed_s or worst_s * overdue):
+            self._spending.expect_loan(flight.caller.user)
+        flight.sent = flight.tally is not None and not lent
 
     def learn(self, item: Item, answer: Answer) -> None:
         item.timed_s = answer.cost_s
@@ -312,7 +320,7 @@ class Queries:
         if saver and saver is not flight:
             if spending.may_be_lent(cost_s):
                 return Turn.SKIP
-            if put_by_s := spending.put_by_s(now):
+            if put_by_s := spending.put_by_s(now, part != window.MODEST or spending.is_costly(cost_s)):
                 saved_s, lacking = saved_s - put_by_s, Turn.SKIP
         if not pressing:
             return Turn.GO if spending.affords(cost_s, saved_s, part != window.MODEST) else lacking

@@ -126,9 +126,9 @@ class Spending:
         """Put some income by for a costly query, or with None stop that."""
         self._saving_since = math.inf if now is None else min(self._saving_since, now)
 
-    def put_by_s(self, now: float) -> float:
+    def put_by_s(self, now: float, leaves_half: bool = False) -> float:
         """While it waits for a loan to be repaid, this keeps others from overdrawing and so taking the next."""
-        most_s = self._funds.full_s / (2 if self._has_loan() else 1)
+        most_s = self._funds.full_s / 2 * (not leaves_half) if self._has_loan() else self._funds.full_s
         return min(max(now - self._saving_since, 0.0) * SAVING_SHARE * self._income, most_s)
 
     def affords_pressing(self, cost_s: float, saved_s: float, heavy: bool, now: float) -> bool:

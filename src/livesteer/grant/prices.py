@@ -38,6 +38,11 @@ class Prices:
         sizes[size] = usual, max(ratio, _PEAK_KEPT * peak), size not in sizes
 
 
+def slow_price(price: float, shared: bool) -> float:
+    """Of a second that an agent spends on a slow view. On the ranks' cores, little of that fits into their slack."""
+    return max(price, 1.0) if shared else price
+
+
 def _size(guess: float) -> int:
     """From 1."""
     return math.frexp(max(guess, 1e-9) * 4e9)[1] // 2
