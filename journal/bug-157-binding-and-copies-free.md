@@ -25,8 +25,9 @@ Three loops over all objects were then taken out of deleting, comparing and a fi
 | Declaring, deleting and comparing | 270 |
 | Samples for `close` | 110 |
 
-The first would go if objects told the boundary when they had changed, with all reference counts in one flat list. We did not try it: a change that went untold would leave stale bounds or arrays, and the rest would still be over 5%.
-So 200 objects that merely exist cost about 4% of such a step.
+Most of the first has since gone: objects tell the boundary when they have changed, and compiled code compares their reference counts. A change that went untold would leave stale bounds or arrays,
+so the tests of the core and the C interface were run once with a check that no unvisited object had anything pending. [200 objects that merely exist](bug-164-short-steps-exceed-when-idle.md) now cost under 2% of such a step, where they cost over 4.
+The case with replacements was not measured again, and its other parts would still be over 5%. Lending and releasing arrays are [now charged too](bug-426-standard-load-adds-over-five-percent.md).
 
 While a schedule for a field waits, `looking` stays true, which is [bug 265](bug-265-distant-schedule-keeps-looking.md). The solver's own binding is an expected failure in `tests/races/test_beyond_the_budget.py`, and `tests/core/test_upkeep.py` counts the calls that were taken out.
 

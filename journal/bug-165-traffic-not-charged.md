@@ -30,6 +30,7 @@ That doesn't explain the first report, whose load was all served. The tuned runs
 
 Such hosts do the receiving in the sender's thread, so they can't show the bug. **It was not checked on real machines,** and a charge
 so small suggests that packets are not the whole cause. Cold caches and a virtual machine's wake-ups remain suspects.
+[Bug 426](bug-426-standard-load-adds-over-five-percent.md)'s timers point at caches that an agent shares with the ranks.
 
 **Test.** `tests/core/test_traffic.py`. `tests/races/test_beyond_the_budget.py` shows, as an expected failure, that a cost which
 no clock sees is not limited.

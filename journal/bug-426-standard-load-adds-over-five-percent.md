@@ -1,19 +1,48 @@
 # Bug 426: at 25 ms steps, the standard load adds over 5%
 
-State: not reached
+State: partly fixed
 
 Found by a model, timing release 8e7a9b2 and commit 39d23fa by turns on the Desk, three times each. [Performance](../docs/performance.md#beside-the-last-release) has the figures.
-Five of the six new runs were over 5%, and two of the release's six. The fix of bug 281 had brought the tuned case's waits back, but not its added time.
+Five of the six new runs were over 5%, and two of the release's six, while status charged 3.1 to 3.7.
 
-| % of step time | Release, tuned | Now | Release, ordinary | Now |
+**How it was traced.** Timers went round each of the library's functions in a running Saltmarsh, with three ranks of the Desk's size on six cores of a busy machine.
+At each step we took the rank that reached the reduction last, and compared its parts in steered and bare turns. That is good to about 0.2 points in a minute, where the step's own time is good to 3.
+
+**Causes.** The profile is flat: a Python call costs 2 to 4 µs once a step has emptied the caches.
+
+1. The fixes added about 0.1 ms to each boundary and 0.2 to each frame: samples for `close`, counts of references, a clock that opened a file in `/proc`, the mirror's copies and the sweep over them.
+2. Lending, releasing and announcing edits were charged nothing, and took 0.12 ms a step. A plain `apply` and `publish` were charged 10 µs, and took 50.
+3. Any income was spent on speed that nobody had asked for: a frame, or a round of answers, at every step. So the standard load ran near the income, with no room for what no clock shows.
+
+| Change | Its gain by itself |
+|---|---|
+| A boundary visits only objects that a call, a habit or a changed count has stirred. One compiled call compares the counts | 0.6 ms with 200 objects, but only 10 to 20 µs with Saltmarsh's two |
+| The clock keeps its file open, and a ballot asks about debt only if a command waits | 10 and 13 µs a step by the timers, and 80 µs a command |
+| Lending and plain boundaries are timed | Nothing. By a count of calls, 88 to 97% are charged, where 63 to 75% were |
+| With no subscriber, frames come at every step only while all work takes under half of the budget, and otherwise every 50 ms | About 0.25 ms a step, judged from a plain frame's time. Nothing where frames were too dear for each step already |
+| Likewise, batches for the ranks move to 50 ms apart as all work goes from 50 to 60% of the budget | 0.9 points with the gap forced, in one pair of runs. The agent's CPU time fell by a third |
+
+Both rules go by periods with no pause, or a benchmark's bare turns would make the load seem half as dear. A gateway tells the ranks of any query that names a step, as a subscription's do.
+
+| One run each, % of step time | Tuned, before | After | Ordinary, before | After |
 |---|---|---|---|---|
-| Charged for upkeep | 0.3 | 0.6 to 0.7 | 0.3 to 0.4 | 0.7 to 0.8 |
-| For commands | 0.2 | 0.5 to 0.6 | 0.2 | 0.6 |
-| For frames | 0.9 to 1.2 | 1.5 to 1.6 | 0.2 | 0.2 |
-| In all | 1.9 to 2.2 | 3.1 to 3.4 | 2.5 to 3.0 | 3.6 to 3.7 |
-| The benchmark's `direct` | 2.1 to 3.2 | 3.8 to 4.6 | 2.2 to 3.6 | 3.1 to 3.4 |
+| Steering, on the last rank's path | 4.1 | 3.1 | 4.4 | 3.8 |
+| Charged | 3.3 | 3.4 | 3.7 | 3.3 |
+| Added | 4.1 ± 2.5 | 1.6 ± 3.4 | 8.6 ± 7.0 | 6.2 ± 4.1 |
+| Served; p99 in ms | 100; 8.6 | 100; 8.1 | 100; 46 | 100; 85 |
 
-**Cause.** Not traced. Upkeep has doubled and the cost of commands has trebled, presumably by the checks that other fixes added. In both releases the step grows by more than is charged, so the budget refuses nothing.
-That gap may be what [bug 165](bug-165-traffic-not-charged.md) describes, and the bug shares its test: `test_queries_that_disturb_the_solver_more_than_their_price_are_held_to_the_budget` in `tests/races/test_beyond_the_budget.py`.
+That is `python -m bench table --case tuned --case ordinary --step-ms 25 --steady 12 --turns 50 --no-replay --nodes 1 --ranks-per-node 3 --patches 1464 --work 3.3`, with the timers in. The charge is from the steady phase, and the rest of the times from the turns.
 
-**Not tried.** Profiling the four commands a second, whose cost grew most, or earning a smaller share of the budget.
+**Found on the way.** A subscriber to the tuned case got 44 to 59% of the steps, where the release gave all. Once frames were two steps apart, most of them followed a regrid, so their mean stayed too high to go back.
+Further frames are now priced as plain ones, and it got 100% beside 59.
+
+**Cost.** With no subscriber, at steps under 50 ms and with over half of the budget in use, a reply from a frame may be 50 ms older, and one from the ranks about 40 ms slower. A new subscriber may then miss steps for its first half second.
+
+**Wrong guesses.** Page faults were as many in bare turns. The kernel's watch on static fields took under 10 µs a step. The longer reduction cost 5 to 10 µs, and waits in the next halo exchange 30 to 60.
+
+**A failed attempt.** The wider gap first held in overloads too, where it saves nothing, and it kept modest users waiting for 80 ms. `tests/overload/test_admission.py` caught that. It now ends as soon as savings are short or a query queues.
+
+**Left.** The added times above prove nothing, and the ordinary case's are not under 5%. Its stencil's own CPU time was 0.2 to 1.2 ms longer in four of five steered runs of this kind, and the tuned case's never was.
+So an agent on the ranks' cores probably costs their caches more than its price of 15%. Only one of those runs was clearly beyond its interval, so the price stays. That is [bug 165](bug-165-traffic-not-charged.md)'s gap, and shares its expected failure in `tests/races/test_beyond_the_budget.py`.
+
+**Tests.** `tests/core/test_charges.py` moves a clock at each of the library's calls, and compares that with the accounts. It leaves out the two outermost calls, which come before any clock. `tests/races/test_subscribed_steps.py` counts frames and answering boundaries among the real roles.

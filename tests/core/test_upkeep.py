@@ -100,3 +100,17 @@ def test_a_command_is_charged_though_publish_comes_from_a_thread_that_has_comput
     for _ in range(300):
         run.advance()
     assert run.knobs["gain"] == 1 and min(charged_us) >= 0 and 0 < sum(charged_us) < 10_000
+
+
+def test_a_boundary_visits_only_the_object_whose_array_was_dropped(run):  # noqa: F811
+    held = [add_points(run.steering, f"eddy{number}") for number in range(100)]
+    for _ in range(100):
+        run.advance()
+    assert calls_in(run.advance).count("touched") <= 1  # the water, which is bound again
+    del held[57]
+    assert calls_in(run.advance).count("touched") <= 2
+    assert [name for name in run.steering._objects.own if name[0] == "e" and is_stale(run, name)] == ["eddy57"]
+
+
+def is_stale(run, name):  # noqa: F811
+    return run.steering._objects.own[name].is_stale("spin")
