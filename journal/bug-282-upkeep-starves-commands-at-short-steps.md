@@ -35,7 +35,8 @@ It was left alone. What would help is fewer Python calls at such a boundary, sin
 A boundary takes a sample for each millisecond of its step, and a cold one costs about 10 µs. Fewer would save most of that, but `close` would notice changes in fewer fields.
 
 **With [bug 426](bug-426-standard-load-adds-over-five-percent.md)'s cuts,** upkeep was 1.5% in two runs of 8 s, beside 1.8 and 1.9 before and the release's 1.0 and 1.1, though more calls are charged. Acks were no quicker: their p99 was 22 s, against 17 and 23 before, and 5 and 10 in the release.
-Queries were served 30 and 38%, against 39 and 100 before, and 95 and 99. So this load overloads every version, and this one most. Frames and the agents' reports of them take 1.1 to 1.4% in all three, even while few queries are served. That is the next thing to try.
+The release served 95 and 99% of the queries. Seven runs up to 495d725 served 39 to 100%, and ten from 8747d93 on 30 to 47%, with the same charges. The only change to admission between those is the reserve for newcomers, 8d3800e.
+So this load overloads every version, and this one most. Frames and the agents' reports of them take 1.1 to 1.4% in all three, even while few queries are served. That is the next thing to try.
 
 **The benchmark** had relied on one command applying within 50 ms, to set its turns. It now waits for that command before it fixes the start. One run in eight had failed, and then none of 21.
 The test's assertions and load are as they were.
