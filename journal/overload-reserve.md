@@ -23,7 +23,8 @@ So a crowd keeps most of the income however wrong the prices are, and the even s
 | Charging the reserve by estimates | Rejected by thought. A lone query costs ten times its estimate, so a stream of new connections would take all the income |
 | Learning the average price, with no bursts | Batches shrank to one query. `timers` served 10% |
 | Bursts of an eighth of the savings, or of 125 ms | Nothing was served for 4 s where upkeep is dear; and a load of 1.05 times the income had a p99 of 0.5 s |
-| Bursts only for modest callers | A heavy one dribbled at a lower threshold, and took three quarters |
+| Bursts only for modest callers | A heavy one dribbled at a lower threshold, and took most of the income |
+| Putting half of the savings by during a loan, on top of the half that a heavy caller leaves | It got nothing until the loan was repaid. That had been committed for 40 minutes |
 | Learning the price from any amount of work | It swung between 0.5 and 1 at each report. While savings are short, work now adds up until there is enough |
 | Never cutting a user who has had under an even share | With 400 users, the median wait was 1.4 s. Now that lasts only until turns are given without it |
 | A dear query's handicap fading by e in 5 s | Dear queries took 80% of the time. It now halves in the first 5 s, and fades ever more slowly |
@@ -41,4 +42,5 @@ So a crowd keeps most of the income however wrong the prices are, and the even s
 `python -m bench table --case ordinary --step-ms 25 --work 4 --nodes 1 --ranks-per-node 2 --patches 976`, on four cores of a busy machine, served 100, 97.4 and 100% before, and 100% three times after.
 With steps of 21 ms, which spend the whole income, one run after served 98.2%. Tuned at 25 and 100 ms, and ordinary at 100, served 100%. The full size was not run.
 
-With three other seeds, 0 to 2 of the model's 197 tests failed for causes of their own, and the two of those that are old failed before too. A newcomer's refusal in two seeds led to the rule for new callers.
+With three other seeds, 1 to 3 of 197 tests failed. Two of them fail with those seeds on the older code too. One was a newcomer's refusal, which led to the rule for new callers.
+In the other, a user beside a stream of connections that cost ten times their price got 22 and 30% of the queries, where the test wants over 30.
