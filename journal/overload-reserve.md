@@ -42,9 +42,11 @@ So a crowd keeps most of the income however wrong the prices are, and the even s
 `python -m bench table --case ordinary --step-ms 25 --work 4 --nodes 1 --ranks-per-node 2 --patches 976`, on four cores of a busy machine, served 100, 97.4 and 100% before, and 100% three times after.
 With steps of 21 ms, which spend the whole income, one run after served 98.2%. Tuned at 25 and 100 ms, and ordinary at 100, served 100%. The full size was not run.
 
-**Where upkeep leaves little, fewer queries are served.** With 2 ms steps, two nodes, and 60 queries a second beside many commands (`--load commands:60`), 18 and 31% were served.
-With the old rule, by which a stall stopped the cutting, it was 53 and 62%, after a median wait of 0.8 s. Longer waits make larger batches. With only the old price, it was 34 and 51%.
-The prompt refusal is what the manual promises and what `timers` needs, so it stays. Cutting by the time between bursts was not tried.
+**Cutting during every stall served fewer queries where upkeep leaves little.** With 2 ms steps, and 60 queries a second beside many commands (`--load commands:60`), 18 to 47% were served, since short waits make small batches.
+So a stall cuts a crowd only while over 64 of its queries wait. Three runs then served 50 to 57%, and two with no cutting in stalls 53 and 62%. Before the reserve, seven runs at other times had served 39 to 100%.
+
+**A backlog after a node's return** had 1,997 answers in `tests/overload/test_backlog.py`, which wants over 2,000. Second tries go oldest first, so those with less than a trip left took the window and then expired.
+They are now refused if they are still queued. Three seeds at two rates gave 2,054 to 2,127.
 
 With three other seeds, 1 to 3 of 197 tests failed. Two of them fail with those seeds on the older code too. One was a newcomer's refusal, which led to the rule for new callers.
 In the other, a user beside a stream of connections that cost ten times their price got 22 and 30% of the queries, where the test wants over 30.

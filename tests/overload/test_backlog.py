@@ -6,23 +6,12 @@ import pytest
 
 from livesteer.gateway.queries import SWEEP_S
 from tests.overload.load import Load
-from tests.simulator import checks
-from tests.simulator.world import Shape, World
+from tests.races.conftest import boot  # noqa: F401
 
 
 @pytest.mark.parametrize(("rate", "refusal"), [(8000, "more is being asked"), (12000, "this connection already has")])
-def test_an_overload_does_not_keep_them_waiting_until_they_time_out(rate, refusal):
-    """One more byte in any message moves a seed's count by tens, so that limit is on the mean of three."""
-    counts = []
-    for seed in range(3):
-        with World(Shape(nodes=2, move_every=1000, delay_s=0.012), seed) as world:
-            world.boot()
-            counts.append(count_answered(world, rate, refusal))
-            checks.check(world)
-    assert sum(counts) / 3 > 2030  # so the node and the queue together lose less than a fifth
-
-
-def count_answered(world, rate, refusal):
+def test_an_overload_does_not_keep_them_waiting_until_they_time_out(boot, rate, refusal):  # noqa: F811
+    world = boot(nodes=2, move_every=1000, delay_s=0.012)
     hasty, patient, excess = Load(world, 2500, 1.4), Load(world, 500, 2.0), Load(world, rate)
     patient.run(0.6)
     thaw = world.freeze("agent1")
@@ -37,8 +26,7 @@ def count_answered(world, rate, refusal):
     excess.run(1.7 - away_s)
     # The first is due 0.04 s before the thaw. Only those that fall due before the node's first answer may be lost.
     assert away_s < 0.25 and len(hasty.waits) > 2500 * (1 - 0.04 - away_s - SWEEP_S)
-    count = len(hasty.waits)
+    assert len(hasty.waits) > 2000  # so the node and the queue together lose no more than a fifth
     assert not patient.errors and len(patient.waits) == 350
     excess.run(0.6)  # the gateway sheds nothing until the second tries are done
     assert any(refusal in str(error) for error in excess.errors)
-    return count

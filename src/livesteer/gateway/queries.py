@@ -464,7 +464,10 @@ class Queries:
         steps_s = 0.0 if run_state.regular else run_state.vitals.step_s  # room comes only with a boundary
         if self._window.is_blocked(now):
             self._blocked_at = now
-        if late := self._queue.shed(now, self._blocked_at, steps_s, lambda flight: flight.deadline < now):
+        late = self._queue.shed(now, self._blocked_at, steps_s, lambda flight: flight.deadline < now)
+        # These go oldest first, so ones that can't be back in time would take the room of those that can.
+        late += self._queue.withdraw(self._second_tries, lambda flight: flight.deadline < now + self._flights.trip_s)
+        if late:
             refusal = self._refusal()
             for flight in late:
                 self.fail(flight, refusal)

@@ -229,15 +229,17 @@ class FairQueue(Generic[_Item]):
     def _watch_crowd(self, now: float, since: float, slack_s: float) -> float:
         """The time before which the crowd's queries are too old.
 
-        While nobody is served, growth says nothing, unless that is part of an overload which has already cost it some.
+        While nobody is served, growth says nothing, unless the overload has already cost it some.
+        Even then a batch's worth may wait, or the next burst would go half empty.
         """
         excesses = self._excesses
         excesses.append((now, self._excess))
         while len(excesses) > 1 and excesses[1][0] <= now - _TREND_S - slack_s:
             excesses.popleft()
-        if now > max(self._served_at + _TREND_S + slack_s, self._crowd_cut_at + constants.QUEUED_S):
-            self._held_at = now
         count = sum([len(it.items) for it in self._waiting if it.is_of_crowd(now)])
+        lasting = count > _CROWD and now <= self._crowd_cut_at + constants.QUEUED_S
+        if now > self._served_at + _TREND_S + slack_s and not lasting:
+            self._held_at = now
         if count <= constants.BACKLOG or self._excess < excesses[0][1] + _GROWTH_MIN:
             return -math.inf
         return _cut_before(now, self._crowd_cut_at, max(since, self._held_at), slack_s)
