@@ -37,10 +37,9 @@ for step in range(1, 10**9):
         break
 steering.close()
 """
-HANGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 453: no kept step counts as the last")
 
 
-@pytest.mark.parametrize("full", [pytest.param(True, marks=HANGS), False])
+@pytest.mark.parametrize("full", [True, False])
 def test_a_subscription_ends(start_cluster, tmp_path, full):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     cluster = start_cluster(command=[sys.executable, str(program), str(tmp_path / "end"), str(full)], nodes=1, ranks=1)

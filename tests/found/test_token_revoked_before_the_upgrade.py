@@ -1,15 +1,14 @@
-"""A token that release 8e7a9b2 revoked is refused after the upgrade, unless the changelog gives a step."""
+"""A token that release 8e7a9b2 revoked in another copy of the folder is refused once it is revoked again."""
 
 from __future__ import annotations
 
-import re
 import shutil
 import subprocess
 import sys
 
 import pytest
 
-from tests.found.deployment_support import ROOT, deployment, free_ports, with_and_without
+from tests.found.deployment_support import ROOT, deployment, free_ports
 
 
 @pytest.fixture(scope="module")
@@ -23,9 +22,7 @@ def release(tmp_path_factory) -> dict[str, str]:
     return {"PYTHONPATH": str(source / "src")}
 
 
-@pytest.mark.parametrize(
-    "by_release", with_and_without(True, False, "bug 450: an earlier release's revocation leaves nothing to spread")
-)
+@pytest.mark.parametrize("by_release", [True, False])
 def test_a_revoked_token_is_refused_by_a_gateway_with_its_own_folder(tmp_path, release, by_release):
     with deployment(tmp_path) as site:
         copy = site.home / "copy"
@@ -41,5 +38,4 @@ def test_a_revoked_token_is_refused_by_a_gateway_with_its_own_folder(tmp_path, r
         site.connect().close()
         site.call("livesteer", "token", "revoke", "ada")
         _, said = site.call("livesteer", "command", "--dir", "ada.json", "--timeout", 60, "tally", "set", "level=3")
-        has_step = re.search(r"^\|.*\brevoked\b.*\|$", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)
-        assert "revoked" in said or (by_release and has_step), said
+        assert "revoked" in said, said

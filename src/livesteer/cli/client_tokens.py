@@ -83,28 +83,33 @@ def list_(folder: Path, as_json: bool) -> None:
 def revoke(folder: Path, who: str) -> None:
     """Revoke all of a user's tokens, or one by its id. Connections that use them are closed."""
     cluster = load_cluster(folder)
-    revoked = tokens.revoke(folder, who)
+    revoked = {it.id: it.user for it in tokens.revoke(folder, who)}
+    untold = [it for index in range(len(cluster.gateways)) if (it := _tell(folder, cluster, index, who, revoked))]
     if not revoked and not tokens.was_revoked(folder, who):
-        raise UsageError("no token has that user or id; see `livesteer token list`")
-    if untold := [it for index in range(len(cluster.gateways)) if (it := _tell(folder, cluster, index))]:
+        unasked = f". There was no answer from {', '.join(untold)}" if untold else ""
+        raise UsageError(f"no token has that user or id; see `livesteer token list`{unasked}")
+    if untold:
         raise Unavailable(
             f"revoked in {folder}, but not on {', '.join(untold)}. A gateway with its own copy of the folder takes the "
             "token until it hears of this: copy tokens/ there, or run this again once it is up"
         )
     if not revoked:
         raise UsageError("no token has that user or id any more; every gateway has been told so")
-    for permit in revoked:
-        click.echo(f"Revoked {permit.id}, of {permit.user}")
+    for id, user in revoked.items():
+        click.echo(f"Revoked {id}, of {user}")
 
 
-def _tell(folder: Path, cluster: Cluster, index: int) -> str | None:
-    """Names the gateway if it can't be told, and may not be reading this folder."""
+def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[str, str]) -> str | None:
+    """Names the gateway if it can't be told, and may not be reading this folder. Adds those that only it had."""
     from livesteer.front.revocations import swap
     from livesteer.launch.local import SAVED
+    from livesteer.wire.tree import Revoked
 
     address = cluster.gateways[index].tree
     try:
-        tokens.revoke_digests(folder, swap(cluster, index, tokens.revoked_digests(folder)))
+        answer = swap(cluster, index, Revoked(tokens.revoked_digests(folder), who))
+        tokens.revoke_digests(folder, answer.digests)
+        revoked.update(answer.named)
     except OSError as error:
         if not (folder / "runs" / cluster.run_id / SAVED).exists():  # only a local run's gateways must read it
             return f"gateway{index} at {address} ({error or 'no answer'})"

@@ -23,13 +23,13 @@ SWAP_S = 1.0  # between a gateway's calls on each of the others
 _answers = msgspec.msgpack.Decoder(tree.Revoked | tree.Denied)
 
 
-def swap(cluster: Cluster, index: int, digests: list[str]) -> list[str]:
+def swap(cluster: Cluster, index: int, revoked: tree.Revoked) -> tree.Revoked:
     """Tell a gateway of revoked tokens. Returns all that it has stored, or raises OSError."""
-    told = [tree.Hello(""), tree.Revoked(digests)]
+    told = [tree.Hello(""), revoked]
     answer = link.exchange(cluster.gateways[index].tree, told, _answers, SILENCE_S, secure.run_keys(cluster))
     if isinstance(answer, tree.Denied):
         raise OSError(answer.reason)
-    return answer.digests
+    return answer
 
 
 class Revocations:
@@ -41,7 +41,11 @@ class Revocations:
 
     async def answer(self, caller: link.Link, told: tree.Revoked) -> None:
         try:
-            caller.send(tree.Revoked(await self._take(told.digests)))
+            self._keyring.ban(told.digests)
+            async with asyncio.timeout(SILENCE_S / 2):
+                named = await self._disk.run(partial(tokens.revoke, self._folder, told.who)) if told.who else []
+            stored = await self._take(told.digests + [it.digest for it in named])
+            caller.send(tree.Revoked(stored, named={it.id: it.user for it in named}))
         except (OSError, SteeringError) as error:
             caller.send(tree.Denied(str(error) or "its folder doesn't answer", final=False))
         caller.close(flush=True)
@@ -59,7 +63,7 @@ class Revocations:
     async def _follow(self, index: int, tried: asyncio.Event) -> None:
         while True:
             with suppress(OSError, SteeringError):
-                await self._take(await asyncio.to_thread(swap, self._cluster, index, []))
+                await self._take((await asyncio.to_thread(swap, self._cluster, index, tree.Revoked([]))).digests)
             tried.set()
             await asyncio.sleep(SWAP_S)
 

@@ -56,7 +56,7 @@ class Boundary:
     __slots__ = (
         *("_agreed", "_announced", "_answering", "_applied_at", "_attempt", "_comm", "_commanding", "_commands"),
         *("_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_words"),
-        "_reopened",
+        *("_kept", "_reopened"),
         *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
         *("_skips", "_unframed_steps", "_voter", "_writer", "costs", "looking"),
         *(
@@ -94,6 +94,7 @@ class Boundary:
         self.lazy = False  # it asks, and so is taken to bind its arrays for the sake of whatever is due
         self._ordinal, self._counted = 0, -math.inf  # how many steps have been published, and the last
         self._framed = (0, -1)  # the step and index of the last frame
+        self._kept = 0  # the serial of the last frame for which there was room
         self._commanding = True  # `apply` may have more to do than to note what is due
         self._node: Node | None = None
         self._agreed = False  # since the last `apply`
@@ -215,17 +216,19 @@ class Boundary:
         findings = self._objects.trails.examine(self._comm, step, not lost)
         self._commands.close()
         self._objects.check()
+        last = np.array([-voter.published], float)
         if begun and self._attempt:
             if not voter.align():
                 self._framed = (0, -1)
             self._ordinal += bool(step != self._counted)
             self._keep_last_frame(findings, step, time)
-            self._comm.minimum(np.zeros(1))
+            last[0] = -self._kept  # the run ends with the newest frame for which any rank had room
+            self._comm.minimum(last)
         if writer:
             self._show_state(step, time)
             steered = writer.announce(self._ledger.applied)  # before the end, or commands would seem not applied
             fence()
-            writer.ints[PROVED], writer.ints[ENDED] = voter.published, 1
+            writer.ints[PROVED], writer.ints[ENDED] = -int(last[0]), 1
             if steered:
                 writer.folder.ring()
         if self._node:
@@ -436,6 +439,7 @@ class Boundary:
         )
         self._shown, self._frame, self._unframed_steps = self._commands.changes, _NONE, 0
         self._framed = step, self._ledger.applied
+        self._kept = self._kept if self.costs.cramped else voter.published
         if lasting:
             self._grant.note_lasting_frame()
         if not self._node:

@@ -256,6 +256,8 @@ class Revoked(Message):
     """The digests of revoked tokens, from a holder of the run's folder. Answered by all that the gateway knows."""
 
     digests: list[str]
+    who: str = ""  # a user or an id, whose tokens may be only in the gateway's copy of the folder
+    named: dict[str, str] = {}  # in the answer, the users of those, by id
 
 
 class Granted(Message):
