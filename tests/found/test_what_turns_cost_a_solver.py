@@ -80,3 +80,13 @@ def test_a_driver_answers_a_solver_that_works_meanwhile(site, work):
     saves_by(site, f"print('may I save?', flush=True)\n    while not os.path.exists('answer'): {work}")
     script = "solver = Popen(SOLVER, stdout=PIPE)\nsolver.stdout.readline()\nopen('answer', 'w')\nsolver.wait()"
     assert end(site, DRIVER + script, sys.executable) == SAVED
+
+
+@pytest.mark.parametrize("before", ["", bug(463, "it is stopped as its group is orphaned", "timeout 1h")])
+def test_a_solver_saves_though_its_driver_ends_first(site, before):
+    (site.home / "quick.py").write_text(SOLVER.replace('"events"', '"other"').replace("sleep(3)", "sleep(0)"))
+    script = f"Popen({before.split()} + SOLVER)\nrun([sys.executable, 'quick.py'])"
+    job = start(site, sys.executable, "-c", DRIVER + script)
+    until((site.home / "other").exists, "the other solver")
+    site.end(job)
+    assert events(site) == SAVED
