@@ -43,7 +43,8 @@ So a crowd keeps most of the income however wrong the prices are, and the even s
 With steps of 21 ms, which spend the whole income, one run after served 98.2%. Tuned at 25 and 100 ms, and ordinary at 100, served 100%. The full size was not run.
 
 **Cutting during every stall served fewer queries where upkeep leaves little.** With 2 ms steps, and 60 queries a second beside many commands (`--load commands:60`), 18 to 47% were served, since short waits make small batches.
-So a stall cuts a crowd only while over 64 of its queries wait. Three runs then served 50 to 57%, and two with no cutting in stalls 53 and 62%. Before the reserve, seven runs at other times had served 39 to 100%.
+So a stall cuts a crowd only if over 16 queries have come in the last 0.15 s. Two runs then served 47 and 56%, and two with no cutting in stalls 53 and 62%.
+Cutting only while over 64 wait served as many, but the worst timing of `timers` rose to 0.25 s, which is nearly its limit. Before the reserve, seven runs at other times had served 39 to 100%.
 
 **A backlog after a node's return** had 1,997 answers in `tests/overload/test_backlog.py`, which wants over 2,000. Second tries go oldest first, so those with less than a trip left took the window and then expired.
 They are now refused if they are still queued. Three seeds at two rates gave 2,054 to 2,127.

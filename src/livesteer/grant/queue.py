@@ -230,14 +230,14 @@ class FairQueue(Generic[_Item]):
         """The time before which the crowd's queries are too old.
 
         While nobody is served, growth says nothing, unless the overload has already cost it some.
-        Even then a batch's worth may wait, or the next burst would go half empty.
+        Even then its newest queries must fill a batch, or the next burst would go half empty.
         """
         excesses = self._excesses
         excesses.append((now, self._excess))
         while len(excesses) > 1 and excesses[1][0] <= now - _TREND_S - slack_s:
             excesses.popleft()
         count = sum([len(it.items) for it in self._waiting if it.is_of_crowd(now)])
-        lasting = count > _CROWD and now <= self._crowd_cut_at + constants.QUEUED_S
+        lasting = self._excess > excesses[0][1] + constants.BACKLOG and now <= self._crowd_cut_at + constants.QUEUED_S
         if now > self._served_at + _TREND_S + slack_s and not lasting:
             self._held_at = now
         if count <= constants.BACKLOG or self._excess < excesses[0][1] + _GROWTH_MIN:
