@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import re
 from collections.abc import Mapping
+from copy import deepcopy
 from pathlib import Path
 from typing import Any
 
@@ -120,9 +121,13 @@ def region(spec: ObjectSpec, value: Any) -> Any:
         return value
     if hasattr(value, "to_wire"):
         return value.to_wire()
-    if isinstance(value, np.ndarray):
-        return value.tolist()
-    return Region.parse(value).to_wire() if hasattr(value, "__geo_interface__") else value
+    if hasattr(value, "__geo_interface__"):
+        return Region.parse(value).to_wire()
+    if not hasattr(value, "__array__"):
+        return value
+    axes.check_unlabelled(value)
+    meanings.check("the region", value, "")
+    return _plain("the region", value, False)
 
 
 def encoded(args: dict[str, Any]) -> bytes:
@@ -134,6 +139,12 @@ def encoded(args: dict[str, Any]) -> bytes:
     if len(data) > ARGS_BYTES_MAX:
         raise BadRequest(f"the arguments take {len(data)} bytes, over the limit of {ARGS_BYTES_MAX}")
     return data
+
+
+def kept(args: dict[str, Any]) -> dict[str, Any]:
+    """A copy to send later, by when the caller may have changed its lists and arrays."""
+    encoded(args)
+    return deepcopy(args)
 
 
 class _Misread(Exception):

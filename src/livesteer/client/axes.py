@@ -197,6 +197,14 @@ def in_axis_order(spec: ObjectSpec, name: str, value: Any) -> Any:
     return numbers[..., np.argsort(order)].tolist()
 
 
+def check_unlabelled(box: Any) -> None:
+    """Labels could put a box's numbers in another order."""
+    if (labels := _labels(box)) != list(range(len(labels))):
+        raise BadRequest(
+            f"the region is labelled {', '.join(map(str, labels))}; give plain numbers, the low corner first"
+        )
+
+
 def _may_be_lon_lat(spec: ObjectSpec) -> bool:
     return _is_lon_lat(spec.crs) if spec.crs else crs.may_be_degrees(crs.outline_of(spec))
 

@@ -27,8 +27,7 @@ def view_args(
 ) -> dict[str, Any]:
     spec = target.spec
     params = spec.views[view].params if view in spec.views else target.view_params(view)
-    given = arguments.named(spec, view, params, args, named, timeout)
-    arguments.encoded(given)
+    given = arguments.kept(arguments.named(spec, view, params, args, named, timeout))
     if "packed" in params and spec.views[view].path in PACKING:
         given.setdefault("packed", True)
     return given

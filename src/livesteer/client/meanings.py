@@ -6,6 +6,7 @@ Nothing is converted. The attributes are those of the CF conventions, and of rio
 from __future__ import annotations
 
 import math
+import re
 from collections.abc import Iterator
 from typing import Any
 
@@ -21,6 +22,7 @@ _WHOLE_FILLS = {"i2": 1 - 2**15, "i4": 1 - 2**31, "i8": 2 - 2**63, "u2": 2**16 -
 _PLAIN = (float, int, bool, str)
 _UNSAID = ("", "unknown", "None")
 _PURE = ("-", "dimensionless", "none", "unitless")  # spellings of 1 that UDUNITS lacks
+_SPACED = re.compile(r"\s*(\*\*|[*^])\s*")  # Pint prints spaces around these, which UDUNITS can't parse
 _DECODE = "open it with mask_and_scale=True, or use xarray.decode_cf"
 
 
@@ -77,7 +79,7 @@ def _same_unit(one: str, other: str) -> bool:
     units = library("cf_units", "xarray")
     try:
         with units.suppress_errors():
-            a, b = (units.Unit("1" if it.lower() in _PURE else it) for it in (one, other))
+            a, b = (units.Unit("1" if it.lower() in _PURE else _SPACED.sub(r"\1", it)) for it in (one, other))
     except ValueError:
         return one.casefold() == other.casefold()
     return a.is_convertible(b) and all(math.isclose(a.convert(it, b), it, abs_tol=1e-12) for it in (0.0, 1.0))

@@ -121,7 +121,7 @@ class _Gather:
             bulk.Pin,
             target.spec.name,
             fields,
-            arguments.region(target.spec, region),
+            arguments.kept({"region": arguments.region(target.spec, region)})["region"],
             lease_s=lease_s(timeout_s),
             chunk_bytes=chunk_bytes,
             last_kept=bool(last_kept),
