@@ -33,12 +33,18 @@ export function inputFor(name, param, context) {
   }
   if (param.type === "bool") return choice(name, param, [false, true], keeps);
   if (param.choices.length) return choice(name, param, param.choices, keeps);
-  const control = make("input", { autocomplete: "off", spellcheck: false });
   const preset = param.default !== null && !keeps;
+  const hasLines = preset && param.type === "str" && /[\r\n]/.test(param.default); // an <input> would drop the breaks
+  const control = make(hasLines ? "textarea" : "input", { autocomplete: "off", spellcheck: false });
   if (preset) control.value = typeof param.default === "object" ? listed(param.default) : param.default;
   // Text that has been cleared is sent empty, since leaving it out would bring its default back.
   if (param.type === "str" && name === "where") control.placeholder = "such as depth > 0.01";
-  if (param.type === "str") return { control, read: () => control.value || (param.default && !keeps ? "" : undefined) };
+  if (param.type === "str") {
+    const untouched = preset && param.default ? control.value : null; // a <textarea> turns CR LF into LF
+    const read = () =>
+      control.value === untouched ? param.default : control.value || (untouched === null ? undefined : "");
+    return { control, read };
+  }
   control.placeholder = preset ? `default ${brief(param.default)}` : hint(name, param, spec);
   const unwritable = preset && /Infinity|NaN/.test(control.value) ? control.value : null; // but as the default
   const read = () => {
