@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import livesteer
-from tests.found.deployment_support import deployment, until, with_and_without
+from tests.found.deployment_support import deployment, until
 
 SOLVER = """
 import time
@@ -67,9 +67,7 @@ def page(site, run) -> Iterator[Any]:
         browser.close()
 
 
-@pytest.mark.parametrize(
-    "reused", with_and_without(True, False, "bug 446: a subscription follows later changes to its caller's list")
-)
+@pytest.mark.parametrize("reused", [True, False])
 def test_a_subscription_keeps_the_region_that_it_was_given(run, reused):
     box, subscriptions = [0, 0, 1, 8], []
     for column in (1, 3, 5):
@@ -90,11 +88,7 @@ class Quantity:
 
 @pytest.mark.parametrize(
     "given",
-    with_and_without(
-        ("inflow", "meter ** 3 / second"),
-        ("wind", "meter / second"),
-        "bug 447: Pint's powers are taken for other units",
-    ),
+    [("inflow", "meter ** 3 / second"), ("wind", "meter / second")],
 )
 def test_a_pint_quantity_in_the_right_unit_is_taken(run, given):
     pytest.importorskip("cf_units")
@@ -106,9 +100,7 @@ def test_a_pint_quantity_in_the_right_unit_is_taken(run, given):
     assert fate == "applied"
 
 
-@pytest.mark.parametrize(
-    "command", with_and_without("two_lines", "one_line", "bug 448: the console drops the line breaks of a default")
-)
+@pytest.mark.parametrize("command", ["two_lines", "one_line"])
 def test_the_console_sends_an_untouched_default_as_it_is(run, page, command):
     page.select_option("#target", "breach")
     page.select_option("#action", f"commands/{command}")
@@ -119,7 +111,7 @@ def test_the_console_sends_an_untouched_default_as_it_is(run, page, command):
 
 @pytest.mark.parametrize(
     "region",
-    with_and_without((0.1, 0.1, 0.2, 0.2), (0, 0, 1, 1), "bug 449: a group with one miss is said to touch nothing"),
+    [(0.1, 0.1, 0.2, 0.2), (0, 0, 1, 1)],
 )
 def test_the_console_does_not_say_that_a_group_which_wrote_touched_nothing(run, page, region):
     add = {"field": "level", "value": 1}

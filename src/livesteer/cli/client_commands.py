@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from livesteer.model.entries import Outcome
 
 EXIT_IN_DOUBT = 3
+EXIT_RAN_WITH_A_MISS = 4
 _ENDINGS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 wait_option = click.option(
@@ -55,6 +56,8 @@ def follow(run: Run, send: Callable[[], Ticket], wait: bool, as_json: bool) -> N
         )
         failure.exit_code = EXIT_IN_DOUBT  # type: ignore[misc]
         raise failure
+    if outcome is not None and outcome.status == "missed" and (outcome.pieces or outcome.error.startswith("all ")):
+        raise click.exceptions.Exit(EXIT_RAN_WITH_A_MISS)  # a group, whose other commands have applied
     if outcome is not None and outcome.status != "applied":
         raise click.exceptions.Exit(EXIT_IN_DOUBT if outcome.status == "not_applied" else 1)
 

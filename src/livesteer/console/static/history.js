@@ -11,7 +11,8 @@ const WORDS = { missed: "touched nothing", not_applied: "not applied" };
 export function fate(outcome, timeUnit) {
   if (!outcome) return { text: "waiting", clock: "", tone: "warn", detail: "" };
   const { status, step, time, pieces, ranks, error } = outcome;
-  const text = `${WORDS[status] ?? status}${step === null ? "" : ` at step ${step}`}`;
+  const isGroupsMiss = status === "missed" && (pieces || error.startsWith("all ")); // its other commands have applied
+  const text = `${isGroupsMiss ? "ran with a miss" : (WORDS[status] ?? status)}${step === null ? "" : ` at step ${step}`}`;
   const [clock, tone] = [time === null ? "" : `time ${quantity(time, timeUnit, 6)}`, TONES[status] ?? "bad"];
   if (tone !== "bad") return { text, clock, tone, detail: pieces ? count(pieces, "piece") : "" };
   return { text, clock, tone, detail: `${error}${ranks.length ? ` (${rankList(ranks)})` : ""}` };
