@@ -19,13 +19,14 @@ from livesteer.model.spec import ObjectSpec
 
 
 def as_labelled(values: Any) -> Any:
-    """A pandas Series or DataFrame whose axes have names is a DataArray in all but type."""
+    """An xarray Variable, or a pandas Series or DataFrame whose axes have names, is a DataArray in all but type."""
     for member in meanings.members(values) if isinstance(values, list | tuple) else ():
         if getattr(member, "indexes", None) or (meanings.has_coords(member) and "id" in member.coords):
             raise BadRequest(
                 "values is a list of arrays that have coordinates; join them with xarray.concat, or pass their .values"
             )
-    if hasattr(values, "iloc") and any(axis.name is not None for axis in values.axes):
+    is_variable = hasattr(type(values), "to_base_variable")
+    if is_variable or (hasattr(values, "iloc") and any(axis.name is not None for axis in values.axes)):
         return library("xarray", "xarray").DataArray(values)
     return values
 
@@ -91,7 +92,7 @@ def _row_labels(array: Any) -> list[str]:
     """Empty if it has none."""
     if hasattr(array, "iloc"):
         return _texts(array.index)
-    dims = getattr(array, "dims", ())
+    dims = array.dims if meanings.has_coords(array) else ()
     return _texts(array[dims[0]]) if dims and dims[0] in array.coords else []
 
 
