@@ -434,7 +434,7 @@ async def _static(request: web.Request) -> web.StreamResponse:
 
 
 def _options(query: dict[str, str], kind: type[Chosen]) -> Chosen:
-    flags = {name: "true" for name, value in query.items() if not value}  # ?wait means ?wait=1
+    flags = {name: "true" for name, it in query.items() if not it and getattr(kind(), name, None) is False}  # as ?wait
     try:
         return msgspec.convert(query | flags, kind, strict=False)
     except msgspec.ValidationError as error:
