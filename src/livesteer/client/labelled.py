@@ -94,7 +94,9 @@ def _coordinates(reply: ReplyLike, value: np.ndarray) -> tuple[list[str], dict[s
     if "extent" in result and value.ndim == 2:
         across, up = (axis for axis in AXES if axis != reply.args.get("axis", "z"))
         x0, y0, x1, y1 = result["extent"]
-        return [up, across], {across: _centres(x0, x1, value.shape[1]), up: _centres(y0, y1, value.shape[0])}
+        coords = {across: _centres(x0, x1, value.shape[1]), up: _centres(y0, y1, value.shape[0])}
+        is_cut = "offset" in result and "axis" in reply.spec.views[reply.view].params
+        return [up, across], coords | ({reply.args.get("axis", "z"): result["offset"]} if is_cut else {})
     if "start" in result and "end" in result and value.ndim == 1:
         vertices = np.array([result["start"], *result.get("via", ()), result["end"]])
         reached = np.append(0, np.linalg.norm(np.diff(vertices, axis=0), axis=1).cumsum())

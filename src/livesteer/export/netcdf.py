@@ -14,6 +14,7 @@ from livesteer.export.fields import Fields, array_labels, in_memory
 from livesteer.export.files import GIS_SIDECARS, PathLike, same_numbers, write_whole
 from livesteer.export.raster import common_dtype, flatten
 from livesteer.model import crs
+from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 from livesteer.model.spec import ObjectSpec
 
@@ -61,7 +62,7 @@ def placed(data: Any, spec: ObjectSpec, spacing: Sequence[float] = ()) -> Any:
 
     `spacing` is that of a regular grid. GDAL works it out from x and y, unless one of them has a single value.
     """
-    if not {"x", "y"} <= set(data.coords):
+    if not {"x", "y"} <= set(data.coords) or data["x"].ndim != data["y"].ndim:  # an upright plane is on no map
         return data
     system = crs.system(spec.crs) if spec.crs else None
     for axis in "xy":
@@ -100,10 +101,27 @@ def save(data: Any, path: PathLike, overwrite: bool) -> None:
     library("netCDF4", "netcdf")
     if not hasattr(data, "data_vars"):
         data = data.to_dataset(name=array_labels([data.name], data.coords)[data.name])
-    encoding = {name: {"zlib": True, "complevel": 1} for name, array in data.data_vars.items() if array.ndim > 1}
+    encoding: dict[str, dict[str, Any]] = {
+        name: {"zlib": True, "complevel": 1} for name, array in data.data_vars.items() if array.ndim > 1
+    }
+    for name, variable in data.variables.items():
+        if wider := _type_without_gaps(name, variable.values):
+            encoding[name] = encoding.get(name, {}) | {"dtype": wider}
     write = partial(data.to_netcdf, engine="netcdf4", encoding=encoding)
     with IN_NETCDF:
         write_whole(path, overwrite, write, partial(_reads_back, data), GIS_SIDECARS)
+
+
+def _type_without_gaps(name: str, values: np.ndarray) -> str:
+    """A wider type, if the values hold their own type's default fill, which readers take for no data."""
+    if values.dtype.kind not in "iu" or values.itemsize == 1:  # readers assume no fill for bytes
+        return ""
+    fill = library("netCDF4", "netcdf").default_fillvals[values.dtype.str[1:]]
+    if not (values == values.dtype.type(fill)).any():
+        return ""
+    if values.itemsize == 8:
+        raise BadRequest(f"{name} holds {fill}, which in NetCDF means no data; save it in another format")
+    return f"i{2 * values.itemsize}"
 
 
 def _reads_back(data: Any, path: Path) -> bool:

@@ -65,6 +65,7 @@ class Window(PartsView):
             [box[u], box[v], box[u + 3], box[v + 3]],
             polygon and (args["region"], offset, axes),
         )
+        args["plane"] = {"offset": float(offset)} if grid.dim == 3 else {}
         cells = (right - left + 1) * (top - bottom + 1)
         distinct = cells if cells < samples else samples
         cost_s = 2 * QUERY_S + SAMPLE_S * distinct / likely_nodes(tiles, nodes)
@@ -80,6 +81,7 @@ class Window(PartsView):
         packed = basis.geometry, args["question"], doubts(basis, silent), args["shape"], kind, widened, args["cut"]
         unit = basis.fields[args["field"]][2]
         result = {"value": None, "extent": args["frame"], "unit": unit, "packed": packed, "blocks": partials}
+        result |= args["plane"]
         return result if args["packed"] else self.unpack(result)
 
     def unpack(self, packed: dict[str, Any]) -> dict[str, Any]:

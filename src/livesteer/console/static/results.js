@@ -5,7 +5,7 @@
 import { withUnit } from "./format.js";
 import { Plane, dimOf } from "./plane.js";
 
-const PLACES = ["position", "positions", "nonfinite_position", "start", "end", "via", "extent", "length"];
+const PLACES = ["position", "positions", "nonfinite_position", "start", "end", "via", "extent", "offset", "length"];
 const SINGULAR = { ids: "id", positions: "position", steps: "step" };
 const UNSHOWN = ["unit", "units", "mask"];
 
