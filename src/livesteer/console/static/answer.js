@@ -38,9 +38,10 @@ export class Answer {
     const paint = isWindow(reply.result) ? paintWindow : isLine(reply.result) ? paintProfile : null;
     const canvas = paint && make("canvas");
     const rows = table && !paint ? firstRows(table) : [];
+    const cut = table && reply.result.total > table.length ? [["total", reply.result.total]] : [];
     const buttons = saveButtons({
       name: () => [spec.name, view, args.field, "step", reply.step].filter((it) => it !== undefined).join(" "),
-      table: () => stamped(table ?? factTable(facts), reply, withUnit("time", spec.time_unit)),
+      table: () => stamped(table ?? factTable(facts), reply, withUnit("time", spec.time_unit), cut),
       picture: () => {
         const large = paint && sheet();
         paint?.(large, answer);

@@ -20,9 +20,9 @@ export function saveButtons({ name, table, picture }) {
   ];
 }
 
-/** The same table, with columns that say which step it is from and whether any node was missing. */
-export function stamped({ headings, length, row }, { step, time, missing }, timeHeading) {
-  const added = [["step", step], [timeHeading, time], ...(missing.length ? [["complete", false]] : [])];
+/** The same table, with columns that say which step it is from, whether any node was missing, and `more`. */
+export function stamped({ headings, length, row }, { step, time, missing }, timeHeading, more = []) {
+  const added = [["step", step], [timeHeading, time], ...(missing.length ? [["complete", false]] : []), ...more];
   const fresh = added.map(([heading, value]) => [headings.includes(heading) ? `reply ${heading}` : heading, value]);
   return {
     headings: [...fresh.map(([heading]) => heading), ...headings],

@@ -1,0 +1,127 @@
+"""What says how numbers are to be read gets to the run, and into what is saved from it."""
+
+from __future__ import annotations
+
+import csv
+import json
+import sys
+import urllib.error
+import urllib.request
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer.export import netcdf
+from tests.found import test_what_clients_send_and_show as sent
+from tests.found.deployment_support import deployment, until
+
+Quantity, page, run = sent.Quantity, sent.page, sent.run
+xarray = pytest.importorskip("xarray")
+
+SOLVER = """
+import time
+import numpy as np
+import livesteer
+steering = livesteer.attach()
+sea = steering.mesh("sea", domain=(0, 0, 8, 8), cells=(8, 8), unit="m", fields={"column": "", "level": "m"})
+sea.set_layout(level=0, lo=(0, 0), hi=(8, 8))
+sea["column"], sea["level"] = np.tile(np.arange(8.0), (8, 1)), np.zeros((8, 8))
+air = steering.mesh("air", domain=(0, 0, 0, 4, 4, 4), cells=(4, 4, 4), fields={"heat": ""})
+air.set_layout(level=0, lo=(0, 0, 0), hi=(4, 4, 4))
+air["heat"] = np.zeros((4, 4, 4))
+steering.parameters("breach", inflow=livesteer.Param(1.0, "m3/s"))
+tiles = steering.mesh("tiles", domain=(0, 0, 2, 1), cells=(2, 1), fields={"f": ""})
+tiles.set_layout(level=[0, 0], lo=[(0, 0), (1, 0)], hi=[(1, 1), (2, 1)])
+tiles["f"] = [np.zeros((1, 1)), np.zeros((1, 1))]
+for step in range(1, 10**6):
+    time.sleep(0.01)
+    steering.apply(step)
+    steering.publish(step, float(step))
+"""
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory) -> Iterator[Any]:
+    with deployment(tmp_path_factory.mktemp("labels")) as site:
+        (site.home / "solver.py").write_text(SOLVER)
+        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "solver.py")
+        until(lambda: "is ready" in site.output("run"), "the run")
+        yield site
+        site.end(job)
+
+
+@pytest.fixture
+def connection(site) -> dict[str, Any]:
+    return json.loads((site.folder / "connection.json").read_text())
+
+
+def test_a_stream_keeps_the_region_that_it_was_given(run):
+    box = [0, 0, 0.9, 1]
+    chunks = run["tiles"].stream("f", region=box)
+    box[:] = ["no", "box"]
+    assert list(chunks)
+
+
+def test_a_box_may_be_any_array_without_labels(run):
+    pandas, box = pytest.importorskip("pandas"), [2.0, 0, 3, 8]
+    for region in (Quantity(box, "meter"), pandas.Series(box), xarray.DataArray(box)):
+        assert run["sea"].max("column", region=region).value == 2
+    with pytest.raises(livesteer.BadRequest, match="must be in"):
+        run["sea"].max("column", region=Quantity(box, "kilometer"))
+    with pytest.raises(livesteer.BadRequest, match="labelled"):
+        run["sea"].max("column", region=pandas.Series([0, 3, 4, 8], ["xmin", "xmax", "ymin", "ymax"]))
+
+
+def test_a_group_that_ran_with_a_miss_has_an_exit_status_of_its_own(site):
+    group = "sea add level 1", "sea add level 1 region=0.1,0.1,0.2,0.2"
+    assert site.start("group", "livesteer", "command-all", *group).wait(60) == 4, site.output("group")
+
+
+@pytest.mark.parametrize("dims", [("x", "y"), ("y", "x")])
+def test_a_variable_is_scattered_by_its_dimensions(run, dims):
+    rows = np.arange(64.0).reshape(8, 8)
+    run["sea"].scatter("level", values=xarray.Variable(("y", "x"), rows).transpose(*dims)).wait()
+    assert np.array_equal(run["sea"].window("level", shape=(8, 8)).value, rows)
+
+
+def test_an_empty_client_is_refused(connection):
+    url = f"{connection['gateways'][0]}/api/objects/breach/commands/set?inflow=2&wait&seq=1&client="
+    request = urllib.request.Request(url, method="POST", headers={"Authorization": f"Bearer {connection['token']}"})
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        urllib.request.urlopen(request, timeout=60).close()
+    with refusal.value as answer:
+        assert answer.code == 400 and b"$.client" in answer.read()
+
+
+@pytest.mark.parametrize("kind", ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8"])
+def test_netcdfs_default_fill_is_saved_as_data_or_refused(tmp_path, kind):
+    library = pytest.importorskip("netCDF4")
+    values = np.array([[1, library.default_fillvals[kind]]], kind)
+    array, path = xarray.DataArray(values, dims=("y", "x"), name="f"), tmp_path / "f.nc"
+    if kind.endswith("8"):
+        with pytest.raises(livesteer.BadRequest, match="no data"):
+            netcdf.save(array, path, False)
+        return
+    netcdf.save(array, path, False)
+    with library.Dataset(path) as file:
+        assert file["f"][:].tolist() == values.tolist()
+
+
+@pytest.mark.parametrize(("given", "axis", "at"), [({}, "z", 2), ({"axis": "y", "offset": 0.5}, "y", 0.5)])
+def test_a_window_says_where_it_cuts(run, tmp_path, given, axis, at):
+    reply = run["air"].window("heat", shape=(4, 4), **given)
+    assert reply.to_xarray().coords.get(axis) == at
+    reply.save(tmp_path / "cut.nc")
+
+
+def test_a_csv_of_a_cut_list_has_its_total(page):
+    page.select_option("#target", "tiles")
+    page.select_option("#action", "views/layout")
+    page.fill("[name=limit]", "1")
+    page.click("#send")
+    with page.expect_download() as download:
+        page.locator("#answer button", has_text="CSV").click()
+    assert [row.get("total") for row in csv.DictReader(download.value.path().read_text().splitlines())] == ["2"]
