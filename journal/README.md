@@ -107,6 +107,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [A newcomer's review](review.md)
 - [Second review: lent pages, header kernels, the budget and batched writes](review-second.md)
 - [Third review: tests that were changed](review-third.md)
+- [Fourth review: tests that were changed](review-fourth.md)
 
 ## Saltmarsh
 

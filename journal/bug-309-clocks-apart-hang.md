@@ -1,6 +1,6 @@
 # Bug 309: ranks whose clocks differ could hang as a timed schedule came due
 
-State: fixed
+State: partly fixed
 
 Found by a model, following a lead from [bug 244](bug-244-timed-schedule-makes-ranks-meet.md), whose first fix caused it. Four ranks under MPICH waited for each other's files after each step, and one had a clock half a step behind. They hung at the schedule's moment.
 
@@ -15,6 +15,9 @@ so that is 1,024. Otherwise it is half of the steps that the foremost has left, 
 
 **C and Fortran** at first had only that second fix, and still hung if steps suddenly lengthened. With reductions alone, no rank can know that another has jumped without waiting for it.
 Their MPI layers now give a function that posts a send or a receive, and share mpi4py's code. A communicator with none meets at every step, unless it `overlaps`, which promises that no rank needs another's calls.
+
+**What stays.** A solver's own communicator that offers `Iallreduce` and says that it `overlaps` can still hang if steps suddenly lengthen. The manual now rules that out, but 8e7a9b2's did not plainly do so.
+The case `quickening-reductions` stands in for it, and is expected to fail.
 
 **Test.** `tests/examples/test_clocks_apart.py`, and the last of `tests/embed/test_apart.py`, which hung before.
 

@@ -1,6 +1,6 @@
 # Bug 328: without shared locks, a gateway that paused as it closed deleted the next owner's `-wal` file
 
-State: fixed
+State: partly fixed
 
 A model noted it while reading, and another reproduced it. An acked command was lost, and the marks then refused the log.
 
@@ -17,7 +17,7 @@ It marks the log's header as closed, and renames the `-wal` file through that fo
 I had thought that Python 3.11 can't set it, but `ctypes` can. Trying to break this showed that closing had also thrown away a write whose sync had failed, which must not be read back as durable.
 So the gateway now empties the file itself, through its descriptor, which can't be the next owner's.
 
-A build of Python 3.11 that hides SQLite's functions keeps the earlier behaviour. The tests ran on Debian's 3.11, and only that call was tried on 3.12.
+**What stays.** A build of Python 3.11 that hides SQLite's functions keeps the earlier behaviour, and doesn't say so. The tests ran on Debian's 3.11, and only that call was tried on 3.12.
 
 **Test.** `test_a_gateway_that_pauses_as_it_closes_cannot_harm_the_next_ones_log`, in `tests/log/test_losses.py`. Its third and fifth cases failed before their fixes, and pass. The pause is patched in, and real NFS was not tried.
-`test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error`, in the same file, failed before the last fix.
+`test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error`, in the same file, failed before the last fix. Its case with the functions hidden by a patch is expected to fail.

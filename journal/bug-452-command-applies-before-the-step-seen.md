@@ -1,6 +1,6 @@
 # Bug 452: on a resume, a command applied before the step that its sender had seen
 
-State: fixed
+State: partly fixed
 
 Found by a model, testing the core. A client saw step 138, the rank died, and its next command went to another gateway, or a restarted one. The resume applied it at step 96.
 
@@ -12,4 +12,4 @@ Found by a model, testing the core. A client saw step 138, the rank died, and it
 
 **Cost.** One more write of a few dozen bytes in each step that answers.
 
-**Tests.** `tests/found/test_command_applies_before_the_step_its_sender_saw.py`. Its finder's test sends through a second connection, so it now first waits until that gateway has heard of the step. Its `restarted` case and the test of the client failed before the fix; `another` depends on timing.
+**Tests.** `tests/found/test_command_applies_before_the_step_its_sender_saw.py`. Its `restarted` case and the test of the client failed before the fix. A second connection at `another` gateway passes once that has heard of the step. Sending at once still failed in three runs of four, and is expected to fail.

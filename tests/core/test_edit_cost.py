@@ -14,6 +14,8 @@ from tests.core.scene import Scene, field
 
 CELLS = 256  # which makes a field 3 MB
 
+WALKS = pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 473: each early edit walks the stack")
+
 
 def edited(tmp_path, ghosts=0):
     scene = Scene(tmp_path, ghosts, CELLS)
@@ -25,12 +27,14 @@ def edited(tmp_path, ghosts=0):
 
 
 @pytest.mark.parametrize("every", [1, 4])
-def test_an_edit_of_one_row_costs_far_less_than_a_copy(tmp_path, every):
+@pytest.mark.parametrize("running", [True, pytest.param(False, marks=WALKS)])
+def test_an_edit_of_one_row_costs_far_less_than_a_copy(tmp_path, every, running):
     scene, count = Scene(tmp_path), 4000
     wells = scene.points("wells", bed=Field(static=True))
     wells.set_rows(np.arange(count), np.zeros((count, 2)))
     wells["bed"] = bed = np.add(np.zeros((count, 1000)), 0, out=scene.publisher.empty((count, 1000), float))
-    wells.touched()  # a boundary; before the first, each fetch looks at the solver's stack
+    if running:
+        wells.touched()  # a boundary
     edits_s, copies_s, other = [], [], np.ones_like(bed)
     for turn in range(12):
         began = thread_time()

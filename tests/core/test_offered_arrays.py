@@ -8,12 +8,12 @@ from tests.core.scene import Scene, field
 from tests.core.test_own_memory import ASSIGNMENTS
 
 
-@pytest.mark.parametrize("at_once", [False, True])
-def test_it_is_shown_only_once_a_solver_with_a_read_only_array_has_fetched_it(tmp_path, at_once):
+@pytest.mark.parametrize(("writable", "at_once"), [(False, False), (False, True), (True, True)])
+def test_it_is_shown_only_once_the_solver_has_fetched_it(tmp_path, writable, at_once):
     scene = Scene(tmp_path)
     water = scene.water
     water["level"] = level = np.zeros(scene.shape)
-    level.flags.writeable = False
+    level.flags.writeable = writable
     water.command(lambda target: target.__setitem__("level", target["level"] + 1), name="rain", effects=["reload"])
     scene.publish()
     water.handlers["rain"].apply(water)

@@ -385,16 +385,28 @@ def test_a_reactions_new_array_that_the_solver_lacks_fails_its_command_and_leave
     assert receipt.fate == "failed" and "knows nothing of" in receipt.error and run.water["level"].max() == 10
 
 
-@pytest.mark.parametrize("function", [False, True])
-def test_a_repeated_command_that_leaves_the_solver_behind_runs_as_it_did_and_is_not_shown(tmp_path, function):
+@pytest.mark.parametrize(("function", "old"), [(False, True), (True, True), (True, False)])
+def test_a_repeated_command_that_leaves_the_solver_behind_runs_as_it_did_and_is_not_shown(tmp_path, function, old):
     scene = Scene(tmp_path)
     water, level = scene.water, np.zeros(scene.shape)
     water["level"] = (lambda: level) if function else level
     water.command(lambda target: target.__setitem__("level", target["level"] + 1), name="rain")
-    water.repeating = water.old_rules = True
+    water.repeating, water.old_rules = True, old
     water.handlers["rain"].apply(water)
     add_one(water)
     water.repeating = water.old_rules = False
     with pytest.raises(UsageError, match="knows nothing of"):
         field(scene.publish(), "level")
     assert not level.any() and (water["level"] == 2).all() and (field(scene.publish(), "level") == 2).all()
+
+
+def test_a_repeated_command_reaches_the_solvers_own_array_as_it_did(tmp_path):
+    scene = Scene(tmp_path)
+    water, level = scene.water, np.zeros(scene.shape)
+    water["level"] = level
+    water.command(lambda target: target.__setitem__("level", target["level"] + 1), name="rain")
+    water.repeating = True
+    water.handlers["rain"].apply(water)
+    add_one(water)
+    water.repeating = False
+    assert (level == 2).all() and (field(scene.publish(), "level") == 2).all()

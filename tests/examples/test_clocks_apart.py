@@ -36,11 +36,11 @@ steering.close()
 """
 
 
+SURPRISE = pytest.mark.xfail(reason="bug 309: with MPI's reductions alone, a rank may leave while others wait for it")
 CASES = [
-    pytest.param(dt, offer, ranks, id=f"{name}-{offer}-{ranks}")
+    pytest.param(dt, offer, ranks, id=f"{name}-{offer}-{ranks}", marks=[SURPRISE] * (dt > 1 and offer == "reductions"))
     for name, dt in (("steady", 0), ("leaping", 1), ("quickening", 10**5))
     for offer, ranks in (("messages", 4), ("messages", 3), ("reductions", 4))
-    if dt <= 1 or offer == "messages"  # MPI's reductions don't overlap, so no communicator offers them alone
 ]
 
 

@@ -26,8 +26,8 @@ def settings():
     return {}
 
 
-# A gateway that has noticed the silence of its only agent takes no commands, and these send some after freezing it.
-SLOW_TO_NOTICE = pytest.mark.parametrize("settings", [{"silence_s": 30.0}], ids=[""])
+# As usual, a frozen agent's link is dropped while the solver closes. A gateway that is slow to notice keeps it.
+EITHER_PATIENCE = pytest.mark.parametrize("settings", [{}, {"silence_s": 30.0}], ids=["usual", "slow to notice"])
 
 
 @pytest.fixture
@@ -90,7 +90,7 @@ def test_a_checkpoint_that_is_larger_than_any_message_resumes(cluster):
         assert resumed.parameters("forcing", rain=Param(np.zeros(1)))["rain"].sum() == 9_000_000
 
 
-@SLOW_TO_NOTICE
+@EITHER_PATIENCE
 def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkeypatch):
     monkeypatch.setattr("livesteer.wire.blobs._DOWNLOAD_S", 600.0)
     steering = attach(cluster)
@@ -110,7 +110,7 @@ def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkey
 @pytest.mark.parametrize(
     ("cluster", "member"), [(1, False), (2, False), (2, True)], ids=["sqlite", "etcd", "member"], indirect=["cluster"]
 )
-@SLOW_TO_NOTICE
+@EITHER_PATIENCE
 def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster, member):
     gateways = [f"gateway{it}" for it in range(cluster.gateways)]
     steering = attach(cluster)
@@ -133,7 +133,7 @@ def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster, membe
 
 @pytest.mark.parametrize("cluster", [1, 2], ids=["sqlite", "etcd"], indirect=True)
 @pytest.mark.parametrize("kept", [True, False])
-@SLOW_TO_NOTICE
+@EITHER_PATIENCE
 def test_closing_takes_a_large_array_from_a_frozen_gateways_folder(cluster, kept):
     steering, gateways = attach(cluster), [f"gateway{it}" for it in range(cluster.gateways)]
     forcing = steering.parameters("forcing", rain=Param(np.zeros(1)), gain=Param(1.0))

@@ -33,10 +33,14 @@ for step in range(max(steering.step, 0) + 1, 10**9):
     if step == 1:
         (folder / "checkpoint").write_bytes(steering.checkpoint())
 """
+EARLY = pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 452: other gateways hear up to 0.5 s later")
 
 
-@pytest.mark.parametrize("gateway", ["restarted", "another", "the same"])
-def test_a_command_follows_what_its_sender_saw(start_cluster, tmp_path, gateway):
+@pytest.mark.parametrize(
+    ("gateway", "heard"),
+    [("restarted", False), ("the same", False), ("another", True), pytest.param("another", False, marks=EARLY)],
+)
+def test_a_command_follows_what_its_sender_saw(start_cluster, tmp_path, gateway, heard):
     if gateway == "another" and not shutil.which("etcd"):
         pytest.skip("etcd is not on the PATH")
     (program := tmp_path / "solver.py").write_text(SOLVER)
@@ -51,7 +55,8 @@ def test_a_command_follows_what_its_sender_saw(start_cluster, tmp_path, gateway)
         wait_until(lambda: not cluster.simulation_running(), 30, "the solver's end")
         if gateway == "restarted":
             cluster.restart("gateway0")
-        wait_until(lambda: (last.status().step or 0) >= seen, 30, "news of that step")  # `last` has seen nothing
+        if heard:  # `last` has seen nothing itself
+            wait_until(lambda: (last.status().step or 0) >= seen, 30, "news of that step")
         ticket = last["water"].add("level", 1.0)
         cluster.start_command([*command, "resume"])
         wait_until(lambda: last.status().attempt == 2, 60, "the resume")

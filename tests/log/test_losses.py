@@ -346,8 +346,16 @@ async def test_a_log_may_be_a_symbolic_link(tmp_path):
     await log.close()
 
 
-async def test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error(tmp_path, monkeypatch):
+HIDDEN = pytest.mark.xfail(
+    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="bug 328: 3.11 may hide SQLite's functions"
+)
+
+
+@pytest.mark.parametrize("hidden", [False, pytest.param(True, marks=HIDDEN)])
+async def test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error(tmp_path, monkeypatch, hidden):
     """A pause and a takeover could fall inside that call, and the file would then be the next owner's."""
+    if hidden:
+        monkeypatch.setattr(sqlite, "ctypes", Mock(**{"CDLL.return_value": object()}))
     log, path = await open_log(CLUSTER, tmp_path), log_path(CLUSTER, tmp_path)
     await fill(log, 3)
     with open(f"{path}-wal", "rb") as journal, monkeypatch.context() as patch:

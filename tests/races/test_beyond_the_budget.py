@@ -142,6 +142,14 @@ def test_a_solver_that_binds_at_every_step_is_within_the_budget(boot):
     assert share_of_binding(boot(toy=type("Eager", (Binding,), {"eager": True}), step_s=0.025, **ALONE), 5) < 0.05
 
 
+@pytest.mark.parametrize("views", [2, 3])
+def test_slow_views_in_a_row_leave_credit_for_small_queries(views):
+    grant = settle(Grant(0.05), 10)
+    for _ in range(views):
+        settle(settle(grant, views_us=600_000), 5)
+    assert grant.queries_us > 0
+
+
 @pytest.mark.xfail(strict=True, reason="bugs 161 and 167: upkeep that takes the whole budget leaves requests only 0.3%")
 def test_a_run_whose_upkeep_takes_the_budget_still_pays_for_ten_commands_a_second():
     grant = settle(Grant(0.05), 100, commands=2, commands_us=2000, upkeep_us=8000, frames_us=3000, answers_us=1000)
