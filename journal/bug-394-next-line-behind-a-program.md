@@ -1,6 +1,6 @@
 # Bug 394: after SIGTERM, a script's next line ran under dash, `time` or `flock`
 
-State: fixed
+State: partly fixed
 
 Found by a model, trying to break the launcher's fixes. A late change to the fix of bug 271 had caused it.
 

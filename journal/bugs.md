@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and failed, 7 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 477: 411 fixed, 37 partly fixed, 19 not reached, 1 tried and failed, 9 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -25,7 +25,7 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [157](bug-157-binding-and-copies-free.md) | partly fixed | Binding, declaring and static copies were not charged |
 | [161](bug-161-pipelining-client-starved.md) | partly fixed | A client that pipelines commands was starved for good |
 | [163](bug-163-commands-time-out-with-drift.md) | partly fixed | With no `agree`, commands outwaited their timeout |
-| [164](bug-164-short-steps-exceed-when-idle.md) | tried and failed | Very short steps exceed 5% when idle |
+| [164](bug-164-short-steps-exceed-when-idle.md) | partly fixed | Very short steps exceed 5% when idle |
 | [165](bug-165-traffic-not-charged.md) | partly fixed | An ordinary code on separate machines added 6 to 11%, and was charged 4 |
 | [166](bug-166-high-rates-and-drift-exceed.md) | partly fixed | High query rates exceed 5%, and drifting ranks are made to wait |
 | [167](bug-167-late-service-after-faults.md) | partly fixed | At the default budget, service comes back late after a fault |
@@ -36,29 +36,43 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [224](bug-224-with-block-effects-come-late.md) | shown to be impossible | With a `with` block, a resumed run gets closing's effects a step later than its replay |
 | [244](bug-244-timed-schedule-makes-ranks-meet.md) | partly fixed | A schedule that waits for a model time made ranks with no `agree` meet at every step |
 | [265](bug-265-distant-schedule-keeps-looking.md) | partly fixed | A distant schedule for a field keeps `looking` true |
-| [276](bug-276-array-fetched-on-an-effect.md) | partly fixed | A solver that fetches a handler's array on an effect saw the command fail, and its replay differed |
 | [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
 | [287](bug-287-in-place-array-taken-for-swapped.md) | partly fixed | An array that was only updated in place was refused for good |
 | [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
+| [310](bug-310-first-delete-is-ambiguous.md) | shown to be impossible | A resumed solver's first `delete` was ignored, so new parameters got the old ones' values |
 | [328](bug-328-closing-deletes-next-owners-journal.md) | partly fixed | Without shared locks, a gateway that paused as it closed deleted the next owner's `-wal` file |
-| [330](bug-330-slow-view-stops-queries.md) | partly fixed | One slow view stopped everybody's queries for 14 s |
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
 | [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
-| [340](bug-340-device-copy-fails-its-command.md) | partly fixed | A handler that changed a device and bound a new host copy was `failed` |
-| [361](bug-361-second-sigterm-after-inner-timeout.md) | not reached | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
+| [341](bug-341-start-up-delete-loses-values.md) | shown to be impossible | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
+| [361](bug-361-second-sigterm-after-inner-timeout.md) | partly fixed | A solver got a second SIGTERM if its job script ended after an inner `timeout` |
 | [362](bug-362-equal-nameless-commands.md) | partly fixed | Nameless commands that were never answered applied twice |
-| [376](bug-376-newcomer-waits-in-crowd.md) | partly fixed | Forty callers' overload left nothing for a newcomer |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
-| [390](bug-390-background-taken-for-foreground.md) | partly fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
-| [401](bug-401-no-leader-seen-after-damage.md) | not reached | A fault trial saw no leader for 60 s after two of five disks were damaged |
+| [394](bug-394-next-line-behind-a-program.md) | partly fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
+| [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [412](bug-412-timed-background-solver-told-twice.md) | partly fixed | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
-| [420](bug-420-two-voters-after-a-restart.md) | not reached | After a restart, losing one of the first two voters stops commands |
 | [424](bug-424-python-driver-runs-on.md) | partly fixed | After SIGTERM, a Python driver went on to its next case |
-| [426](bug-426-standard-load-adds-over-five-percent.md) | not reached | At 25 ms steps, the standard load adds over 5% |
-| [427](bug-427-scheduled-group-fails-elsewhere.md) | not reached | A scheduled group that fails at another command on a resume keeps its old outcome |
-| [428](bug-428-driver-with-numpy-runs-on.md) | not reached | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
-| [429](bug-429-repaired-handler-is-taken-back.md) | not reached | A group is taken back again on a resume, though its changed handler now builds on the write |
+| [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
+| [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
+| [454](bug-454-save-to-a-pipe-cut.md) | not reached | Under a Python driver, a save to a pipe is cut short after SIGTERM |
+| [455](bug-455-two-commands-under-a-driver.md) | not reached | With two commands under a Python driver, a failed save gives status 0, or the slower is cut short |
+| [456](bug-456-delayed-trap-finds-no-solver.md) | not reached | A trap that is made to wait finds its solver gone |
+| [457](bug-457-driver-misses-last-output.md) | not reached | A Python driver never reads its solver's last output after SIGTERM |
+| [458](bug-458-read-after-close-takes-values-back.md) | not reached | Reading a field after `close()` takes a command's values out of the solver's array |
+| [459](bug-459-resume-forgets-fetches.md) | not reached | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
+| [460](bug-460-leaderless-group-hangs-run.md) | not reached | `run` never ends if its script leaves a rank in a group whose leader has gone |
+| [461](bug-461-solver-awaits-paused-driver.md) | not reached | A solver that computes until its Python driver answers never ends after SIGTERM |
+| [462](bug-462-long-reason-taken-for-another.md) | not reached | A group that fails with a long message is taken back in a replay, though the run kept it |
+| [463](bug-463-sighup-in-a-turn.md) | not reached | A saving solver behind `timeout` dies of SIGHUP when its Python driver ends |
+| [464](bug-464-stored-array-never-arrives.md) | not reached | A handler that assigns a stored array is `applied`, but the solver never gets it |
+| [465](bug-465-dead-learner-blocks-a-restart.md) | not reached | If the third log member dies while it copies, a restart of another stops commands |
+| [466](bug-466-pair-restarted-seconds-apart.md) | not reached | With the third log member gone, restarting the other two seconds apart stops commands |
+| [467](bug-467-looking-asked-twice.md) | not reached | If `looking` is asked after each of two `agree` calls, confirmed writes are lost |
+| [473](bug-473-early-fetches-walk-the-stack.md) | not reached | Before an object's first boundary, each fetch or edit walks the solver's stack |
+| [474](bug-474-failing-slow-view-unbounded.md) | not reached | A slow view that raises is lent time without limit |
+| [475](bug-475-old-pair-cannot-reopen.md) | not reached | Two log members that wrote about 128 MB without the third can't reopen the log |
+| [476](bug-476-nested-slow-view-unbounded.md) | not reached | On a nested mesh, a slow view is lent time without limit |
+| [477](bug-477-abandoned-slow-view-unbounded.md) | not reached | A slow call of a cheap view is lent time without limit if its client disconnects |
 
 ## Fixed
 
@@ -310,6 +324,7 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [273](bug-273-slow-gateway-called-a-stranger.md) | fixed | The console called a gateway that was slow to read its tokens a stranger |
 | [274](bug-274-plot-erased-when-point-moves.md) | fixed | A plot erased its trace when a point at rest started to move |
 | [275](bug-275-on-edit-does-not-end-group.md) | fixed | An `on_edit` that raised didn't end a group of stock writes |
+| [276](bug-276-array-fetched-on-an-effect.md) | fixed | A solver that fetches a handler's array on an effect saw the command fail, and its replay differed |
 | [277](bug-277-on-edit-copy-passed-over.md) | fixed | A write missed the copy that `on_edit` made, if the field was bound to a function |
 | [278](bug-278-output-dropped-on-nonblocking-pipe.md) | fixed | Output to a non-blocking pipe or terminal was dropped |
 | [279](bug-279-array-takes-earlier-clients-type.md) | fixed | An array parameter with no default took the type that an earlier client had sent |
@@ -340,7 +355,6 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [306](bug-306-revocation-misses-a-moved-gateway.md) | fixed | `token revoke` reported success for a gateway that had moved to its own folder |
 | [307](bug-307-old-failed-command-applies.md) | fixed | A command that had failed under 8e7a9b2, on its read-only array, applied in a replay |
 | [308](bug-308-export-is-no-way-back.md) | fixed | The changelog's way back to 8e7a9b2 didn't work |
-| [310](bug-310-first-delete-is-ambiguous.md) | fixed | A resumed solver's first `delete` was ignored, so new parameters got the old ones' values |
 | [311](bug-311-fortran-locals-saved.md) | fixed | Under `-fno-automatic` the Fortran module kept its local arrays |
 | [312](bug-312-whole-default-array-in-c.md) | fixed | In C and Fortran an array with a default of whole numbers refused fractions |
 | [313](bug-313-float32-clock-runs-actions-late.md) | fixed | With a float32 clock, an action for time 0.7 ran a step late |
@@ -359,6 +373,7 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [326](bug-326-first-steps-skip-overload.md) | fixed | Schedules that applied as an attempt began skipped the check for overload |
 | [327](bug-327-crowd-refuses-newcomer.md) | fixed | A crowd's overload left nothing for a newcomer |
 | [329](bug-329-skipped-step-hides-closing.md) | fixed | A skipped command's old step could hide from a resume the commands that its checkpoint lacked |
+| [330](bug-330-slow-view-stops-queries.md) | fixed | One slow view stopped everybody's queries for 14 s |
 | [331](bug-331-watching-a-rhythm-costs-too-much.md) | fixed | Watching compiled fields that change at every fourth step added 13 to 16% |
 | [332](bug-332-second-sigterm-in-a-job.md) | fixed | A scheduler's SIGTERM to the whole job reached the solver twice |
 | [333](bug-333-scatter-through-a-slow-tunnel.md) | fixed | A scatter through a slow tunnel started over without end |
@@ -366,7 +381,7 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [335](bug-335-shell-gather-lacks-last-kept.md) | fixed | The shell couldn't gather a dead run's last kept step |
 | [336](bug-336-console-history-misses-a-revision.md) | fixed | The console's history kept an outcome that a resume had revised |
 | [337](bug-337-group-taken-back-after-a-reaction.md) | fixed | A failed group's stock write was taken back, though a reaction had spread it |
-| [341](bug-341-start-up-delete-loses-values.md) | fixed | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
+| [340](bug-340-device-copy-fails-its-command.md) | fixed | A handler that changed a device and bound a new host copy was `failed` |
 | [342](bug-342-old-log-replays-short.md) | fixed | A log of 8e7a9b2 that lacked a command's step replayed to another state, with only a warning |
 | [343](bug-343-giving-up-needs-a-restart.md) | fixed | Deleting the marks, as the manual said, didn't let a run go back to an older log |
 | [344](bug-344-hung-step-lost-after-a-logout.md) | fixed | A hung run's last step was lost if shared memory was emptied and its agent restarted |
@@ -399,6 +414,7 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [373](bug-373-dropped-answer-counts-as-sent.md) | fixed | A nameless command applied twice across a clean restart |
 | [374](bug-374-audit-passes-over-nan.md) | fixed | Bounds that passed over NaN hid a blow-up from `max` for good |
 | [375](bug-375-idle-write-ends-the-watch.md) | fixed | A write that changed nothing ended the kernel's watch on a static field for good |
+| [376](bug-376-newcomer-waits-in-crowd.md) | fixed | Forty callers' overload left nothing for a newcomer |
 | [377](bug-377-write-overtakes-a-confirmed-effect.md) | fixed | A resume applied a write before the effect of a command that its sender had seen applied |
 | [378](bug-378-dropped-array-parameter.md) | fixed | A resume that no longer declared an array parameter failed every `set` of the others |
 | [379](bug-379-old-scatter-first-ran-by-the-new-rule.md) | fixed | A scatter that 8e7a9b2 had scheduled ran by the new rule for edges, and replayed by the old |
@@ -411,16 +427,16 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [387](bug-387-attempt-number-is-misread.md) | fixed | After going back to an older log, the only job could take no checkpoint |
 | [388](bug-388-unused-slot-of-another-type.md) | fixed | A list's unused slot of another dtype made its field fail |
 | [389](bug-389-held-group-gets-sighup.md) | fixed | A solver behind `timeout` died of SIGHUP when its script ended |
+| [390](bug-390-background-taken-for-foreground.md) | fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
 | [391](bug-391-trap-waits-for-a-paused-script.md) | fixed | `run` hung when a script with a trap ran its solver through an inner script |
 | [392](bug-392-time-limit-misses-the-solver.md) | fixed | A solver that `timeout` hadn't reached ran on for good |
 | [393](bug-393-launcher-steals-a-pipe.md) | fixed | The launcher took half of what a solver wrote to `<(...)` |
-| [394](bug-394-next-line-behind-a-program.md) | fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
 | [395](bug-395-adopted-solver-stays-a-zombie.md) | fixed | A trap that polled for its solver's end waited for good |
 | [396](bug-396-python-without-pipe-sizes.md) | fixed | `livesteer run` failed on a Python that lacks `F_SETPIPE_SZ` |
 | [397](bug-397-checkpoint-needs-a-thread.md) | fixed | `checkpoint()` raised where no thread could start, and nothing was saved |
 | [398](bug-398-queued-command-outlives-its-token.md) | fixed | A command that was waiting for its turn was logged after its token's revocation |
 | [399](bug-399-localhost-shares-a-port.md) | fixed | `init --gateway-hosts localhost` gave the gateway the station's port |
-| [400](bug-400-gzip-dies-before-the-solver.md) | fixed | In `solver \| gzip`, Ctrl-C killed gzip, and so the solver's save |
+| [400](bug-400-gzip-dies-before-the-solver.md) | fixed | In `solver | gzip`, Ctrl-C killed gzip, and so the solver's save |
 | [402](bug-402-takeover-during-a-long-step.md) | fixed | With an agent down, a second job took over one that was only in a long step |
 | [403](bug-403-point-in-its-own-unit.md) | fixed | A point in its parameter's own unit, such as m/s, was refused |
 | [404](bug-404-refusals-with-no-upgrade-step.md) | fixed | Three new refusals had no step in the changelog |
@@ -429,15 +445,47 @@ some of them. Of 429: 377 fixed, 37 partly fixed, 7 not reached, 1 tried and fai
 | [407](bug-407-taking-back-wrote-stale-values.md) | fixed | Taking a group back wrote stale values over those that `on_edit` had fetched |
 | [409](bug-409-commands-wait-for-an-undone-step.md) | fixed | After a `skip` had moved an action earlier, new commands waited for its old step |
 | [410](bug-410-old-job-saves-after-closing.md) | fixed | After `close()`, only rank 0 of a job that was taken over refused its checkpoint |
-| [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz \| solver`, only zcat got SIGTERM |
+| [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz | solver`, only zcat got SIGTERM |
 | [413](bug-413-held-group-further-down.md) | fixed | A solver behind a `timeout` in a subshell died of SIGHUP |
 | [414](bug-414-timeout-that-names-sigterm.md) | fixed | Behind `timeout -s TERM`, a script's solver got a second SIGTERM at the limit |
-| [415](bug-415-gzip-behind-tee.md) | fixed | In `solver \| tee >(gzip)`, gzip died with the solver's signal |
+| [415](bug-415-gzip-behind-tee.md) | fixed | In `solver | tee >(gzip)`, gzip died with the solver's signal |
 | [416](bug-416-parted-folder-exports-short.md) | fixed | A folder copied without its `-wal` file and marks exported with no error |
 | [417](bug-417-result-replaces-step-in-npz.md) | fixed | A view's result named `step` replaced the reply's in an `.npz` |
 | [418](bug-418-move-misses-a-gateway-with-data.md) | fixed | `init --resume` moved a run whose gateway was running with `--data` |
 | [419](bug-419-run-after-a-demo-on-etcd.md) | fixed | `run --resume` refused a demo on etcd, and would have named a stale log |
+| [420](bug-420-two-voters-after-a-restart.md) | fixed | After a restart, losing one of the first two voters stops commands |
 | [421](bug-421-last-kept-of-an-ended-run.md) | fixed | `last_kept` was ignored on a resume that ended before catching up |
 | [422](bug-422-subscriber-misses-closings-commands.md) | fixed | A subscriber that had the last step never saw closing's commands |
 | [423](bug-423-group-fails-elsewhere.md) | fixed | A group that failed at another of its commands on a resume kept its old outcome |
 | [425](bug-425-driver-sees-its-shell-die.md) | fixed | A Python driver reported a good save as a failure |
+| [427](bug-427-scheduled-group-fails-elsewhere.md) | fixed | A scheduled group that fails at another command on a resume keeps its old outcome |
+| [428](bug-428-driver-with-numpy-runs-on.md) | fixed | A Python driver that imports NumPy, or sets a timeout, still ran on after SIGTERM |
+| [429](bug-429-repaired-handler-is-taken-back.md) | fixed | A group is taken back again on a resume, though its changed handler now builds on the write |
+| [430](bug-430-repeat-behind-a-voided-note.md) | fixed | A nameless command applied twice across kills of its gateway |
+| [431](bug-431-labelled-point-read-backwards.md) | fixed | A point labelled y, x was read as x, y |
+| [432](bug-432-mirror-misses-a-refilled-row.md) | fixed | A lent static field missed a row that was freed and refilled between two kept steps |
+| [433](bug-433-child-steps-but-cannot-close.md) | fixed | A forked child could run the loop, but its `close()` did nothing |
+| [434](bug-434-tests-share-a-port.md) | fixed | A test waited 120 s for a run whose station had never listened |
+| [435](bug-435-closed-job-replaces-a-checkpoint.md) | fixed | A job that had closed replaced the checkpoint of one that had since resumed |
+| [436](bug-436-closing-misses-arrays-under-data.md) | fixed | With etcd and `--data`, closing with no gateway left out commands with large arrays |
+| [437](bug-437-sweep-goes-on-in-a-deleted-object.md) | fixed | `publish` raised after an object in shared memory had been deleted |
+| [438](bug-438-second-agree-overrules-looking.md) | fixed | A second `agree` made a boundary read arrays that the solver had been told not to bind |
+| [439](bug-439-python-driver-hides-a-swap.md) | fixed | A compiled solver that swaps pointers got stale replies if a Python script drove it |
+| [440](bug-440-publish-leaves-a-number-cached.md) | fixed | `livesteer_get` gave the old value after `publish` had repeated a closing's command |
+| [441](bug-441-group-goes-on-past-a-deleted-object.md) | fixed | A group whose reaction deleted an object said that all its commands ran |
+| [442](bug-442-signal-by-name-comes-twice.md) | fixed | `pkill -f solver.py` gave the solver two SIGTERMs |
+| [443](bug-443-hold-is-out-of-step-with-the-trap.md) | fixed | The launcher's hold took a second from a trap's grace, and ended before an inner script's trap |
+| [444](bug-444-refused-array-is-taken-in-a-repeat.md) | fixed | A resume or replay took a handler's array that the run had refused, and lost later writes |
+| [445](bug-445-groups-verdict-is-lost-with-its-error.md) | fixed | A replay on other ranks took back a write that the run had kept |
+| [446](bug-446-subscription-follows-its-callers-list.md) | fixed | A subscription followed later changes to the list that gave its region |
+| [447](bug-447-pint-powers-refused.md) | fixed | A Pint quantity in the right unit was refused if the unit had a power |
+| [448](bug-448-console-drops-line-breaks.md) | fixed | The console dropped the line breaks of a text argument's default |
+| [449](bug-449-group-said-to-touch-nothing.md) | fixed | A group that changed the run was headed 'touched nothing' |
+| [450](bug-450-old-revocation-not-spread.md) | fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
+| [451](bug-451-gateway-opens-a-parted-log.md) | fixed | A gateway opened a log that had been copied without its `-wal` file and its marks |
+| [453](bug-453-subscription-outlives-a-full-memory.md) | fixed | Subscriptions never ended if shared memory was full at the last step |
+| [468](bug-468-variable-scattered-untransposed.md) | fixed | An xarray Variable with dimensions (x, y) was scattered untransposed |
+| [469](bug-469-empty-client-named-true.md) | fixed | An empty client= in a query string became the name 'true' |
+| [470](bug-470-netcdf-default-fill.md) | fixed | Integers equal to NetCDF's default fill read as no data in exports |
+| [471](bug-471-window-lacks-its-offset.md) | fixed | A 3-D window's to_xarray() did not say where it cuts |
+| [472](bug-472-csv-omits-total.md) | fixed | The console's CSV of a cut list omitted its total |

@@ -10,35 +10,33 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 ## The log
 
-- A gateway opens a log that was copied without its `-wal` file and every mark, since that looks like an operator [giving commands up](bug-416-parted-folder-exports-short.md).
-- A resume with etcd's quorum frozen gave up after 64 s, against the manual's 60, once. Its first tries at each gateway aren't counted.
-- An outcome's `pieces`, `ranks` and `error` aren't revised if its status and step stay.
-- A job that has closed, and calls `checkpoint()` only after another has resumed, replaces that one's checkpoint with no error. A model saw it twice.
-- Bug 409 may return if a job dies after a checkpoint, and before a moved action's revision is saved.
-- Closing with no gateway can't find large arrays if etcd is used with `--data`.
-- With three gateways and a frozen agent, one `set` failed with "has not heard from the simulation", once.
+[Earlier leads](leads-settled-log.md) are settled.
+
+- Over 2,048 actions' receipts during a gateway's outage may overflow the ring that holds them.
+- A resume from a later checkpoint can replace a revised failure's text, and the history can name ranks that the resume lacks.
+- One trial of three members printed two tracebacks, which were not kept, and recovered.
+- Status twice showed an older budget just after all roles restarted.
 
 ## Solvers
 
-- A lent static field's copy may miss a row that is freed and refilled, with no `edit`, between two kept steps. Two models noticed this.
-- If `on_edit` raises while a group is taken back, that rank isn't restored and the others are.
-- `close()` does nothing in a forked child, even one that runs the whole loop.
+- Binding after `apply` may lose confirmed writes, and taking a group back may touch a deleted object's memory.
+- The Fortran module fails at start-up under `-fno-realloc-lhs`.
 - A float32 clock above 2^19 may run an action a step late.
 - With 3,000 meshes on two ranks, the first reply took 12 s.
 - The kernel's watch on a static field never forgets how often it was tripped.
 
 ## Launchers and clients
 
-- The second for which a solver is held comes out of a trap's own grace. `kill $!; sleep 3.7; kill -9 $!` lost a save of 3 s, once.
+- A `netCDF4.Variable` with x first is scattered as a plain array.
+- SIGKILL of `run` during a save sends the solver two more SIGTERMs.
 - Results can be copied home before the save: by a trap on EXIT under an outer `timeout`, or a trap around `bash inner.sh &`.
-- `pkill -f solver.py` also matches the launcher, and probably signals the solver twice.
-- A pandas Series labelled `y, x` is read as x, y when given as a point.
 
 ## The budget
 
+- At the default budget on four cores, `python -m faults --clusters 1 --rate 100 --seed 822773 singly-log` delayed acks by up to 44 s.
+- A gather that the queue refuses is asked again for up to 900 s, whatever its timeout.
 - Gathers in a loop beside six loops of queries got 42 to 61 through in 14 s, and 259 under 8e7a9b2, on a loaded machine.
 - Checking whether a token is revoked took a third of a saturated gateway's time.
-- With hundreds of starved connections, a dearer query may never be served.
 - The table of recovery times hasn't been measured again.
 
 ## Never run

@@ -1,0 +1,9 @@
+# Bug 457: a Python driver never reads its solver's last output after SIGTERM
+
+State: not reached
+
+Found by a model, trying to break the launcher's turns.
+
+**Cause.** The launcher's [turns](launch-turns.md) caused it. Withdrawing them is the fix to weigh first.
+
+**Test.** `tests/found/test_what_turns_cost_a_solver.py` has a case that is expected to fail.
