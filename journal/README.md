@@ -66,6 +66,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 
 - [The log: a week of commands in bounded memory and a small etcd](log-space.md)
 - [A SQLite log where locks can't be trusted](log-shared-file-systems.md)
+- [What two voters may do without the third](log-two-voters.md)
 - [Starting processes from a warm parent](launch-supervisor.md)
 - [A script and its told solver never run together](launch-turns.md)
 - [malloc's thresholds in steering processes](launch-allocator.md)
@@ -108,6 +109,8 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Second review: lent pages, header kernels, the budget and batched writes](review-second.md)
 - [Third review: tests that were changed](review-third.md)
 - [Fourth review: tests that were changed](review-fourth.md)
+- [Checks that were loosened after they failed](review-changed-tests.md)
+- [Keeping CI short](ci-time.md)
 
 ## Saltmarsh
 

@@ -436,7 +436,7 @@ some of them. Of 477: 411 fixed, 37 partly fixed, 19 not reached, 1 tried and fa
 | [397](bug-397-checkpoint-needs-a-thread.md) | fixed | `checkpoint()` raised where no thread could start, and nothing was saved |
 | [398](bug-398-queued-command-outlives-its-token.md) | fixed | A command that was waiting for its turn was logged after its token's revocation |
 | [399](bug-399-localhost-shares-a-port.md) | fixed | `init --gateway-hosts localhost` gave the gateway the station's port |
-| [400](bug-400-gzip-dies-before-the-solver.md) | fixed | In `solver | gzip`, Ctrl-C killed gzip, and so the solver's save |
+| [400](bug-400-gzip-dies-before-the-solver.md) | fixed | In `solver \| gzip`, Ctrl-C killed gzip, and so the solver's save |
 | [402](bug-402-takeover-during-a-long-step.md) | fixed | With an agent down, a second job took over one that was only in a long step |
 | [403](bug-403-point-in-its-own-unit.md) | fixed | A point in its parameter's own unit, such as m/s, was refused |
 | [404](bug-404-refusals-with-no-upgrade-step.md) | fixed | Three new refusals had no step in the changelog |
@@ -445,10 +445,10 @@ some of them. Of 477: 411 fixed, 37 partly fixed, 19 not reached, 1 tried and fa
 | [407](bug-407-taking-back-wrote-stale-values.md) | fixed | Taking a group back wrote stale values over those that `on_edit` had fetched |
 | [409](bug-409-commands-wait-for-an-undone-step.md) | fixed | After a `skip` had moved an action earlier, new commands waited for its old step |
 | [410](bug-410-old-job-saves-after-closing.md) | fixed | After `close()`, only rank 0 of a job that was taken over refused its checkpoint |
-| [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz | solver`, only zcat got SIGTERM |
+| [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz \| solver`, only zcat got SIGTERM |
 | [413](bug-413-held-group-further-down.md) | fixed | A solver behind a `timeout` in a subshell died of SIGHUP |
 | [414](bug-414-timeout-that-names-sigterm.md) | fixed | Behind `timeout -s TERM`, a script's solver got a second SIGTERM at the limit |
-| [415](bug-415-gzip-behind-tee.md) | fixed | In `solver | tee >(gzip)`, gzip died with the solver's signal |
+| [415](bug-415-gzip-behind-tee.md) | fixed | In `solver \| tee >(gzip)`, gzip died with the solver's signal |
 | [416](bug-416-parted-folder-exports-short.md) | fixed | A folder copied without its `-wal` file and marks exported with no error |
 | [417](bug-417-result-replaces-step-in-npz.md) | fixed | A view's result named `step` replaced the reply's in an `.npz` |
 | [418](bug-418-move-misses-a-gateway-with-data.md) | fixed | `init --resume` moved a run whose gateway was running with `--data` |
