@@ -29,10 +29,9 @@ class Fit(livesteer.View):
         return sum(partials)
 """
 MODEL = 'mesh("water", (0, 0, 8, 8), (8, 8), {"h": "m"}).view("fit", "slow_fit:Fit")'
-BUG = pytest.mark.xfail(strict=False, reason="bug 474: a slow view that raises is lent without limit")
 
 
-@pytest.mark.parametrize("fails", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("fails", [False, True])
 def test_a_repeated_slow_view_is_refused(start_cluster, tmp_path, monkeypatch, fails):
     (tmp_path / "slow_fit.py").write_text(VIEW)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")

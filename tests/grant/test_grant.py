@@ -240,3 +240,14 @@ def test_a_gateway_lets_two_users_borrow_for_untimed_views_and_then_only_small_q
     assert spending.may_try("cy", 1e-4, 0.0) and spending.affords(1e-4, spending.saved_s(0.0, 0.02), False)
     hear(200)
     assert spending.may_try("cy", 0.025, 0.0)
+
+
+@pytest.mark.parametrize("view_us", [45_000, 600_000])
+def test_slow_views_that_a_gateway_never_times_are_held_to_the_budget(grant, view_us):
+    spending, ran = Spending(1), 0
+    for _ in range(5000):
+        spending.hear(Funds(*grant.funds()), 0.0)
+        runs = not spending.holds_views()
+        ran += runs
+        assert settle(grant, views_us=view_us * runs).queries_us > 0 and grant.loan_us < 5 * view_us
+    assert 0.5 * BUDGET < ran * view_us / (5000 * STEPS * STEP_US) < BUDGET

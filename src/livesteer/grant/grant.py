@@ -8,7 +8,7 @@ one for commands and one for queries, and what one can't hold goes to the other.
 command that costs more than a balance can hold, or a costly query that would overdraw its own, becomes a loan. That is
 repaid from part of the income, so that it doesn't stop everybody's work. Commands and queries have one loan each, and
 until that is repaid any further charge is their balance's, whose debt stops them all. Only an agent's view that costs
-more than the savings is always lent, since a gateway sees each of those and holds the next ones back.
+more than the savings is always lent, since gateways see the loan grow and hold the next ones back.
 Where steps are long, commands may also overdraw their balance by a fixed amount.
 """
 

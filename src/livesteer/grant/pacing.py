@@ -44,6 +44,7 @@ class Spending:
         self._unbilled = 0  # reports to come, until one has counted the last costly query
         self._debtors: set[object] = set()  # the users whose queries the loan may be for
         self._loans = 0  # and how many queries
+        self._rises = 0  # reports in which it has grown, for whatever reason and through whichever gateway
         self._saving_since = math.inf
         self.reserve, self._bursting = Reserve(), False
         self._stalled, self._watched_at = False, 0.0
@@ -62,12 +63,13 @@ class Spending:
             self._estimated_s = kept * self._estimated_s + self._landed_s
             if self._charged_s and self._estimated_s * self._gateways > funds.full_s / 2:
                 self._scale = min(max(self._charged_s / self._estimated_s, _SCALE_MIN), self._gateways)
+            self._rises += funds.lent_s > self._funds.lent_s
             self._funds, self._heard_at, self._unbilled = funds, now, max(self._unbilled - 1, 0)
             self._landed_s = self._stalled_s = self._repaid_s = 0.0
             if self._debtors and not self._has_loan():
                 self._debtors.clear()
             if not self._owes_much() and not self._is_unbilled():
-                self._loans = 0
+                self._loans = self._rises = 0
             spare_s = (min(funds.queries_s, funds.full_s) - funds.full_s / 2) / self._scale
             self._ample_s = min(spare_s, COSTLY_SHARE * funds.full_s) if funds.ballot else math.inf
 
@@ -112,8 +114,11 @@ class Spending:
         self._loans, self._unbilled = self._loans + 1, _BILLED_AFTER
 
     def holds_views(self) -> bool:
-        """Whether no query may have an agent's thread, whatever its price, since too many have proved slow."""
-        return self._loans > BORROWERS and self._owes_much()
+        """Whether no query may have an agent's thread, whatever its price, since too many have proved slow.
+
+        Not every slow view is timed, so the loan's own growth counts too. One view may add to that in two reports.
+        """
+        return max(self._loans, self._rises - 1) > BORROWERS and self._owes_much()
 
     def may_try(self, user: object, untimed_s: float, others_s: float) -> bool:
         """Whether a query whose cost isn't known may go beside others. Both amounts are what they may well cost."""
