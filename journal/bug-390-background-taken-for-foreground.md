@@ -1,6 +1,6 @@
 # Bug 390: a background solver in a pipe or subshell got SIGTERM from both the launcher and its trap
 
-State: fixed
+State: partly fixed
 
 Found by a model, trying to break the launcher's fixes. Release 8e7a9b2 saved in two of its three forms.
 
@@ -10,6 +10,9 @@ Found by a model, trying to break the launcher's fixes. Release 8e7a9b2 saved in
 
 **Cost.** Behind a trap, a solver begins to save a second later.
 
-**Under `set -m`** each job has its own process group, and [can't be held](bug-389-held-group-gets-sighup.md). There the script is paused instead, until the job has ended: see [launch-turns](launch-turns.md).
+**What is left.** Under `set -m` each job has its own process group, and [can't be held](bug-389-held-group-gets-sighup.md). Nothing that we found shows from outside whether such a job is in the foreground. Never telling it would hang a foreground solver for good.
 
-**Test.** `test_a_background_solver_that_a_trap_tells_is_told_once` in `tests/found/test_scripts_under_the_launcher.py`, which its finder saw fail. Its case with `set -m` failed until the second fix.
+**Tried, and undone.** Under `set -m`, the script was paused until the job had ended, as one of the launcher's [turns](launch-turns.md).
+The trap then found its solver gone, or never gave the order that the solver awaited: [bug 456](bug-456-delayed-trap-finds-no-solver.md).
+
+**Test.** `test_a_background_solver_that_a_trap_tells_is_told_once` in `tests/found/test_scripts_under_the_launcher.py`, which its finder saw fail. Its case with `set -m` is expected to fail. So is the like case of a slow trap in `tests/found/test_scripts_and_solvers_take_turns.py`.

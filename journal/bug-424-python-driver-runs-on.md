@@ -6,10 +6,12 @@ Found by a model, testing launchers. In release 8e7a9b2 the driver died at once,
 
 **Cause.** Only shells were paused.
 
-**First fix.** A Python program with no handler and one thread was paused too, if the kernel showed it waiting for a child. Any other might be serving its solver, and ran on for up to a second.
+**Fix.** So is a Python program with no handler and one thread, if the kernel shows it waiting for a child.
 
-**Fix.** Every Python program with no handler is paused, unless it is a rank, and serves its solver in [turns](launch-turns.md).
+**What is left.** A driver that reads its solver's output, polls or has threads may be serving the solver, as a pool's parent does, and pausing it could hang the save. It runs on for up to a second.
+If it ends in that time, its status is the run's, so one that doesn't check its solver's status hides a failed save.
 
-**What is left.** A driver with several commands has turns until the last has ended, and can start a next case when the first has. Ending the turns sooner would hang a command that still needs them.
+**Tried, and undone.** Every Python driver was paused, and served its solver in [turns](launch-turns.md). That cut saves short with status 0, lost output and hung:
+bugs 454, 455, 457, 461 and 463. A next line that starts is the lesser harm.
 
-**Tests.** `tests/found/test_python_driver_under_the_launcher.py`, which its finder saw fail. In `tests/found/test_scripts_and_solvers_take_turns.py`, the driver with two commands is expected to fail.
+**Test.** `tests/found/test_python_driver_under_the_launcher.py`, which its finder saw fail. The driver that reads is expected to fail. So are four cases in `tests/found/test_scripts_and_solvers_take_turns.py`.

@@ -1,4 +1,6 @@
-# A script and its told solver never run together
+# Running a script and its told solver by turns: tried, and undone
+
+The launcher no longer does this. [Why it was undone](#why-it-was-undone) is at the end, and the rest describes the design as it was built.
 
 Bugs 390, 412, 424 and 428 each came from a wrong guess about a script: whether a command is in its foreground, or whether it only waits.
 In each, the harm came from the script while the solver saved. It sent a second SIGTERM, or saw the solver end and went on.
@@ -54,3 +56,18 @@ A stop can cut a blocked write to a pipe short, as Ctrl-Z does. A driver with no
 A background command that looks like a foreground one, and saves only on an order that its trap gives late, now waits for good. Under `set -m` or behind `timeout`, any time is late.
 
 In 180 endings of 12 kinds of driver, five at a time, every solver was told once and saved, and no next line began.
+
+## Why it was undone
+
+A model, trying to break it, found seven bugs, and the worst were worse than those that it had fixed.
+
+| What we had assumed | What happened |
+|---|---|
+| A stop costs a solver only time | It cut a write to a pipe short, and 1 MB of 20 was saved with status 0 ([454](bug-454-save-to-a-pipe-cut.md)). A stopped group got SIGHUP when its driver ended ([463](bug-463-sighup-in-a-turn.md)) |
+| A driver has one command | It reaped one that had failed, and the status was 0 ([455](bug-455-two-commands-under-a-driver.md)) |
+| A solver that needs its driver sleeps | One that computed meanwhile hung ([461](bug-461-solver-awaits-paused-driver.md)), and no turn followed the last line of one that ended ([457](bug-457-driver-misses-last-output.md)) |
+| A trap can as well run later | Its `kill` failed, or its order never came ([456](bug-456-delayed-trap-finds-no-solver.md)) |
+| A rank's group with no leader has been told | It had not, and `run` never ended ([460](bug-460-leaderless-group-hangs-run.md)) |
+
+The 180 endings had shown none of these. Each could have had a patch, but each earlier patch to the launcher had bred a bug, so we took the turns out.
+Bugs 361, 390, 412, 424 and 428 are as they were before. The fixes of [442](bug-442-signal-by-name-comes-twice.md) and [443](bug-443-hold-is-out-of-step-with-the-trap.md) came with the turns, don't depend on them, and stay.

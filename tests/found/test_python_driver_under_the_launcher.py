@@ -43,6 +43,7 @@ def test_a_good_save_is_no_failure(site, way):
     assert (end(site, "python", RUN if way == "directly" else RUN_BY_SHELL), events(site)) == (0, SAVED)
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 424: a driver that reads its solver is not paused")
 def test_the_next_line_never_starts_though_it_reads_the_solvers_output(site):
     reading = RUN.replace("check=True", "capture_output=True")
     end(site, "python", f"{reading}; open('events', 'a').write('next')")

@@ -1,10 +1,9 @@
-"""Under `livesteer run`, a script doesn't run beside a solver that has been told, and the solver lacks nothing."""
+"""Under `livesteer run`, a script neither harms a told solver nor goes on, and the solver lacks nothing."""
 
 from __future__ import annotations
 
 import signal
 import sys
-import time
 from collections.abc import Iterator
 
 import psutil
@@ -12,7 +11,6 @@ import pytest
 
 from tests.found.deployment_support import Deployment, deployment, until
 from tests.found.test_scripts_under_the_launcher import COPY, NEXT, SAVED, SOLVER, bug, end, events
-from tests.found.test_signals_that_others_pass_on import signal_the_job
 
 NOTE = """
 import os, signal, sys, time
@@ -75,20 +73,23 @@ def start(site: Deployment, *command: str):
     return job
 
 
-def test_a_paused_driver_still_feeds_and_reads_its_solver(site):
+THEN = ["", bug(424, "a driver that serves its solver is not paused", "note('next')", strict=False)]
+
+
+@pytest.mark.parametrize("then", THEN)
+def test_a_driver_still_feeds_and_reads_its_solver(site, then):
     (site.home / "solver.py").write_text(FED)
-    assert end(site, f"{DRIVER}{DIALOGUE}note('next')", sys.executable) == SAVED
+    assert end(site, f"{DRIVER}{DIALOGUE}{then}", sys.executable) == SAVED
 
 
-def test_a_paused_driver_still_ends_its_pool(site):
+@pytest.mark.parametrize("then", THEN)
+def test_a_driver_still_ends_its_pool(site, then):
     """The worker outlives the case, and waits for its parent."""
     pool = "with ProcessPoolExecutor(1) as pool:\n    pool.submit(runpy.run_path, 'solver.py').exception()"
-    assert end(site, f"{DRIVER}import runpy\n{pool}\nnote('next')", sys.executable) == SAVED
+    assert end(site, f"{DRIVER}import runpy\n{pool}\n{then}", sys.executable) == SAVED
 
 
-@pytest.mark.parametrize(
-    "first", ["[]", bug(424, "a driver has turns while another of its commands saves", "['quick.py']")]
-)
+@pytest.mark.parametrize("first", ["[]", bug(424, "a driver with threads is not paused", "['quick.py']")])
 def test_a_driver_starts_no_next_case(site, first):
     (site.home / "quick.py").write_text(SOLVER.replace('"events"', '"other"').replace("sleep(3)", "sleep(0)"))
     script = f"""
@@ -105,15 +106,30 @@ case("solver.py")
     assert end(site, DRIVER + script, sys.executable) == SAVED
 
 
-def test_a_drivers_failed_save_is_no_success(site):
+@pytest.mark.parametrize(
+    "options",
+    [
+        "",
+        "capture_output=True, check=True",
+        bug(424, "a driver that reads its solver runs on, and exits with 0", "capture_output=True", strict=False),
+    ],
+)
+def test_a_drivers_failed_save_is_no_success(site, options):
     (site.home / "solver.py").write_text(SOLVER.replace('note("saved")', "sys.exit(3)"))
-    job = start(site, sys.executable, "-c", f"{DRIVER}run(SOLVER, capture_output=True)")
+    job = start(site, sys.executable, "-c", f"{DRIVER}run(SOLVER, {options})")
     job.terminate()
     assert job.wait(90) == 1
 
 
-@pytest.mark.parametrize("start", ["$SOLVER | tee log", "set -m\n$SOLVER", "timeout 1h $SOLVER | tee log"])
-def test_a_slow_trap_comes_after_the_save(site, start):
+@pytest.mark.parametrize(
+    "start",
+    [
+        bug(412, "it is taken for a foreground command", "$SOLVER | tee log"),
+        bug(390, "it is taken for a foreground command", "set -m\n$SOLVER"),
+        "timeout 1h $SOLVER apart | tee log",
+    ],
+)
+def test_a_slow_trap_does_not_cut_the_save_short(site, start):
     script = f"trap 'sleep 2; kill $(jobs -p); wait; {COPY}' TERM\n{start} &\nwait"
     assert end(site, script) == [*SAVED, "copied"]
 
@@ -155,6 +171,7 @@ def test_a_solver_goes_on_as_soon_as_a_trap_has_told_it(site, monkeypatch):
     assert end(site, f"trap 'kill $!; wait; {COPY}' TERM\n$SOLVER &\nwait") == [*SAVED, "copied"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 361: an inner timeout's signal can't be seen")
 @pytest.mark.parametrize("solver", ["$SOLVER", "$SOLVER & wait", "mpiexec -n 1 $SOLVER"])
 def test_a_rank_that_has_closed_saves_after_an_inner_time_limit(site, solver):
     (site.home / "solver.py").write_text(CLOSES_AND_SAVES)
@@ -164,23 +181,11 @@ def test_a_rank_that_has_closed_saves_after_an_inner_time_limit(site, solver):
     assert (job.wait(90), events(site)[-1]) == (0, "saved")
 
 
-def test_a_helper_that_a_timed_script_leaves_behind_is_told(site):
+@pytest.mark.parametrize("program", [SOLVER, CLOSES_AND_SAVES], ids=["a helper", "a rank"])
+def test_what_a_timed_script_leaves_behind_is_told(site, program):
+    (site.home / "solver.py").write_text(program)
     wrapper = "$SOLVER & until [ -s events ]; do sleep 0.1; done"
     assert (start(site, "bash", "-c", f"timeout 1h sh -c '{wrapper}'; date").wait(90), events(site)) == (0, SAVED)
-
-
-@pytest.mark.parametrize("whole_job", [False, True])
-def test_a_rank_that_a_timed_script_leaves_behind_runs_until_it_is_asked_to_end(site, whole_job):
-    (site.home / "solver.py").write_text(CLOSES_AND_SAVES)
-    wrapper = "$SOLVER & until [ -s events ]; do sleep 0.1; done; echo $! > pid"
-    job = start(site, "bash", "-c", f"timeout 1h sh -c '{wrapper}'; touch ended")
-    until((site.home / "ended").exists, "the script to end")
-    time.sleep(5)
-    assert events(site) == ["ready"]
-    if whole_job:
-        psutil.Process(int((site.home / "pid").read_text())).terminate()
-    signal_the_job(job, signal.SIGTERM) if whole_job else job.terminate()
-    assert (job.wait(90), events(site)) == (0, SAVED)
 
 
 def test_a_solver_that_is_signalled_by_name_is_told_once(site):

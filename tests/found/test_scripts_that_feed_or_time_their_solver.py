@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import pytest
 
 from tests.found.deployment_support import Deployment, deployment
-from tests.found.test_scripts_under_the_launcher import COPY, SAVED, end
+from tests.found.test_scripts_under_the_launcher import COPY, SAVED, bug, end
 
 SOLVER = """
 import signal, sys, time
@@ -58,7 +58,7 @@ def test_a_solver_that_reads_a_pipe_saves(site, feeder):
         ("2", "$SOLVER"),
         ("0.6", "timeout 1h $SOLVER < input"),
         ("0.6", "timeout 1h $SOLVER | tee log"),
-        ("2", "$SOLVER | tee log"),
+        bug(412, "it is taken for a foreground command", "2", "$SOLVER | tee log"),
     ],
 )
 def test_a_background_solver_is_told_only_by_its_trap(site, delay_s, start):

@@ -16,7 +16,7 @@ from tests.found.deployment_support import Deployment, deployment, until
 
 LINES = 2000
 SOLVER = f"""
-import signal, sys, time
+import os, signal, sys, time
 def note(event):
     with open("events", "a") as file:
         file.write(event + "\\n")
@@ -24,6 +24,8 @@ def end(*_):
     note("TERM")
     sys.exit(0)
 signal.signal(signal.SIGTERM, end)
+if "apart" in sys.argv:  # `timeout` signals its child and then its group, and the two don't always merge
+    os.setpgid(0, 0)
 try:
     note("ready")
     while True:
@@ -93,7 +95,7 @@ def test_a_solver_saves_though_its_script_leaves_at_once(site, solver):
         "$SOLVER &",
         "$SOLVER | tee log &",
         "(cd .; exec $SOLVER) &",
-        "set -m\n$SOLVER &",
+        bug(390, "it is taken for a foreground command", "set -m\n$SOLVER &"),
     ],
 )
 def test_a_background_solver_that_a_trap_tells_is_told_once(site, start):

@@ -12,7 +12,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from tests.found.deployment_support import Deployment, deployment, until, with_and_without
+from tests.found.deployment_support import Deployment, deployment, until
 
 SOLVER = """
 import signal, sys, time
@@ -118,7 +118,8 @@ def test_each_warning_comes_once_whoever_it_was_sent_to(site):
     assert (job.wait(90), count(site, "TERM")) == (0, 1)
 
 
-@pytest.mark.parametrize("words", with_and_without("", "attach", "bug 361: only a rank is known from a helper"))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 361: an inner timeout's signal can't be seen")
+@pytest.mark.parametrize("words", ["", "attach"])
 def test_a_solver_saves_though_its_script_ends_after_an_inner_time_limit(site, words):
     job = start(site, f"timeout 1h sh -c '$SOLVER {words}; date'\ndate\n")
     [timer] = [it for it in psutil.Process(job.pid).children(recursive=True) if it.name() == "timeout"]

@@ -10,7 +10,7 @@ import re
 import signal
 import stat
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from getopt import GetoptError, getopt
@@ -23,7 +23,6 @@ MARK = "LIVESTEER_SIMULATION"
 RANK_SHELL = "livesteer-rank"  # the name of the shell that stands between mpiexec and a rank
 TIMER = "timeout"  # it passes a signal to its whole group, and waits only for its own child
 
-_TURN_S = 0.05
 _TIMER_OPTIONS = ["foreground", "kill-after=", "preserve-status", "signal=", "verbose"]
 _FILTERS = (
     "gzip",
@@ -91,14 +90,9 @@ def descendants(process: psutil.Process) -> list[psutil.Process]:
 
 
 def is_alive(process: psutil.Process) -> bool:
-    return _status(process) not in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
-
-
-def _status(process: psutil.Process) -> str:
     with suppress(psutil.Error):
-        if process.is_running():
-            return process.status()
-    return psutil.STATUS_DEAD
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
 
 
 def kind_of(process: psutil.Process) -> str:
@@ -116,7 +110,7 @@ def kind_of(process: psutil.Process) -> str:
 class Recipients:
     handlers: list[psutil.Process] = field(default_factory=list)  # the outermost
     in_the_way: list[psutil.Process] = field(default_factory=list)  # must die before a script's trap can run
-    # Scripts and drivers that must not have SIGTERM yet, each with those of its commands that handle it.
+    # Scripts that must not have SIGTERM yet, each with those of its commands that handle it.
     scripts: dict[psutil.Process, list[psutil.Process]] = field(default_factory=dict)
 
 
@@ -141,7 +135,7 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
 
         if kind != "shell":
             inner = within(below)
-            if inner and number == signal.SIGTERM and may_die and _is_driver(process):
+            if inner and number == signal.SIGTERM and may_die and _is_waiting_driver(process):
                 found.scripts[process] = list(inner)
             return [*chain(*inner.values())]
         foreground = [child for child in below if _is_foreground(child, process)]  # a trap waits for these
@@ -160,7 +154,9 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
             for child in foreground:  # which grows
                 foreground += children.get(child.pid, [])
             found.in_the_way += foreground
-        return [process, *handlers]
+        # Once a `timeout` has passed SIGTERM on, it ignores another, as from the trap.
+        timed = {it: timer for timer in foreground if name_of(timer) == TIMER for it in children.get(timer.pid, [])}
+        return [process, *[timed.get(it, it) if number == signal.SIGTERM else it for it in handlers]]
 
     for parent in children.keys() - {process.pid for process in processes}:
         for process in children[parent]:
@@ -205,13 +201,6 @@ def statuses_at_limit(timer: psutil.Process) -> tuple[int, ...]:
     return (128 + signal.SIGTERM, -signal.SIGTERM) if options.keys() & {"-p", "--preserve-status"} else (124,)
 
 
-def abandoned(processes: list[psutil.Process], ranks: Collection[psutil.Process]) -> list[psutil.Process]:
-    """The process groups that have started a rank and lost their leader, as after a `timeout` has run out."""
-    above = {it for rank in ranks for it in (rank, *ancestors(rank))}.intersection(processes)
-    groups = {group_of(it) for it in above if group_of(it) != _session_of(it)} - {it.pid for it in processes}
-    return [it for it in processes if group_of(it) in groups]
-
-
 def ancestors(process: psutil.Process) -> list[psutil.Process]:
     with suppress(psutil.Error):
         return process.parents()
@@ -243,32 +232,23 @@ def _names_trap(shell: psutil.Process, number: int) -> bool:
 
 def open_what_it_reads(shell: psutil.Process) -> list[int]:
     """The pipes by which it reads its commands' output, as in `result=$(solver)`. Nothing else empties them."""
+    below = descendants(shell)
+    written = {_pipe(it, number) for it in below for number in (1, 2)} - {None, _pipe(shell, 1), _pipe(shell, 2)}
+    written -= {pipe for it in below for pipe in _read_by(it).keys() - {_pipe(it, 1), _pipe(it, 2)}}
     opened = []
-    for path in _outputs_read_by(shell):
-        with suppress(OSError):
-            opened.append(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
-            os.set_blocking(opened[-1], True)
+    for pipe, path in _read_by(shell).items():
+        if pipe in written:
+            with suppress(OSError):
+                opened.append(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+                os.set_blocking(opened[-1], True)
     return opened
 
 
-def serves_its_commands(shell: psutil.Process) -> bool:
-    """It reads their output, or writes their input."""
-    inputs = {_pipe(it, 0) for it in descendants(shell)} - {_pipe(shell, 1), _pipe(shell, 2)}
-    return bool(_outputs_read_by(shell) or inputs.intersection(_pipes(shell, stat.S_IWUSR)))
-
-
-def _outputs_read_by(shell: psutil.Process) -> list[Path]:
-    below = descendants(shell)
-    written = {_pipe(it, number) for it in below for number in (1, 2)} - {None, _pipe(shell, 1), _pipe(shell, 2)}
-    written -= {pipe for it in below for pipe in _pipes(it, stat.S_IRUSR).keys() - {_pipe(it, 1), _pipe(it, 2)}}
-    return [path for pipe, path in _pipes(shell, stat.S_IRUSR).items() if pipe in written]
-
-
-def _pipes(process: psutil.Process, access: int) -> dict[tuple[int, int], Path]:
+def _read_by(process: psutil.Process) -> dict[tuple[int, int], Path]:
     found = {}
     with suppress(OSError):
         for path in Path(f"/proc/{process.pid}/fd").iterdir():
-            if (pipe := _pipe(process, int(path.name))) and path.lstat().st_mode & access:
+            if (pipe := _pipe(process, int(path.name))) and path.lstat().st_mode & stat.S_IRUSR:
                 found[pipe] = path
     return found
 
@@ -280,10 +260,11 @@ def _pipe(process: psutil.Process, descriptor: int) -> tuple[int, int] | None:
     return None
 
 
-def _is_driver(process: psutil.Process) -> bool:
-    """A job script in Python. Other programs, such as `time`, have no next line, and may have a report to write."""
-    with suppress(psutil.Error):
-        return Path(process.exe()).name.startswith("python") and not _has(process, "SigIgn", signal.SIGTERM)
+def _is_waiting_driver(process: psutil.Process) -> bool:
+    """A Python script that does nothing until its command has ended. One that feeds or serves it must run on."""
+    with suppress(OSError, psutil.Error):
+        is_waiting = Path(f"/proc/{process.pid}/wchan").read_text() == "do_wait" and process.num_threads() == 1
+        return is_waiting and Path(process.exe()).name.startswith("python")
     return False
 
 
@@ -305,27 +286,6 @@ def pause(processes: Iterable[psutil.Process]) -> None:
             process.suspend()
             while process.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE) and time.monotonic() < deadline:
                 time.sleep(0.001)
-
-
-def give_turn(driver: psutil.Process, commands: list[psutil.Process]) -> None:
-    """Let a paused driver feed, read or answer a command that waits. They are stopped meanwhile, so none can end."""
-    if not any(_status(it) in (psutil.STATUS_SLEEPING, psutil.STATUS_STOPPED) for it in commands):
-        return
-    running = [it for it in commands if _status(it) != psutil.STATUS_STOPPED]
-    pause(running)
-    if {_status(it) for it in commands if is_alive(it)} == {psutil.STATUS_STOPPED}:
-        send([driver], signal.SIGCONT)
-        deadline = time.monotonic() + _TURN_S
-        while _is_at_work(driver) and time.monotonic() < deadline:
-            time.sleep(0.001)
-        pause([driver])
-    send(running, signal.SIGCONT)
-
-
-def _is_at_work(process: psutil.Process) -> bool:
-    with suppress(psutil.Error):
-        return any(_status(psutil.Process(it.id)) == psutil.STATUS_RUNNING for it in process.threads())
-    return False
 
 
 def exit_code(process: psutil.Process) -> int:

@@ -4,9 +4,6 @@ A signal goes to the outermost processes that handle it. The rest, such as a scr
 would die of it while the solver still needs them. They get SIGTERM only if they outlast the handlers. Meanwhile
 a script is kept stopped, so that it starts no next stage. If a scheduler has signalled them all, none is told again.
 Nor is one that a script's trap has told. It is held for a moment, so that the signal stays pending, and two are one.
-
-A script and a command that we have told take turns, so that the script can neither signal it again, nor see it end
-and go on. journal/launch-turns.md has the exceptions.
 """
 
 from __future__ import annotations
@@ -18,7 +15,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
@@ -36,7 +33,6 @@ ENDED_AS_ASKED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # as we and a shell
 STRAGGLE_S = 1.0  # how long a process may outlast the handlers before it is told too
 FLUSH_S = 5.0  # the longest wait for a disk to take the last output
 _POLL_S = 0.05
-_CENSUS_S = 0.5
 _PIPE_BYTES = 1 << 20
 _HEARD = (signal.SIGINT, signal.SIGQUIT, signal.SIGTERM)
 
@@ -55,19 +51,16 @@ class Simulation:
         mark: str,
         cores: Sequence[int],
         output: Path,
-        new_ranks: Callable[[], Iterable[psutil.Process]],
         echo: Outlet | None = None,
     ) -> None:
         self.exit_code: int | None = None  # once all its processes have ended; negative for a signal
-        self._mark, self._echo, self._new_ranks = mark, echo, new_ranks
-        self._ranks: set[psutil.Process] = set()  # remembered, since one that has closed the run may still be saving
+        self._mark, self._echo = mark, echo
         self._turn = threading.Lock()
         self._present: set[psutil.Process] | None = None  # when it was asked to end
         self._told: set[psutil.Process] = set()
         self._awaited: set[psutil.Process] = set()  # those of the told that handle SIGTERM
         self._paused: dict[psutil.Process, list[psutil.Process]] = {}  # scripts, and their commands that were told
         self._failure = 0  # of such a command, which its script had no chance to pass on
-        self._trapping: dict[psutil.Process, float] = {}  # scripts that were told beside a command, and when to pause
         self._held: dict[psutil.Process, tuple[psutil.Process, float]] = {}  # with its command, and until when
         self._told_by_trap: set[psutil.Process] = set()  # commands, which their scripts may not wait for
         self._job_is_ending = False  # all its processes have had SIGTERM from outside
@@ -135,8 +128,8 @@ class Simulation:
         return family.members(self._mark, self._process.pid) if self.exit_code is None else []
 
     def _ask_to_end(self, found: list[psutil.Process]) -> None:
-        if found and (told := self._told_already(found)):
-            self._present = {*found, *(self._present or ())}
+        if found and self._present is None and (told := self._told_already(found)):
+            self._present = set(found)
             self._told.update(told)
             self._awaited.update(told)
             family.send(found, signal.SIGCONT)
@@ -144,7 +137,7 @@ class Simulation:
             found = [it for it in found if it not in reached]
         first = family.recipients(found, signal.SIGTERM)
         handlers, in_the_way = first.handlers, first.in_the_way
-        self._pause({it: commands for it, commands in first.scripts.items() if it not in self._told | self._ranks})
+        self._pause({it: commands for it, commands in first.scripts.items() if it not in self._told})
         kinds = {it: family.kind_of(it) for it in found}
         if self._present is None:
             self._present = set(found)
@@ -155,36 +148,21 @@ class Simulation:
 
     def _told_already(self, found: list[psutil.Process]) -> list[psutil.Process]:
         """Those to wait for, if a scheduler or `timeout` has ended it. A saving solver may have no handler left."""
-        if self._sentinel.has_had(signal.SIGTERM):
-            self._job_is_ending = True
+        self._job_is_ending = self._sentinel.has_had(signal.SIGTERM)
+        if self._job_is_ending:
             return found
-        if self._present is not None or self._process.returncode is None:
-            return []
-        told = family.abandoned(found, self._ranks)
         if self._process.returncode in (self._timed_out or ()):
-            told += [it for it in found if family.group_of(it) == self.pid]
-        return told
+            return [it for it in found if family.group_of(it) == self.pid]
+        return []
 
     def _pause(self, scripts: dict[psutil.Process, list[psutil.Process]]) -> None:
-        """What a shell would have read from its commands goes to the run's output."""
+        """What they would have read from their commands goes to the run's output."""
         fresh = scripts.keys() - self._paused.keys()
         self._paused |= scripts
         family.pause(self._paused)
         for script in fresh:
-            for reader in family.open_what_it_reads(script) if family.kind_of(script) == "shell" else ():
+            for reader in family.open_what_it_reads(script):
                 threading.Thread(target=self._copy, args=(reader,), name="a script's input", daemon=True).start()
-
-    def _pause_trapping(self, now: float) -> None:
-        for script in [it for it, at in self._trapping.items() if at <= now]:
-            del self._trapping[script]
-            if not family.serves_its_commands(script):
-                self._pause({script: []})  # its trap decides what is a failure
-
-    def _give_turns(self) -> None:
-        """To drivers. A shell with job control would take a stopped command for one that has ended."""
-        for script, commands in self._paused.items():
-            if family.kind_of(script) == "program":
-                family.give_turn(script, commands)
 
     def _tell_scripts(self, overdue: bool) -> bool:
         """The innermost ones, once all that they started has ended, such as the rest of a pipe."""
@@ -195,7 +173,7 @@ class Simulation:
         ]
         for script in due:
             self._note_failures(self._paused.pop(script))
-        self._tell([it for it in due if it not in self._told], due)
+        self._tell(due, due)
         family.send(due, signal.SIGCONT)
         return bool(due)
 
@@ -211,23 +189,19 @@ class Simulation:
             family.pause(left)
             until = (self._held[script][1] if script in self._held else time.monotonic()) + STRAGGLE_S
             self._held |= {it: (command, until) for it, command in left.items()}
-            if told := set(handlers).intersection(family.descendants(script)):
-                self._trapping[script] = until if told <= left.keys() else 0.0
-        self._pause_trapping(time.monotonic())
         family.send(processes, signal.SIGTERM)
 
     def _release_held(self) -> None:
         """As soon as a trap has told one. If we have, a signal from the trap may yet come, and must merge with ours."""
-        self._pause_trapping(now := time.monotonic())
         for process, (command, until) in list(self._held.items()):
-            is_due = now >= until
+            is_due = time.monotonic() >= until
             if signal.SIGTERM in family.pending(process.pid):
                 is_due |= process not in self._told
                 self._told.add(process)
                 self._awaited.add(process)
                 self._told_by_trap.add(command)
             if is_due:
-                family.send([process] if process not in self._paused else [], signal.SIGCONT)
+                family.send([process], signal.SIGCONT)
                 del self._held[process]
 
     def _reap_orphans(self) -> None:
@@ -248,7 +222,7 @@ class Simulation:
             self._timed_out = family.statuses_at_limit(command)
 
     def _watch(self) -> None:
-        needed_at, counted_at, command = time.monotonic(), 0.0, psutil.Process(self.pid)
+        needed_at, command = time.monotonic(), psutil.Process(self.pid)
         while True:
             self._notice_timer(command)
             time.sleep(_POLL_S)
@@ -257,13 +231,9 @@ class Simulation:
                 code, overdue = self._process.poll(), time.monotonic() > needed_at + STRAGGLE_S
                 if self._killed or code == -signal.SIGKILL:
                     family.kill(self._mark, self._process.pid)
-                if time.monotonic() > counted_at + _CENSUS_S:
-                    self._ranks.update(self._new_ranks())
-                    counted_at = time.monotonic()
                 self._release_held()
-                self._give_turns()
                 self._reap_orphans()
-                awaited = self._awaited.difference(self._paused, *map(family.ancestors, self._paused))  # these wait
+                awaited = self._awaited.difference(*map(family.ancestors, self._paused))  # those wait for the paused
                 needed = (code is None and self._present is None) or any(map(family.is_alive, awaited))
                 if needed or self._tell_scripts(overdue):
                     needed_at = time.monotonic()
