@@ -18,6 +18,17 @@ A fetch by a field's function no longer counts as the solver's. It had made a de
 
 So a solver that fetches only to look still loses such a command, which is what remains of [bug 213](bug-213-handlers-array-replaces-function.md).
 
+## A rule with no history
+
+Whether the solver has fetched is in neither checkpoint nor log, which is [bug 459](bug-459-resume-forgets-fetches.md). These were weighed to be rid of it, and none was built.
+
+| Rule | Why not |
+|---|---|
+| Always copy, as a stock `set` | It would end bug 213. But take `water["bed"] = base`, a solver that fetches, and a handler with `target["bed"] = base + change`. That worked under 8e7a9b2, and `base` would now be overwritten in silence |
+| Always copy, and give the old values back at a fetch | That program would still be wrong for two commands at one step, or if it fetches at every tenth |
+| Always bind | A solver that computes in its own array loses every such command |
+| Keep the fetches in the checkpoint | Ranks differ in what they fetch, and `checkpoint()` is not collective and must be the same on all |
+
 **Tests.** `tests/core/test_offered_arrays.py`.
 
 **Cost.** Two copies of the field for such a command. A solver that reads its old array between `apply` and its first fetch ever sees the new values there.

@@ -14,8 +14,6 @@ from tests.core.scene import Scene, field
 
 CELLS = 256  # which makes a field 3 MB
 
-WALKS = pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 473: each early edit walks the stack")
-
 
 def edited(tmp_path, ghosts=0):
     scene = Scene(tmp_path, ghosts, CELLS)
@@ -27,7 +25,7 @@ def edited(tmp_path, ghosts=0):
 
 
 @pytest.mark.parametrize("every", [1, 4])
-@pytest.mark.parametrize("running", [True, pytest.param(False, marks=WALKS)])
+@pytest.mark.parametrize("running", [True, False])
 def test_an_edit_of_one_row_costs_far_less_than_a_copy(tmp_path, every, running):
     scene, count = Scene(tmp_path), 4000
     wells = scene.points("wells", bed=Field(static=True))
@@ -45,6 +43,7 @@ def test_an_edit_of_one_row_costs_far_less_than_a_copy(tmp_path, every, running)
         edits_s.append(thread_time() - began)
         for _ in range(every - 1):
             scene.advance()
+    for _ in range(12):  # apart, since each empties the caches
         began = thread_time()
         other[...] = bed
         copies_s.append(thread_time() - began)

@@ -1,9 +1,12 @@
 """A handler's new array, which the solver may fetch when it hears of the command, or else finds in its own."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
 from livesteer import UsageError
+from livesteer.rank import places
 from tests.core.scene import Scene, field
 from tests.core.test_own_memory import ASSIGNMENTS
 
@@ -154,3 +157,85 @@ def test_a_solver_that_has_worked_on_the_values_keeps_them_when_it_fetches(tmp_p
     rain(1)
     level *= 3
     assert (water["level"] == 3).all() and (level == 3).all()
+
+
+@pytest.mark.parametrize("lent", [False, True])
+def test_a_solver_that_responds_to_an_effect_after_publishing_has_its_earlier_state(tmp_path, lent):
+    scene = Scene(tmp_path)
+    water, rain = scene.water, raining(scene, ["reload"])
+    water["level"] = level = scene.filled(0.0) if lent else np.zeros(scene.shape)
+    scene.publish()
+    rain(1)
+    frame = scene.publish()
+    assert (water["level"] == 1).all() and not level.any()
+    assert (field(frame, "level") == 1).all() and frame.intact()
+
+
+@pytest.mark.parametrize("since", ["no effect", "a step", "a write and a command"])
+def test_a_later_fetch_leaves_the_values_in_the_solvers_array(tmp_path, since):
+    scene = Scene(tmp_path)
+    water, rain = scene.water, raining(scene, ["dt"] * (since != "no effect"))
+    water["level"] = level = np.zeros(scene.shape)
+    water.command(lambda target: None, name="save")
+    scene.publish()
+    rain(1)
+    scene.publish()
+    if since == "a step":
+        scene.publish()
+    elif since == "a write and a command":
+        level += 1
+        water.handlers["save"].apply(water)
+    assert water["level"].all() and level.all()
+
+
+def test_a_fetch_before_the_first_boundary_reads_none_of_the_solvers_code(tmp_path, monkeypatch):
+    water = Scene(tmp_path).water
+    water["level"] = level = np.zeros(water["bed"].shape)
+    monkeypatch.setattr(places, "_statement", None)
+    assert water["level"] is level
+
+
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_list_with_some_new_patches_reaches_the_solver(tmp_path, raises):
+    scene = Scene(tmp_path)
+    water, level = scene.water, [np.zeros(scene.shape[1:]) for _ in range(scene.shape[0])]
+    water["level"] = level
+
+    @water.command
+    def fill(target):
+        target["level"] = [*target["level"][:-1], np.ones(scene.shape[1:])]
+        if raises:
+            raise ValueError("it has flooded")
+
+    scene.publish()
+    with pytest.raises(ValueError) if raises else nullcontext():
+        water.handlers["fill"].apply(water)
+    assert [it.max() for it in level] == [0] * (len(level) - 1) + [1]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 464: a stored array can't be told from one that the solver has been given")
+def test_a_stored_array_reaches_a_solver_that_never_fetches(tmp_path):
+    scene = Scene(tmp_path)
+    water, flood = scene.water, np.ones(scene.shape)
+    water["level"] = level = np.zeros(scene.shape)
+    water.command(lambda target: target.__setitem__("level", flood), name="fill")
+    scene.publish()
+    water.handlers["fill"].apply(water)
+    assert level.all()
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, reason="bug 459: a resume forgets that the solver fetches the field")
+
+
+@pytest.mark.parametrize("fetched", [True, pytest.param(False, marks=FORGOTTEN)])
+def test_a_handler_may_build_twice_on_the_array_that_was_bound_at_first(tmp_path, fetched):
+    scene = Scene(tmp_path)
+    water = scene.water
+    water["level"] = base = np.zeros(scene.shape)
+    water.command(lambda target: target.__setitem__("level", base + 1), name="rain", effects=["reload"])
+    scene.publish()
+    if fetched:
+        water["level"]
+    for _ in range(2):
+        water.handlers["rain"].apply(water)
+    assert (water["level"] == 1).all()

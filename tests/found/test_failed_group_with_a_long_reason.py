@@ -7,8 +7,6 @@ import sys
 
 import pytest
 
-from tests.found.deployment_support import with_and_without
-
 ADVICE = "; pour less water, or spread it over a wider region than this"
 SOLVER = """
 import sys
@@ -61,7 +59,7 @@ if comm.rank == 0:
 """
 
 
-@pytest.mark.parametrize("advice", with_and_without(ADVICE, "", "bug 462: the words are cut before numbers are"))
+@pytest.mark.parametrize("advice", [ADVICE, ""])
 def test_a_replay_on_one_rank_keeps_the_write_that_the_run_kept(start_cluster, tmp_path, advice):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     command = [sys.executable, "-m", "mpi4py", str(program), str(tmp_path)]

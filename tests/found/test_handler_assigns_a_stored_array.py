@@ -7,9 +7,8 @@ import sys
 import pytest
 
 import livesteer
-from tests.found.deployment_support import until, with_and_without
+from tests.found.deployment_support import until
 
-BUG = "bug 464: an array with any other reference is taken for the solver's"
 SOLVER = """
 import sys
 import time
@@ -44,9 +43,7 @@ for step in range(1, 10**5):
 """
 
 
-@pytest.mark.parametrize(
-    "style", [*with_and_without("stored", "copied", BUG), *with_and_without("some patches", "all patches", BUG)]
-)
+@pytest.mark.parametrize("style", ["stored", "copied", "some patches", "all patches"])
 def test_replies_follow_the_solver_or_give_an_error(start_cluster, tmp_path, style):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     cluster = start_cluster(command=[sys.executable, str(program), style], nodes=1, budget=0.5)

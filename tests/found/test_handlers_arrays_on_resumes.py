@@ -7,10 +7,8 @@ import sys
 
 import pytest
 
-from tests.found.deployment_support import until, with_and_without
+from tests.found.deployment_support import until
 
-CLOSED = "bug 458: a fetch after closing takes the values back"
-FORGOTTEN = "bug 459: a resume forgets that the solver fetches the field"
 SOLVER = """
 import json
 import sys
@@ -99,7 +97,7 @@ def run_and_resume(start_cluster, tmp_path, style, steer):
     return [json.loads((tmp_path / f"{it}.json").read_text()) for it in ("run", "resume")]
 
 
-@pytest.mark.parametrize("style", with_and_without("prints", "silent", CLOSED))
+@pytest.mark.parametrize("style", ["prints", "silent"])
 def test_reading_a_field_after_closing_leaves_the_solvers_array_alone(start_cluster, tmp_path, style):
     cluster, _ = start(start_cluster, tmp_path, style)
     with cluster.connect(timeout=60) as run:
@@ -115,20 +113,20 @@ def test_reading_a_field_after_closing_leaves_the_solvers_array_alone(start_clus
     assert json.loads((tmp_path / "run.json").read_text())["rain"] == 3200 * (outcome.status == "applied"), outcome
 
 
-@pytest.mark.parametrize("style", with_and_without("on effects", "always", FORGOTTEN))
+@pytest.mark.parametrize("style", ["on effects", "always"])
 def test_a_handler_that_assigns_and_then_raises_does_the_same_on_a_resume(start_cluster, tmp_path, style):
     ran, resumed = run_and_resume(start_cluster, tmp_path, style, lambda run: run["water"].rain("after"))
     assert resumed == ran
 
 
-@pytest.mark.parametrize("style", with_and_without("on effects", "always", FORGOTTEN))
+@pytest.mark.parametrize("style", ["on effects", "always"])
 def test_a_group_that_was_taken_back_is_taken_back_on_a_resume(start_cluster, tmp_path, style):
     group = [("water", "add", {"field": "salt", "value": 1}), ("water", "rain", {"east_raises": "before"})]
     ran, resumed = run_and_resume(start_cluster, tmp_path, style, lambda run: run.command_all(group))
     assert resumed == ran
 
 
-@pytest.mark.parametrize("style", with_and_without("after publish", "on effects", FORGOTTEN))
+@pytest.mark.parametrize("style", ["after publish", "on effects"])
 def test_a_solver_that_fetches_has_its_earlier_state_on_a_resume(start_cluster, tmp_path, style):
     ran, resumed = run_and_resume(start_cluster, tmp_path, style, lambda run: run["water"].rain())
     assert resumed == ran

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from tests.found.deployment_support import until, with_and_without
+from tests.found.deployment_support import until
 
 SOLVER = """
 import sys
@@ -38,7 +38,7 @@ for step in range(1, 10**6):
 """
 
 
-@pytest.mark.parametrize("asks", with_and_without("each", "once", "bug 467: the last answer counts", strict=False))
+@pytest.mark.parametrize("asks", ["each", "once"])
 def test_confirmed_writes_reach_the_part_that_was_computed_first(start_cluster, tmp_path, asks):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     cluster = start_cluster(command=[sys.executable, str(program), asks], nodes=1)

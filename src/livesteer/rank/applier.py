@@ -20,7 +20,7 @@ from livesteer.commands.handlers import check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
 from livesteer.model.entries import Command, Fate, Outcome
-from livesteer.model.failing import NOT_RUN, TAKEN_BACK, gist
+from livesteer.model.failing import NOT_RUN, TAKEN_BACK, says_the_same
 from livesteer.model.spec import name_in
 from livesteer.rank.comm import Communicator
 from livesteer.rank.failures import Failures, describe
@@ -225,7 +225,7 @@ class Applier:
         But an attempt that can revise the log heeds a call of `edit`.
         """
         before = self._saved_error()
-        alike = gist(before) == gist(error)
+        alike = says_the_same(before, error)
         if self._reacted or (alike and not before.endswith(TAKEN_BACK)):
             return False
         settled = alike and (self._replaying or not undo.edited)

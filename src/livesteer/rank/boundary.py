@@ -89,7 +89,7 @@ class Boundary:
         self._voter = Voter(commands, comm, writer, self.costs, objects, self._gateways)
         self._grant, self._lane = self.costs.grant, self._voter.lane
         self.looking = self._readable = True
-        self.excused = False  # since the last `apply`, the solver has been told that it is not, and no more
+        self.excused = False  # since the last `apply`, the solver has been told that it is not
         self._reopened = False  # since then, one `agree` has found that it is not, and a later one that it is
         self.lazy = False  # it asks, and so is taken to bind its arrays for the sake of whatever is due
         self._ordinal, self._counted = 0, -math.inf  # how many steps have been published, and the last
@@ -288,7 +288,7 @@ class Boundary:
         self._reopened, self.looking = self._reopened or (due and not self.looking), due
 
     def _keeps_its_word(self) -> bool:
-        """Whether some rank was last told that nothing is looking, so that the work must stay due. Collective."""
+        """Whether some rank was told that nothing is looking, so that the work must stay due. Collective."""
         self._comm.minimum(votes := np.array([-float(self.excused)]))
         self.costs.collectives += 1
         self._reopened, self.looking = False, self.looking and not votes[0]

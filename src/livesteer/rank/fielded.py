@@ -19,8 +19,16 @@ from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.region import brief
 from livesteer.model.spec import ObjectSpec
-from livesteer.rank.handover import can_take, copy_into, copy_of, is_called_back
-from livesteer.rank.places import Solver, is_in_a_variable, receivers, solver_is_in_python
+from livesteer.rank.handover import can_take, copy_into, copy_of
+from livesteer.rank.places import (
+    Calls,
+    Solver,
+    calls_under_way,
+    is_in_a_variable,
+    receivers,
+    solver_is_in_python,
+    were_in_time_loop,
+)
 from livesteer.rank.steerable import Frames, Steerable
 from livesteer.rank.swaps import RHYTHM, Rhythm, Swaps
 from livesteer.rank.turns import overlap
@@ -58,6 +66,13 @@ def _solver_shows(storage: Any) -> bool:
     return any([Solver().find(partial(overlap, array=it), _VISITS) for it in patches_of(storage)[:1]])
 
 
+def _new_rows(patches: Any, old: Any) -> list[int] | None:
+    """Those in which a list differs from the stack or list that it replaces, if they are of one length."""
+    if isinstance(patches, np.ndarray) or old is None or len(old) != len(patches):
+        return None
+    return [at for at, it in enumerate(patches) if not _is_same(it, old[at])]
+
+
 def _read_only(storage: Any) -> Any:
     if isinstance(storage, np.ndarray):
         return np.broadcast_to(storage, storage.shape)
@@ -72,7 +87,16 @@ class _Replaced(NamedTuple):
     watch: Watch | None
     table: Layout | Rows
     stale: bool
-    covered: Any
+    cover: _Cover | None
+
+
+class _Cover(NamedTuple):
+    """What the solver's array held before a handler's was copied in."""
+
+    values: Any
+    announced: bool  # by an effect, to which the solver may respond after `publish`
+    digest: int = 0  # of the array, as commands have left it
+    published: bool = False
 
 
 class _Checked(Mapping[str, Any]):
@@ -119,6 +143,7 @@ class Fielded(Steerable):
         self.repeating = False  # that command has run before, so no doubt about a binding may hold it back
         self.old_rules = False  # it did so under an earlier release
         self.earlier_error = ""  # with which the command failed in an earlier attempt, perhaps on another rank
+        self.assignments = 0  # how many of handlers' new arrays have been bound, or copied into the solver's
         self._trusted: dict[str, np.dtype] = {}  # fields that are bound to arrays, and need no watching
         self._dropped: dict[str, str] = {}  # those that the solver has left behind, and how that is known
         self._set_up: set[str] = set()  # those that aren't watched afresh after `unbind`, which may come at every step
@@ -132,10 +157,8 @@ class Fielded(Steerable):
         self._undone: list[str] = []  # fields whose functions have wiped out what this handler wrote
         self._replaced: dict[str, _Replaced] = {}  # by this handler
         self._fetched: set[str] = set()  # by the solver, since its first boundary
-        self._early_fetches: dict[str, Solver] = {}  # the last of each before that, which may be the set-up's
-        self._covered: dict[
-            str, tuple[Any, int]
-        ] = {}  # what arrays held before a handler's were copied in, and a digest
+        self._early_fetches: dict[str, Calls] = {}  # the last of each before that, which may be the set-up's
+        self._covered: dict[str, _Cover] = {}
         self._offered: set[str] = set()  # handlers' new arrays, which the solver must fetch when it hears of them
         self._rivals: dict[str, Rival] = {}  # of those that it is taken to fetch anyway
         self._outrun: set[str] = set()  # fields whose rivals have won, which no fetch can mend
@@ -185,7 +208,7 @@ class Fielded(Steerable):
             if field in self.swaps:
                 self.swaps[field].look(self.arrays[field])
             before = self.arrays.get(field), self.functions.get(field), self.watches.get(field), self.table
-            self._replaced[field] = _Replaced(*before, self.is_stale(field), self._covered.get(field, (None,))[0])
+            self._replaced[field] = _Replaced(*before, self.is_stale(field), self._covered.get(field))
         self._offered.discard(field)
         self._covered.pop(field, None)
         self._end_rivalry(field)
@@ -251,11 +274,17 @@ class Fielded(Steerable):
         replaced, self._replaced, self._before_write, self.handling = self._replaced, {}, {}, False
         undone, self._undone, self.reacting = self._undone, [], False
         lost = [field for field, it in replaced.items() if not self._settle_binding(field, it, arguments, announced)]
+        self.assignments += len(replaced) - len(lost)
         if self._covered:
-            self._covered = {field: (it[0], self._digest(field)) for field, it in self._covered.items()}
+            covers = [(field, it) for field, it in self._covered.items() if not it.published]
+            self._covered = {field: it._replace(digest=self._digest(field)) for field, it in covers}
         if undone:
             return self.misfit(undone[0], _THROWAWAY)
         return self.misfit(lost[0], _NOT_THE_SOLVERS) if lost else None
+
+    def keep_copied(self) -> None:
+        """No step follows, so a solver that fetches a field now only looks, and must keep what commands gave it."""
+        self._covered = {}
 
     def check_writable(self, field: str) -> None:
         """Raise UsageError if a command's write to the field is known not to reach the solver."""
@@ -268,7 +297,8 @@ class Fielded(Steerable):
     def touched(self, readable: bool = True) -> bool:
         self.bounds = {}
         if self._covered:
-            self._covered = {}
+            covers = [(field, it) for field, it in self._covered.items() if it.announced and not it.published]
+            self._covered = {field: it._replace(published=True) for field, it in covers}
         while self._offered:
             self.disown(self._offered.pop(), _NOT_THE_SOLVERS)
         if self.watches:
@@ -289,7 +319,7 @@ class Fielded(Steerable):
             self._swaps_open, self._swaps_due = bool(due), any([readable or it.is_closely_watched for it in due])
         self.rebound.clear()
         self.reads_on = bool(self._swaps_open or self._orphans or self._rivals)
-        return bool(self._swaps_due or self.rhythms)
+        return bool(self._swaps_due or self.rhythms or self._covered)
 
     def interrupt(self) -> None:
         """What changes in the arrays up to the next boundary is not all the step's work."""
@@ -486,6 +516,10 @@ class Fielded(Steerable):
                 self._outrun.add(field)
                 self.disown(field, _NOT_THE_SOLVERS)
 
+    def _begin_rivalry(self, field: str, old: Any) -> None:
+        self._rivals[field] = Rival(old, self.arrays[field])
+        self._trusted.pop(field, None)
+
     def _end_rivalry(self, field: str) -> None:
         self._rivals.pop(field, None)
         self._outrun.discard(field)
@@ -510,18 +544,19 @@ class Fielded(Steerable):
                     return True
             self.arrays[field] = new
         del new
-        if self._has_solver_got(field, arguments):
+        if self._has_solver_got(field, before.array, arguments):
+            if not before.function and self._may_be_in_use(field, before):  # the new one may only be stored
+                self._begin_rivalry(field, before.array)
             return True
         if not (before.function or self._was_lost(field)):
             if before.table is not self.table or not _solver_shows(before.array):
                 return True
             early = self._early_fetches.get(field)
-            fetches = early.was_in_time_loop() if early else field in self._fetched
-            if not fetches and arguments is not None and self._copy_through(field, before):
+            fetches = were_in_time_loop(early) if early else field in self._fetched
+            if not fetches and self._copy_through(field, before, announced):
                 return True
             if fetches or announced:
-                self._rivals[field] = Rival(before.array, self.arrays[field])
-                self._trusted.pop(field, None)
+                self._begin_rivalry(field, before.array)
             if fetches:
                 return True
             if announced:
@@ -545,18 +580,25 @@ class Fielded(Steerable):
             self.watches[field] = before.watch
             self._trusted.pop(field, None)
 
-    def _copy_through(self, field: str, before: _Replaced) -> bool:
+    def _may_be_in_use(self, field: str, before: _Replaced) -> bool:
+        """Whether the solver may still compute the field in the array that a handler has replaced."""
+        return before.table is self.table and self._is_fields_own(field, before) and _solver_shows(before.array)
+
+    def _is_fields_own(self, field: str, before: _Replaced) -> bool:
+        if before.stale or not can_take(before.array, self.arrays[field], self._publisher.lends):
+            return False
+        return not any([self._is_shown_elsewhere(field, it) for it in patches_of(before.array)[:1]])
+
+    def _copy_through(self, field: str, before: _Replaced, announced: bool) -> bool:
         """Write a handler's new array into the solver's own, as a stock command would. False if that can't be done."""
         new = self.arrays[field]
-        if self.old_rules or before.stale or not can_take(before.array, new, self._publisher.lends):
-            return False
-        if any([self._is_shown_elsewhere(field, it) for it in patches_of(before.array)[:1]]):
+        if self.old_rules or not self._is_fields_own(field, before):
             return False
         self._bind_as(field, before)
         self.handling = True
         try:
             own = self.edit(field)
-            covered = copy_of(own) if before.covered is None else before.covered
+            cover = before.cover if before.cover and not before.cover.published else _Cover(copy_of(own), announced)
             copy_into(own, new)
         except Exception:  # in the solver's `on_edit`
             self.handling = False
@@ -564,25 +606,27 @@ class Fielded(Steerable):
             return False
         finally:
             self.handling, self._replaced = False, {}
-        self._covered[field] = covered, 0
+        self._covered[field] = cover._replace(announced=announced or cover.announced)
         self._trusted.pop(field, None)
         return True
 
     def _note_fetch(self, field: str) -> None:
         """A solver that responds to a command by fetching its field gets a new array, and has its old one back."""
-        if not self.reacting and is_called_back():
+        calls, called_back = calls_under_way()
+        if called_back and not self.reacting:
             return
         if self._running:
             self._fetched.add(field)
         else:
-            self._early_fetches[field] = Solver()
+            self._early_fetches[field] = calls
         self._offered.discard(field)
-        (covered, digest), old = self._covered.pop(field, (None, 0)), self.arrays.get(field)
-        if covered is not None and can_take(old, covered, self._publisher.lends) and digest == self._digest(field):
+        cover, old = self._covered.pop(field, None), self.arrays.get(field)
+        if cover and can_take(old, cover.values, self._publisher.lends) and cover.digest == self._digest(field):
+            if cover.published:
+                self._publisher.withdraw(self, field, None)
             self[field] = copy_of(old)
-            copy_into(old, covered)
-            self._rivals[field] = Rival(old, self.arrays[field])
-            self._trusted.pop(field, None)
+            copy_into(old, cover.values)
+            self._begin_rivalry(field, old)
 
     def _has_solver_values(self, field: str, new: Any, old: Any) -> bool:
         """Whether its function, which has just been called, gives copies of what the handler has changed elsewhere."""
@@ -593,12 +637,13 @@ class Fielded(Steerable):
         _, named, rest = self.earlier_error.partition(f"{self.spec.name}[{field!r}] on rank ")
         return bool(named) and rest.partition(" ")[2].startswith(_NOT_THE_SOLVERS.partition(",")[0])
 
-    def _has_solver_got(self, field: str, arguments: Iterable[Any] | None) -> bool:
-        """References show that best, unless some are a traceback's or the command's own."""
+    def _has_solver_got(self, field: str, old: Any, arguments: Iterable[Any] | None) -> bool:
+        """References show that best, unless some are a traceback's or the command's own. Kept patches show nothing."""
+        rows = _new_rows(self.arrays[field], old)
         uploads = [it for it in arguments or () if isinstance(it, np.ndarray)]
         if arguments is None or any([overlap(it, patch) for it in uploads for patch in patches_of(self.arrays[field])]):
-            return _solver_shows(self.arrays[field])
-        return self._is_held(field)
+            return _solver_shows(self.arrays[field] if rows is None else [self.arrays[field][at] for at in rows])
+        return self._is_held(field) if rows is None else is_list_held(self.arrays, field, rows)
 
     def _expect_write(self, field: str) -> None:
         if self.handling and not self.repeating and field in self.functions.keys() - self._proved:
@@ -673,7 +718,7 @@ class Fielded(Steerable):
 
     def _is_held(self, field: str) -> bool:
         if not isinstance(self.arrays[field], np.ndarray):
-            return is_list_held(self.arrays, field)
+            return is_list_held(self.arrays, field, range(len(self.arrays[field])))
         return is_held(self.arrays, field, [owner.arrays for owner in self._publisher.owners.values()])
 
     def _check_patches(self, field: str, patches: Any, in_use: bool = True) -> None:

@@ -2,10 +2,7 @@
 
 from __future__ import annotations
 
-import sys
 from collections.abc import Callable
-from itertools import dropwhile
-from traceback import walk_stack
 from typing import Any
 
 import numpy as np
@@ -34,14 +31,6 @@ def copy_of(storage: Any) -> Any:
     if isinstance(storage, np.ndarray):
         return storage.copy("K")
     return [None if it is None else it.copy("K") for it in storage]
-
-
-def is_called_back() -> bool:
-    """Whether the code that is calling the library was itself called by it, as a field's function is."""
-    ours = [
-        str(frame.f_globals.get("__name__")).startswith("livesteer.rank.") for frame, _ in walk_stack(sys._getframe())
-    ]
-    return any(dropwhile(bool, ours))
 
 
 def _pairs(these: Any, those: Any) -> list[tuple[Any, Any]]:

@@ -26,6 +26,7 @@ _LEAVES = frozenset([int, float, bool, str, bytes, type(None), type(len), np.flo
 _SEQUENCES = (list, tuple, deque)
 _BRIDGE = "livesteer.embed.bridge"
 Key = str | int
+Calls = list[tuple[CodeType, int]]  # functions and their offsets, innermost first
 _Queues = tuple[deque[Any], deque[Any]]
 
 
@@ -90,11 +91,7 @@ class Solver:
 
     def was_in_time_loop(self) -> bool:
         """Whether the first call came from inside the innermost loop around the present one."""
-        for frame in _solver_frames():
-            heads = [head for head, end in _loops(frame.f_code) if head <= frame.f_lasti <= end]
-            if heads:
-                return self._offsets.get(frame.f_code, -1) >= max(heads)
-        return False
+        return were_in_time_loop(list(self._offsets.items()))
 
     def is_left_over(self, place: Place) -> bool:
         """Whether it is the variable of a `for` loop that made the first call, and has ended since."""
@@ -123,6 +120,26 @@ class Solver:
             if type(value) not in _LEAVES and (type(key) is int or (type(key) is str and not key.startswith("__"))):
                 first = key in mentioned or (type(key) is int and keys[-1:] and keys[-1] in mentioned)
                 queues[not first].append((scope, (*keys, key), value))
+
+
+def calls_under_way() -> tuple[Calls, bool]:
+    """Also whether the code that is calling the library was itself called by it, as a field's function is."""
+    calls, frame = [], sys._getframe(1).f_back
+    called_back = left = False
+    while frame:
+        ours = str(frame.f_globals.get("__name__")).startswith("livesteer.rank.")
+        called_back, left = called_back or (left and ours), left or not ours
+        calls.append((frame.f_code, frame.f_lasti))
+        frame = frame.f_back
+    return calls, called_back
+
+
+def were_in_time_loop(calls: Calls) -> bool:
+    """Whether those came from inside the innermost loop around the present call."""
+    for frame in _solver_frames():
+        if heads := [head for head, end in _loops(frame.f_code) if head <= frame.f_lasti <= end]:
+            return next((at for code, at in calls if code is frame.f_code), -1) >= max(heads)
+    return False
 
 
 def solver_is_in_python() -> bool:

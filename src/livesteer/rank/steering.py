@@ -118,7 +118,7 @@ class Steering:
 
         It is the same on all ranks.
         """
-        self._boundary.excused = not self._boundary.looking
+        self._boundary.excused |= not self._boundary.looking
         self._boundary.lazy = True
         return self._boundary.looking
 
@@ -298,6 +298,8 @@ class Steering:
             return
         self._closed = True
         self._boundary.close(self.step, self._time, self._begun)
+        for owner in self._publisher.owners.values():
+            owner.keep_copied()
         self._commands.finish()
         self._publisher.close()
         if self._writer:

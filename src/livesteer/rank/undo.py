@@ -1,8 +1,8 @@
 """Takes back a group's stock commands, if one of them fails, or the solver's own command that follows them.
 
 To the solver that is as if further stock commands had put the values back. It is right only if nothing has been built
-on them since, so no reaction may have run. The ranks also agree that the handler has edited no field, and that what was
-written is still there.
+on them since, so no reaction may have run. The ranks also agree that the handler has edited or replaced no field,
+and that what was written is still there.
 """
 
 from __future__ import annotations
@@ -54,8 +54,10 @@ class Undo:
             self._values[target] = {it: saved[it] for it in names if it in saved} | self._values.get(target, {})
         self.parts += [part] * part.stock
         owners = [it for it in self._targets.values() if isinstance(it, Fielded)]
+        assigned = [it.assignments for it in owners]
         with _hearing(owners, self._note_write if part.stock else self._note_edit):
             yield
+        self.edited |= not part.stock and assigned != [it.assignments for it in owners]
 
     def is_possible(self, settled: bool) -> bool:
         """`settled` says that an earlier attempt has found nothing built on them."""

@@ -133,11 +133,11 @@ def is_held(arrays: dict[str, Any], field: str, everyones: Iterable[dict[str, An
     return getrefcount(held[0]) - 2 > ours[id(held[0])] + len(views)
 
 
-def is_list_held(arrays: dict[str, Any], field: str) -> bool:
-    """Whether anything but its binding refers to a list of patches, or to the memory of any of them."""
+def is_list_held(arrays: dict[str, Any], field: str, rows: Iterable[int]) -> bool:
+    """Whether anything but its binding refers to a list of patches, or to the memory of any in these rows."""
     if getrefcount(arrays[field]) > 2:
         return True
-    patches = {id(it): it for it in arrays[field] if it is not None}
+    patches = {id(it): it for it in map(arrays[field].__getitem__, rows) if it is not None}
     slots = Counter([id(it) for it in arrays[field]])
     views = Counter([id(it.base) for it in patches.values()])
     for at in patches:
