@@ -41,8 +41,16 @@ def test_cpp(start_cluster, tmp_path, monkeypatch, lane):
         assert client["physics"].values().value == {"order": 2, "g": 9.81, "reactions": 2, "stop": True}
 
 
-def test_fortran(start_cluster, tmp_path):
-    flags = [*STRICT, "-Wno-unused-function", "-std=f2018", "-fcheck=bounds", "-ffpe-trap=invalid,zero,overflow"]
+@pytest.mark.parametrize("assigning", ["-frealloc-lhs", "-fno-realloc-lhs"])
+def test_fortran(start_cluster, tmp_path, assigning):
+    flags = [
+        *STRICT,
+        assigning,
+        "-Wno-unused-function",
+        "-std=f2018",
+        "-fcheck=bounds",
+        "-ffpe-trap=invalid,zero,overflow",
+    ]
     run("gfortran", *flags, *config("--fortran"), HERE / "calls.f90", *config("--libs"), "-o", "calls", cwd=tmp_path)
     cluster = start_cluster(nodes=1, command=[str(tmp_path / "calls")])
     with cluster.connect(timeout=60) as client:

@@ -65,6 +65,7 @@ module livesteer
 contains
 
   ! All are recursive, since flags such as -fno-automatic would otherwise keep their local arrays between calls.
+  ! No assignment allocates, since -fno-realloc-lhs turns that off.
 
   recursive function livesteer_error() result(text)
     character(:), allocatable :: text
@@ -96,7 +97,7 @@ contains
     if (present(post)) posting = post
     if (present(data_bytes)) copied = data_bytes
     if (present(resume)) count = size(resume, kind=c_size_t)
-    if (count > 0) bytes = resume
+    if (count > 0) allocate (bytes(count), source=resume)
     call check(c_attach(comm, copied, posting, bytes, count, c(options)), stat)
   end subroutine
 
@@ -113,7 +114,7 @@ contains
     integer(c_size_t) :: count
     if (failed(c_checkpoint(at, count), stat)) return
     call c_f_pointer(at, bytes, [count])
-    state = bytes
+    allocate (state(count), source=bytes)
   end subroutine
 
   recursive subroutine livesteer_progress(step, index, stat)
@@ -162,8 +163,8 @@ contains
     integer(c_int), allocatable :: finer(:)
     integer(c_int) :: border
     if (misfit(size(domain) == 2*size(cells), "domain needs two numbers for each of cells", stat)) return
-    allocate (finer(0))
-    if (present(ratios)) finer = int(ratios, c_int)
+    if (present(ratios)) allocate (finer(size(ratios)), source=int(ratios, c_int))
+    if (.not. present(ratios)) allocate (finer(0))
     border = 0
     if (present(ghosts)) border = int(ghosts, c_int)
     call check(c_mesh(c(name), size(cells, kind=c_int), domain, int(cells, c_int), size(finer, kind=c_int) + 1_c_int, &
@@ -187,11 +188,11 @@ contains
     real(dp), allocatable :: highs(:), lows(:)
     integer(c_size_t) :: count
     count = 0
-    if (present(high)) highs = high
+    if (present(high)) allocate (highs(size(high)), source=high)
     if (present(high)) count = size(high)
     if (present(low)) then
       if (misfit(.not. present(high) .or. count == size(low), "high and low differ in size", stat)) return
-      lows = low
+      allocate (lows(size(low)), source=low)
       count = size(low)
     end if
     call check(c_set_bounds(c(mesh), c(field), count, highs, lows), stat)
@@ -219,11 +220,11 @@ contains
     count = size(positions, 2, c_size_t)
     if (present(ids)) then
       if (misfit(size(ids) == count, "positions must be (axis, point)", stat)) return
-      numbers = ids
+      allocate (numbers(count), source=ids)
     end if
     if (present(ghost)) then
       if (misfit(size(ghost) == count, "ghost needs a flag for each point", stat)) return
-      flags = logical(ghost, c_bool)
+      allocate (flags(count), source=logical(ghost, c_bool))
     end if
     call check(c_set_rows(c(points), count, size(positions, 1, c_int), numbers, positions, flags), stat)
   end subroutine
@@ -234,8 +235,8 @@ contains
     character(*), intent(in), optional :: options
     integer, intent(out), optional :: stat
     real(dp), allocatable :: values(:)
-    allocate (values(0))
-    if (present(defaults)) values = defaults
+    if (present(defaults)) allocate (values(size(defaults)), source=defaults)
+    if (.not. present(defaults)) allocate (values(0))
     call check(c_parameters(c(name), c(params), size(values, kind=c_size_t), values, c(options)), stat)
   end subroutine
 
@@ -454,8 +455,11 @@ contains
   recursive function c(text)
     character(*), intent(in), optional :: text
     character(:, c_char), allocatable :: c
-    c = c_null_char
-    if (present(text)) c = trim(text)//c_null_char
+    if (present(text)) then
+      allocate (c, source=trim(text)//c_null_char)
+    else
+      allocate (c, source=c_null_char)
+    end if
   end function
 
   recursive subroutine check(code, stat)
