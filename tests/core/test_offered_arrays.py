@@ -213,6 +213,23 @@ def test_a_list_with_some_new_patches_reaches_the_solver(tmp_path, raises):
     assert [it.max() for it in level] == [0] * (len(level) - 1) + [1]
 
 
+def test_a_model_at_rest_may_keep_its_last_state_in_the_array_that_a_handler_has_replaced(tmp_path):
+    scene = Scene(tmp_path)
+    water, state = scene.water, {"level": np.zeros(scene.shape)}
+    water["level"] = state["level"]
+
+    @water.command
+    def fill(target):
+        target["level"] = new = np.ones(scene.shape)
+        state["last"], state["level"] = state["level"], new
+
+    scene.publish()
+    water.handlers["fill"].apply(water)
+    for _ in range(6):
+        assert shown(scene).all()
+        state["last"][...] = state["level"]
+
+
 @pytest.mark.xfail(strict=True, reason="bug 464: a stored array can't be told from one that the solver has been given")
 def test_a_stored_array_reaches_a_solver_that_never_fetches(tmp_path):
     scene = Scene(tmp_path)

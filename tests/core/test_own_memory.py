@@ -410,3 +410,17 @@ def test_a_repeated_command_reaches_the_solvers_own_array_as_it_did(tmp_path):
     add_one(water)
     water.repeating = False
     assert (level == 2).all() and (field(scene.publish(), "level") == 2).all()
+
+
+@pytest.mark.parametrize("stock", [True, False])
+def test_a_command_calls_functions_that_read_another_field_only_a_few_times(tmp_path, stock):
+    wells, calls = Scene(tmp_path).points("wells", level="m", depth="m", head="m"), []
+    wells.set_rows([1], [(0, 0)])
+    wells["level"] = level = np.zeros(1)
+    wells["depth"] = wells["head"] = lambda: calls.append(1) or (-wells["level"] if len(calls) < 100 else level)
+    wells.command(lambda target: target["level"].fill(1), name="fill")
+    if stock:
+        wells.handlers["add"].apply(wells, field="level", value=1.0, region=None, ids=np.array([1]))
+    else:
+        wells.handlers["fill"].apply(wells)
+    assert level == 1 and len(calls) < 20

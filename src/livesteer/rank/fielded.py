@@ -151,6 +151,7 @@ class Fielded(Steerable):
         self._running = False  # it has passed a boundary
         self._swaps_due = True  # some must see this boundary, even if nothing uses their arrays
         self._swaps_open = False  # some must see the next at which those can be read
+        self._asking = False  # `follow` is calling the functions, and is called again if they fetch a field
         self._failures: dict[str, str] = {}  # of functions
         self._proved: set[str] = set()  # fields whose functions have kept a write
         self._before_write: dict[str, int] = {}  # digests of the others, from before this handler's
@@ -164,6 +165,10 @@ class Fielded(Steerable):
         self._outrun: set[str] = set()  # fields whose rivals have won, which no fetch can mend
         self.lone_ndim = spec.dim if spec.kind == "mesh" else -1  # of one patch that is not in a stack
         publisher.enrol(self)
+
+    @property
+    def is_deleted(self) -> bool:
+        return self._publisher.owners.get(self.key) is not self
 
     def __getitem__(self, field: str) -> Any:
         if (field not in self._fetched or self._offered or self._covered) and not self.handling:
@@ -358,8 +363,13 @@ class Fielded(Steerable):
         """Catch up with a solver that has moved to other arrays, or notice that it has."""
         if not (self.functions or self.watches or self.swaps):
             return
-        for field in self.functions:
-            self.ask(field)
+        if not self._asking:
+            self._asking = True
+            try:
+                for field in self.functions:
+                    self.ask(field)
+            finally:
+                self._asking = False
         self._count_holders()
         for field, swaps in list(self.swaps.items()):
             swaps.look(self.arrays[field])

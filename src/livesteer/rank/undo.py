@@ -110,9 +110,9 @@ class Undo:
 
 
 def _stands(write: _Write) -> bool:
-    """Whether its rows still mean what they did."""
+    """Whether its rows still mean what they did. A deleted object's memory may have been freed."""
     owner = write.owner
-    if owner.table is not write.table:
+    if owner.is_deleted or owner.table is not write.table:
         return False
     try:
         owner.check_writable(write.field)

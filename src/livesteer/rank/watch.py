@@ -107,7 +107,8 @@ class Rival:
         if self._steps > 1 and not is_shown(self.old):
             return False
         before, self._digests = self._digests, (digest_of(self.old), digest_of(new))
-        return None if before is None or before == self._digests else before[1] == self._digests[1]
+        copied = self._digests[0] == self._digests[1]  # the old one may be where a model at rest keeps its last state
+        return None if before is None or before == self._digests or copied else before[1] == self._digests[1]
 
 
 def patches_of(storage: Any) -> list[np.ndarray]:
