@@ -10,6 +10,6 @@ A model, testing the core, saw it twice under load, for 13 and 33 s. It repeats 
 
 **Wrong guess.** A first attempt concluded on paper that no third could be trusted, since it may come back with any disk. Its memory can be, for as long as it is the same process.
 
-**What stays.** A voter that is lost within the few milliseconds of a change of members, such as the third's promotion, is waited for as before. So is one that is lost before the log has opened.
+**What stays.** A voter that is lost within the few milliseconds of a change of members, such as the third's promotion, is waited for as before. So was one that is lost before the log has opened, until [bug 478](bug-478-second-voter-of-a-closed-log.md).
 
 **Tests.** `test_after_a_restart_one_member_may_stop`, in `tests/log/test_member_disks.py`, failed with a late third member, and passes unchanged. `tests/log/test_member_pairs.py` has the rest.

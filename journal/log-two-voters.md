@@ -34,7 +34,7 @@ Only then does the log open. A seat whose member is gone is removed like a voter
 ## Cost
 
 - The log opens once the third is a learner, or a second later.
-- A learner that dies while copying is removed after about 70 s. Until then, a restart of either voter waits for its return. It can't be sooner, since a healthy learner's ports are closed or silent at times.
+- A learner that dies while copying is removed once its port has refused for 3 s, or after about 70 s of silence. Until then, a restart of either voter waits for its return.
 - With two voters and no learner, only the founder opens the log.
 
 ## Evidence

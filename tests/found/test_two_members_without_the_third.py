@@ -68,10 +68,7 @@ def members(tmp_path: Path) -> Iterator[Any]:
         yield members
 
 
-@pytest.mark.parametrize(
-    "gone",
-    with_and_without("as a learner", "as a voter", "bug 465: a dead learner stays the arbiter for over a minute"),
-)
+@pytest.mark.parametrize("gone", ["as a learner", "as a voter"])
 def test_one_restarts_soon_after_the_third_has_gone(members, gone):
     if gone == "as a learner":
         members.start(2, shell="ulimit -f 8192")  # no room for its etcd's 64 MB file, as on a full disk

@@ -7,8 +7,9 @@ from contextlib import suppress
 import pytest
 
 from livesteer.log import open_log
+from livesteer.log.member_disk import Disk
 from tests.log.members import until
-from tests.log.test_member_disks import acked, count_commands, happens, start, steer
+from tests.log.test_member_disks import acked, count_commands, happens, newest, start, steer
 
 __all__ = ["start"]
 
@@ -30,6 +31,21 @@ import asyncio
 from livesteer.log import member
 
 member.Member._join_as_learner = lambda *_: asyncio.sleep(0)
+member.main()
+"""
+NEVER_OPENS = """
+import asyncio
+from livesteer.log import member
+
+member.Member._open = lambda *_: asyncio.sleep(0)
+member.main()
+"""
+SLOW_TO_MAKE_ROOM = """
+import time
+from livesteer.log import member, member_disk
+
+fresh = member_disk.Disk.fresh
+member_disk.Disk.fresh = lambda it: time.sleep(8) or fresh(it)
 member.main()
 """
 
@@ -94,6 +110,55 @@ async def test_two_that_went_on_without_the_third_reopen_the_log(start, old):
     await log_up_to(members, 1)
     members.start(2)
     assert await count_commands(members) == 4
+
+
+async def test_a_pair_reopens_the_log_after_its_journals_have_moved_on(start):
+    members = start()
+    await pair_up(members)
+
+    async def journals_are_new():
+        await members.ask(0, "kv/put", {"key": b"filler", "value": bytes(1 << 20)})
+        return all(max(newest(members, it).glob("member/wal/*.wal")).name >= f"{2:016x}" for it in (0, 1))
+
+    await until(journals_are_new, 300)
+    await log_up_to(members, 2)
+    applied = int((await until(lambda: members.ask(0, "maintenance/status")))["raftAppliedIndex"])
+    await happens(lambda: all(Disk(members.disk(it)).pair().applied >= applied for it in (0, 1)))
+    members.close()
+    members.start(0, 1)
+    await log_up_to(members, 3)
+
+
+@pytest.mark.parametrize("founders_disk", ["kept", "wiped"])
+async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_opening_it(
+    start, monkeypatch, founders_disk
+):
+    members = start()
+    await pair_up(members)
+    await log_up_to(members, 2)
+    members.close()
+    before = [members.said(it).count("is a voter") for it in (0, 1)]
+    with monkeypatch.context() as patch:
+        patch.setattr("tests.log.members._MEMBER", NEVER_OPENS)
+        members.start(0, 1)
+    await happens(lambda: all(members.said(it).count("is a voter") > before[it] for it in (0, 1)))
+    (founder,) = [it for it in (0, 1) if "restarts the log" in members.said(it)]
+    members.kill(founder)
+    if founders_disk == "wiped":
+        members.wipe(founder)
+    members.start(founder)
+    await happens(lambda: "restarts the log" in members.said(1 - founder))
+    members.close()
+    members.start(*members.all)
+    assert await count_commands(members) == 2
+
+
+async def test_a_learner_that_is_slow_to_make_room_is_not_taken_to_be_gone(start, monkeypatch):
+    members = start()
+    await pair_up(members)
+    monkeypatch.setattr("tests.log.members._MEMBER", SLOW_TO_MAKE_ROOM)
+    members.start(2)
+    assert await count_commands(members) == 1
 
 
 @pytest.mark.parametrize("how", ["joined", "replaced 0"])

@@ -55,6 +55,7 @@ QUORUM_LOST_S = 3.0  # several elections
 DEFERRALS_MAX = 30  # ticks for which an earlier member, or a learner that doesn't run, may hold up a joiner
 AUDIT_S, AUDIT_SHARE = 60.0, 0.02  # a voter reads its own copy this often, and for this share of its time at most
 REREAD_S = 10.0
+RENOTE_S = 2.0  # a note counts only while etcd's last two journal files, of 64 MB each, reach back to it
 _BLOCKED = (
     "waits, since too few disks are sound, and those that can't be read may hold acked commands; "
     "mend them, or move their data folders away to do without them"
@@ -93,7 +94,7 @@ class Member:
         self._report = MemberReport("reading")
         self._deferred, self._reread_at = 0, 0.0
         self._witnessed: Sighting | None = None  # as the last life ended
-        self._noted = ""  # the pair that this life has put on the disk
+        self._noted: Sighting | None = None  # what this life has put on the disk
         self._learner: tuple[str, ...] = ()  # its id in the last life, if it joined
         self._data = self._disk.home  # the folder that votes
 
@@ -110,7 +111,7 @@ class Member:
         if self.state == "voting":
             with suppress(TimeoutError):
                 async with asyncio.timeout(ASK_S):
-                    await self._others.remove_the_gone({}, 0.0)
+                    await self._others.remove_the_gone(0.0)
                     await self._sight()
         await cancel(self._task)
         await self._client.close()
@@ -135,15 +136,19 @@ class Member:
     async def _live(self) -> None:
         """One life of the etcd process."""
         self._readings, self._deferred = {}, 0
-        witnessed, self._witnessed, self._noted = self._witnessed, None, ""
+        witnessed, self._witnessed, self._noted = self._witnessed, None, None
         self._report, self._learner = MemberReport("reading", names=(secrets.token_hex(8), *self._learner)), ()
         async with self._waiting():
             members, reports = await self._wait_for_turn(witnessed)
-        await to_the_end(self._disk.forget_pair)
+            if members:  # making room may be slow, and a learner whose port refuses is taken to be gone
+                self._report = MemberReport("running")
+                await to_the_end(self._disk.forget_pair)
+                await self._trials.clear()
+                data = await to_the_end(self._disk.fresh)
         if members:
-            await self._trials.clear()
-            await self._join(members)
+            await self._join(members, data)
         else:
+            await to_the_end(self._disk.forget_pair)
             await self._found(reports)
 
     async def _wait_for_turn(self, witnessed: Sighting | None) -> tuple[list[ListedMember], list[MemberReport]]:
@@ -198,9 +203,11 @@ class Member:
         self._reread_at = self._now() + REREAD_S
 
         def holds(seen: Sighting | None) -> Sighting | None:
-            if not (seen and best and folders[0].name == seen.folder and best is sound.get(folders[0])):
+            """An older folder with the same records is the best, if the newest's log had yet to open."""
+            if not (seen and best and folders[0].name == seen.folder and (newest := sound.get(folders[0]))):
                 return None
-            return seen if best.tail.changed <= seen.applied <= best.tail.index else None
+            is_last = newest.tail.changed <= seen.applied <= newest.tail.index
+            return seen if is_last and not best.tags.lacks(newest.tags) else None
 
         witnessed, noted = holds(witnessed), holds(await to_the_end(self._disk.pair))
         if not noted:
@@ -278,10 +285,10 @@ class Member:
         earlier = any(reports[index].state in STOPPED for index in range(self._index))
         return (earlier or bool(others)) and self._deferred <= DEFERRALS_MAX
 
-    async def _join(self, members: list[ListedMember]) -> None:
+    async def _join(self, members: list[ListedMember], data: Path) -> None:
         self.state = "joining"
         self._say("joins with an empty disk")
-        data, peers = await to_the_end(self._disk.fresh), self._cluster.log.peers
+        peers = self._cluster.log.peers
         me = next(member.id for member in members if self._peer in member.peers)
         self._learner = (me,)
         names = [it.id if it.is_placeholder else f"member{peers.index(it.peers[0])}" for it in members]
@@ -365,7 +372,7 @@ class Member:
         """
         self.state, self._data, closed = "voting", data, awaited is not None
         self._say("is a voter")
-        healthy, reclaimed, voice = self._now(), "", self._voice
+        healthy, sighted, reclaimed, voice = self._now(), self._now(), "", self._voice
         is_open, is_copied = asyncio.Event(), asyncio.Event()
         chores = [asyncio.create_task(self._audit(is_copied)), asyncio.create_task(self._retire(data, is_open))]
         chores.append(asyncio.create_task(self._others.watch()))
@@ -384,8 +391,9 @@ class Member:
                         reclaimed = await voice.reclaim_space(others, reclaimed)
                         await self._open(roll, awaited) if closed else is_open.set()
                     if len(roll.members) != 2:
-                        self._noted = ""
-                    elif not (closed or self._noted):
+                        self._noted = None
+                    elif not closed and (not self._noted or healthy > sighted + RENOTE_S):
+                        sighted = healthy
                         await self._sight()
                 elif await self._has_lost_quorum(closed, healthy):
                     self._say("has lost its quorum, and stops to compare disks")
@@ -429,10 +437,10 @@ class Member:
         arbiter = next((it.name for it in members if it.learner), "")
         pair = "" if arbiter or len(peers) > 3 else " ".join(sorted(it.id for it in voters))
         seen = Sighting(self._data.name, applied, others[0], arbiter, pair)
-        if pair and pair != self._noted:
+        if pair and applied and seen != self._noted:
             with suppress(OSError):
                 await to_the_end(self._disk.note_pair, seen)
-            self._noted = pair
+            self._noted = seen
         return seen
 
     async def _audit(self, is_copied: asyncio.Event) -> None:

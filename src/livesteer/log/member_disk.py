@@ -24,8 +24,12 @@ class Disk:
         self.home, self._pair = home, home / "pair"
 
     def note_pair(self, seen: Sighting) -> None:
-        """It needn't be durable, or whole: without it the log merely waits for the third member."""
-        self._pair.write_bytes(msgspec.json.encode(seen))
+        """A crash leaves this note or the last. Without one, the log merely waits for the third member."""
+        with open(draft := self.home / "pair.draft", "wb") as file:
+            file.write(msgspec.json.encode(seen))
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(self._pair)
 
     def pair(self) -> Sighting | None:
         with suppress(OSError, msgspec.DecodeError):

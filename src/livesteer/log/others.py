@@ -26,38 +26,47 @@ class Others:
         self._session, self._place, self._index, self._voice = session, place, index, voice
         self.indices = [it for it in range(len(place.peers)) if it != index]
         self._now = asyncio.get_running_loop().time
+        self._absent: dict[int, float] = {}  # since when, by member
+        self._refusing: dict[int, float] = {}
 
     async def reports(self) -> dict[int, MemberReport]:
         return dict(zip(self.indices, await asyncio.gather(*map(self._ask, self.indices)), strict=True))
 
     async def watch(self) -> None:
         """For as long as this member votes."""
-        since: dict[int, float] = {}
+        self._absent, self._refusing = {}, {}
         while True:
             await asyncio.sleep(ASK_S)
             if len(self.indices) == 2:
-                await self.remove_the_gone(since, REFUSING_S)
+                await self.remove_the_gone(REFUSING_S)
             else:
                 await self._voice.remove_a_placeholder()
 
-    async def remove_the_gone(self, since: dict[int, float], refusing_s: float) -> None:
+    async def remove_the_gone(self, refusing_s: float) -> None:
         """A member whose etcd has ended must join anew anyway. With it gone, either of the other two is a witness.
 
-        A learner has longer: its ports refuse while it makes room, and only its peer port answers while it copies.
+        A sound learner's ports refuse for a moment as its etcd starts, and only its peer port answers while it copies.
         """
         for index, report in (await self.reports()).items() if len(self.indices) == 2 else ():
-            if report.state != "unreachable":
-                since.pop(index, None)
-                continue
-            first = since.setdefault(index, self._now())
-            peer, gone_s = self._place.peers[index], self._now() - first
+            gone_s = self._lasted_s(self._absent, index, report.state == "unreachable")
+            has_ended = self._lasted_s(self._refusing, index, report.refuses) >= REFUSING_S
             if gone_s < (refusing_s if report.refuses else SILENT_S) or not (roll := await self._voice.roll()):
                 continue
+            peer, is_dead_arbiter = self._place.peers[index], has_ended and self._voice.has_enough(roll)
             for member in (it for it in roll.members if peer in it.peers or it.is_seat):
-                if member.learner and not member.is_seat and (gone_s < SILENT_S or await self._answers(peer)):
+                may_be_copying = member.learner and not (member.is_seat or is_dead_arbiter)
+                if may_be_copying and (gone_s < SILENT_S or await self._answers(peer)):
                     continue
                 if await self._voice.remove(roll, member) and await self._voice.commits():
                     logger.info("log member %d has removed the absent member %d", self._index, index)
+
+    def _lasted_s(self, since: dict[int, float], index: int, holds: bool) -> float:
+        """Negative if it doesn't hold now."""
+        if not holds:
+            since.pop(index, None)
+            return -1.0
+        first = since.setdefault(index, self._now())
+        return self._now() - first
 
     async def _ask(self, index: int) -> MemberReport:
         try:
