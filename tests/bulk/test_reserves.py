@@ -273,6 +273,32 @@ async def test_a_gather_waits_for_a_copy_while_the_run_steps_and_needs_only_one(
         node.holds.close()
 
 
+@pytest.mark.parametrize("fates", ["rr", "wrwr", "wrww"])
+async def test_a_gather_that_waits_for_a_copy_gives_up_if_the_queue_refuses_it_twice(tmp_path, fates):
+    node, errors = HeldBack(tmp_path), {"r": livesteer.Overloaded("too much"), "w": livesteer.Unavailable("no step")}
+    vars(node.run_state).update(regular=False, attempt=1, applied=0, problems=list)
+    submit, left = node.submit, list(fates)
+
+    def submit_in_the_end(caller, query, answer, view):
+        if not left:
+            return submit(caller, query, answer, view)
+        node.run_state.step += 1
+        answer(api.Failure.of(0, errors[left.pop(0)]))
+
+    node.submit = submit_in_the_end
+    try:
+        pinning = node.gathers.pin(None, bulk.Pin("water", ["age"]))
+        if fates.count("r") == 1:
+            assert (await pinning).cells == 1024 * 1024
+        else:
+            with pytest.raises(livesteer.Overloaded, match="too much"):
+                await pinning
+        assert not left
+    finally:
+        node.go.set()
+        node.holds.close()
+
+
 async def test_a_frame_that_is_overwritten_is_lost_and_the_simulation_is_not_blamed(tmp_path):
     node = HeldBack(tmp_path)
     for reader, ref in node.holds._frames.frame(1, 1).refs(node.spec.key, ["age"]):

@@ -9,7 +9,7 @@ pinned, unless its client has seen a later one. Then it has to wait. It also wai
 while nodes allocate the buffers that their ranks will use in place of the pinned ones.
 
 A solver whose arrays have to be copied keeps a step only on request, and only once the budget has paid for the last
-copy. A gather waits for that too, for as long as the run keeps stepping.
+copy. A gather waits for that too, for as long as the run keeps stepping, unless the queue has no room for it.
 """
 
 from __future__ import annotations
@@ -41,6 +41,7 @@ _CHUNK_BYTES_MIN = 1 << 12
 _KEEP_S, _DIAL_S, _DIALS_MAX = 1.0, 2.0, 64
 _AGAIN_S_MIN, _AGAIN_S_MAX, _AGAIN_SHARE = 0.01, 1.0, 0.2  # between asks; the last is of the wait so far
 _COPY_WAIT_S_MAX = 900.0
+_REFUSALS_MAX = 2  # by the queue; one may only mean that the copy came just before the timeout
 _STUCK_S_MIN = 3.0  # an agent that is short of budget still allocates something every second
 
 
@@ -182,12 +183,14 @@ class Gathers:
         return self._run_state.regular and self._run_state.lasting == self._run_state.mark
 
     async def _ask(self, caller: Caller, request: bulk.Pin, gather: str, join: int) -> tuple[api.Reply, list[Offer]]:
-        run_state, until = self._run_state, monotonic() + _COPY_WAIT_S_MAX
+        run_state, until, refusals = self._run_state, monotonic() + _COPY_WAIT_S_MAX, 0
         while True:
             step, copied = run_state.step, not self._keeps_every_step
             try:
                 return await self._ask_once(caller, request, gather, join)
-            except (Unavailable, Overloaded):
+            except (Unavailable, Overloaded) as error:
+                if (refusals := refusals + isinstance(error, Overloaded)) == _REFUSALS_MAX:
+                    raise
                 known = run_state.attempt >= request.seen.attempt and run_state.applied >= request.seen.index
                 if not (copied and known and run_state.step > step) or run_state.problems() or monotonic() > until:
                     raise
