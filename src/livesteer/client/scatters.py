@@ -19,7 +19,9 @@ from livesteer.model.spec import ObjectSpec
 
 
 def as_labelled(values: Any) -> Any:
-    """An xarray Variable, or a pandas Series or DataFrame whose axes have names, is a DataArray in all but type."""
+    """A Variable of xarray or netCDF4, or a pandas table whose axes have names, is a DataArray in all but type."""
+    if hasattr(type(values), "get_dims") and hasattr(type(values), "ncattrs"):
+        return _from_netcdf(values)
     for member in meanings.members(values) if isinstance(values, list | tuple) else ():
         if getattr(member, "indexes", None) or (meanings.has_coords(member) and "id" in member.coords):
             raise BadRequest(
@@ -29,6 +31,24 @@ def as_labelled(values: Any) -> Any:
     if is_variable or (hasattr(values, "iloc") and any(axis.name is not None for axis in values.axes)):
         return library("xarray", "xarray").DataArray(values)
     return values
+
+
+def _from_netcdf(variable: Any) -> Any:
+    """With the coordinates and grid mapping that its file gives it. Its own library unpacks it, and masks its gaps."""
+    numbers, dims = np.asanyarray(variable), variable.dimensions
+    if np.ma.is_masked(numbers) or len(set(dims)) != numbers.ndim:
+        return numbers
+    visible, group, attrs = {}, variable.group(), _attributes(variable)
+    while group is not None:
+        visible, group = group.variables | visible, group.parent
+    names = [*dims, *f"{attrs.get('coordinates', '')} {attrs.get('grid_mapping', '')}".replace(":", " ").split()]
+    found = [visible[name] for name in names if name in visible and set(visible[name].dimensions) <= set(dims)]
+    coords = {it.name: (it.dimensions, np.ma.getdata(it[...]), _attributes(it)) for it in found}
+    return library("xarray", "xarray").DataArray(np.asarray(numbers), coords, dims, attrs=attrs)
+
+
+def _attributes(variable: Any) -> dict[str, Any]:
+    return {name: variable.getncattr(name) for name in variable.ncattrs()}
 
 
 def check_unplaced(values: Any) -> None:
