@@ -22,8 +22,15 @@ def release(tmp_path_factory) -> dict[str, str]:
     return {"PYTHONPATH": str(source / "src")}
 
 
-@pytest.mark.parametrize("by_release", [True, False])
-def test_a_revoked_token_is_refused_by_a_gateway_with_its_own_folder(tmp_path, release, by_release):
+NO_TRACE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 450: that release left no trace of a revocation for a copy to get"
+)
+
+
+@pytest.mark.parametrize(
+    ("by_release", "again"), [(True, True), (False, True), (False, False), pytest.param(True, False, marks=NO_TRACE)]
+)
+def test_a_revoked_token_is_refused_by_a_gateway_with_its_own_folder(tmp_path, release, by_release, again):
     with deployment(tmp_path) as site:
         copy = site.home / "copy"
         site.must("livesteer", "init", "--port", free_ports(20), "--shm-dir", site.shm, env=release)
@@ -36,6 +43,7 @@ def test_a_revoked_token_is_refused_by_a_gateway_with_its_own_folder(tmp_path, r
         site.role("agent")
         site.solver()
         site.connect().close()
-        site.call("livesteer", "token", "revoke", "ada")
+        if again:
+            site.call("livesteer", "token", "revoke", "ada")
         _, said = site.call("livesteer", "command", "--dir", "ada.json", "--timeout", 60, "tally", "set", "level=3")
         assert "revoked" in said, said
