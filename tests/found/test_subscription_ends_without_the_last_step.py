@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import asyncio
+import json
 import sys
 from contextlib import suppress
 
+import aiohttp
 import pytest
 
 import livesteer.aio
+from tests.found.still_solver_support import start_solver
 
 SOLVER = """
 import os
@@ -60,3 +63,37 @@ def test_a_subscription_ends(start_cluster, tmp_path, full):
             return True
 
     assert asyncio.run(ends())
+
+
+def test_a_websocket_subscription_ends_if_no_step_as_new_as_its_last_was_kept(start_cluster, tmp_path):
+    declarations = f"""
+        import os
+        water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2000, 2000), fields={{"level": "m"}})
+        water.set_layout(0, (0, 0), (2000, 2000))
+        water["level"] = level = np.zeros((2000, 2000))
+
+        def advance(step, effects):
+            level[...] = step
+            if os.path.exists({str(tmp_path / "end")!r}):
+                steering.close()
+                raise SystemExit
+    """
+    cluster = start_solver(start_cluster, tmp_path, declarations, budget=0.05)
+    connection = json.loads((cluster.folder / "connection.json").read_text())
+    asked = {"object": "water", "view": "probe", "args": {"field": "level", "at": [0.5, 0.5]}, "timeout_s": 1}
+
+    async def follow() -> None:
+        async with aiohttp.ClientSession() as http, http.ws_connect(f"{connection['gateways'][0]}/api/ws") as socket:
+            await socket.send_json({"type": "Login", "id": 1, "token": connection["token"]})
+            await socket.receive()
+            await socket.send_json({"type": "Subscribe", "id": 2, **asked})
+            for _ in range(30):
+                while (answer := await socket.receive_json())["type"] != "Reply":
+                    assert not answer["final"], answer
+            (tmp_path / "end").touch()
+            await asyncio.to_thread(cluster.wait_simulation, 60)
+            async with asyncio.timeout(40):
+                while not (answer.get("ended") or answer.get("final")):
+                    answer = await socket.receive_json()
+
+    asyncio.run(follow())

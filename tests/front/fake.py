@@ -55,7 +55,7 @@ class FakeGateway:
     def __init__(self, world: World, log: CommandLog) -> None:
         self.world, self.log, self.cluster = world, log, SimpleNamespace(run_id=world.run_id)
         self.counters: Counter[str] = Counter()
-        self.fit, self.run_state = True, SimpleNamespace(specs={}, keys={}, is_whole=False)
+        self.fit, self.run_state = True, SimpleNamespace(specs={}, keys={}, is_whole=False, is_current=False)
         self.requests: list = []
         self.callers: list[Caller] = []
         self.intercept = lambda request, respond: False  # returns True to take a request over

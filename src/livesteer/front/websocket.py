@@ -165,9 +165,13 @@ class Browser(Exchange):
 
     async def _update(self, request: Subscribe, follower: Follower) -> float:
         """Send the next update, and return the time to wait before another."""
+        run_state = self.all.gateway.run_state
+        ended = run_state.attempt if run_state.is_current and run_state.vitals.ended else -1
         try:
             update = await follower.next()
         except Unavailable as error:
+            if request.seen.attempt <= ended == run_state.attempt and run_state.is_current:
+                raise  # the run had ended all along, so no later step will come
             self.send(api.Failure.of(request.id, error))
             return RETRY_S
         assert update is not None
