@@ -8,7 +8,9 @@ import pytest
 
 import livesteer
 from livesteer.front import tokens
+from livesteer.front.revocations import swap
 from livesteer.model.cluster import load_cluster
+from livesteer.wire.tree import Revoked
 from tests.support import wait_until
 from tests.system.support import LIVESTEER, TIMEOUT_S, running
 
@@ -70,3 +72,19 @@ def test_a_revocation_that_a_gateway_may_lack_is_no_success(tmp_path, hosts):
     with running([*LIVESTEER, "gateway", "--dir", tmp_path], tmp_path / "out"):
         wait_until(lambda: "serving clients" in (tmp_path / "out").read_text())
         assert "every gateway has been told" in shell("token", "revoke", "ada", "--dir", tmp_path).stderr
+
+
+def test_a_gateway_that_hears_of_a_revocation_late_spares_the_users_next_token(start_cluster):
+    cluster = start_cluster(nodes=1, ranks=1)
+    old = tokens.issue(cluster.folder, "ada", True)
+    assert works(cluster.folder, old)
+    cluster.stop("gateway0")
+    try:
+        assert shell("token", "revoke", "ada", "--dir", cluster.folder).returncode == 0
+        new = tokens.issue(cluster.folder, "ada", True)
+    finally:
+        cluster.cont("gateway0")
+    assert works(cluster.folder, new)
+    # The message that waited may not have been read yet. This is the same, and is known to have been.
+    swap(load_cluster(cluster.folder), 0, Revoked(tokens.revoked_digests(cluster.folder), "ada"))
+    assert works(cluster.folder, new) and not works(cluster.folder, old)

@@ -108,8 +108,10 @@ def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[st
     address = cluster.gateways[index].tree
     try:
         answer = swap(cluster, index, Revoked(tokens.revoked_digests(folder), who))
-        tokens.revoke_digests(folder, answer.digests)
-        revoked.update(answer.named)
+        digests = tokens.revoke_digests(folder, [*answer.digests, *answer.named])
+        if theirs := {digest[: tokens.ID_CHARS]: user for digest, user in answer.named.items()}:
+            revoked.update(theirs)
+            swap(cluster, index, Revoked(digests))
     except OSError as error:
         if not (folder / "runs" / cluster.run_id / SAVED).exists():  # only a local run's gateways must read it
             return f"gateway{index} at {address} ({error or 'no answer'})"

@@ -40,12 +40,12 @@ class Revocations:
         self._disk = DiskThread()
 
     async def answer(self, caller: link.Link, told: tree.Revoked) -> None:
+        """A name is only looked up. The message may have waited so long that its user has a new token."""
         try:
             self._keyring.ban(told.digests)
             async with asyncio.timeout(SILENCE_S / 2):
-                named = await self._disk.run(partial(tokens.revoke, self._folder, told.who)) if told.who else []
-            stored = await self._take(told.digests + [it.digest for it in named])
-            caller.send(tree.Revoked(stored, named={it.id: it.user for it in named}))
+                named = await self._disk.run(partial(tokens.named, self._folder, told.who)) if told.who else []
+            caller.send(tree.Revoked(await self._take(told.digests), named={it.digest: it.user for it in named}))
         except (OSError, SteeringError) as error:
             caller.send(tree.Denied(str(error) or "its folder doesn't answer", final=False))
         caller.close(flush=True)

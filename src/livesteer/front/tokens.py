@@ -93,9 +93,14 @@ def permits(folder: str | Path) -> list[Permit]:
     return sorted(_valid(Path(folder) / FOLDER_NAME, {}).values(), key=lambda permit: permit.issued_at)
 
 
+def named(folder: str | Path, who: str) -> list[Permit]:
+    """All of a user's valid tokens, or the one with this id."""
+    return [permit for permit in permits(folder) if who in (permit.user, permit.id)]
+
+
 def revoke(folder: str | Path, who: str) -> list[Permit]:
-    """Revoke all of a user's tokens, or the one with this id. Returns those revoked."""
-    revoked = [permit for permit in permits(folder) if who in (permit.user, permit.id)]
+    """Returns those revoked."""
+    revoked = named(folder, who)
     revoke_digests(folder, [permit.digest for permit in revoked])
     return revoked
 

@@ -257,7 +257,7 @@ class Revoked(Message):
 
     digests: list[str]
     who: str = ""  # a user or an id, whose tokens may be only in the gateway's copy of the folder
-    named: dict[str, str] = {}  # in the answer, the users of those, by id
+    named: dict[str, str] = {}  # in the answer, the users of those, by digest; they are not yet revoked
 
 
 class Granted(Message):
