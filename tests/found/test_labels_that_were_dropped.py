@@ -7,6 +7,7 @@ import json
 import sys
 import urllib.error
 import urllib.request
+from collections import namedtuple
 from collections.abc import Iterator
 from typing import Any
 
@@ -36,6 +37,9 @@ steering.parameters("breach", inflow=livesteer.Param(1.0, "m3/s"))
 tiles = steering.mesh("tiles", domain=(0, 0, 2, 1), cells=(2, 1), fields={"f": ""})
 tiles.set_layout(level=[0, 0], lo=[(0, 0), (1, 0)], hi=[(1, 1), (2, 1)])
 tiles["f"] = [np.zeros((1, 1)), np.zeros((1, 1))]
+floats = steering.points("floats", domain=(0, 0, 1, 1), fields={"mass": "kg"})
+floats.set_rows(np.arange(10_500), np.random.default_rng(0).random((10_500, 2)))
+floats["mass"] = np.ones(10_500)
 for step in range(1, 10**6):
     time.sleep(0.01)
     steering.apply(step)
@@ -125,3 +129,45 @@ def test_a_csv_of_a_cut_list_has_its_total(page):
     with page.expect_download() as download:
         page.locator("#answer button", has_text="CSV").click()
     assert [row.get("total") for row in csv.DictReader(download.value.path().read_text().splitlines())] == ["2"]
+
+
+def test_the_csv_of_a_map_that_lacks_points_has_their_total(page):
+    page.select_option("#object", "floats")
+    page.wait_for_selector("text=10000 of 10500 drawn")
+    with page.expect_download() as download:
+        page.locator("#saving button", has_text="CSV").click()
+    assert {row.get("total") for row in csv.DictReader(download.value.path().read_text().splitlines())} == {"10500"}
+
+
+def test_a_box_whose_numbers_are_named_is_read_by_its_names(run):
+    def written(names: str, *numbers: float) -> list[list[int]]:
+        run["sea"].set("level", 0.0)
+        run["sea"].set("level", 1.0, region=namedtuple("Box", names)(*numbers)).wait()
+        return np.argwhere(run["sea"].window("level", shape=(8, 8)).value).tolist()
+
+    for names in ("left bottom right top", "x1 y1 x2 y2", "minx miny maxx maxy", "W S E N", "a b c d"):
+        assert written(names, 4, 0, 6, 1) == [[0, 4], [0, 5]], names
+    for names in ("south west north east", "min_lat min_lon max_lat max_lon", "y0 x0 y1 x1"):
+        assert written(names, 0, 4, 1, 6) == [[0, 4], [0, 5]], names
+    for names in ("xmin xmax ymin ymax", "xlo xhi ylo yhi", "left right bottom top"):
+        assert written(names, 4, 6, 0, 1) == [[0, 4], [0, 5]], names
+    for names in ("x0 x1 y0 y1", "x y width height", "x y w h"):
+        with pytest.raises(livesteer.BadRequest, match="labelled"):
+            written(names, 1, 2, 3, 4)
+    for names, numbers in [
+        ("west south bottom east north top", (0, 1, 2, 1, 3, 4)),
+        ("z0 y0 x0 z1 y1 x1", (2, 1, 0, 4, 3, 1)),
+    ]:
+        run["air"].set("heat", 0.0)
+        run["air"].set("heat", 1.0, region=namedtuple("Box", names)(*numbers)).wait()
+        assert np.array_equal(np.argwhere(run["air"].gather("heat").value[0])[[0, -1]], [[2, 1, 0], [3, 2, 0]]), names
+
+
+@pytest.mark.parametrize("kind", ["DataArray", "Variable"])
+def test_a_list_of_layers_is_refused_unless_they_have_x_last(run, kind):
+    rows = np.arange(16.0).reshape(4, 4)
+    layer = getattr(xarray, kind)(dims=("y", "x"), data=rows)
+    with pytest.raises(livesteer.BadRequest, match="concat"):
+        run["air"].scatter("heat", [layer.T, layer.T])
+    run["air"].scatter("heat", [layer, layer]).wait()
+    assert np.array_equal(run["air"].window("heat", shape=(4, 4)).value, rows)

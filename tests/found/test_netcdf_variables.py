@@ -86,3 +86,5 @@ def test_a_variable_that_lies_elsewhere_is_refused(run, file):
     file["crs"].epsg_code = "EPSG:32631"
     run["map"].scatter("bed", file["next_zone"]).wait()
     assert run["map"].max("bed").value == 15
+    with pytest.raises(BadRequest, match="concat"):
+        run["sea"].scatter("bed", [add(file, "row", "x", CENTRES)] * 2)

@@ -123,6 +123,8 @@ def region(spec: ObjectSpec, value: Any) -> Any:
         return value.to_wire()
     if hasattr(value, "__geo_interface__"):
         return Region.parse(value).to_wire()
+    if isinstance(value, tuple) and len(getattr(value, "_fields", ())) in (4, 6):
+        return axes.in_corner_order(value)
     if not hasattr(value, "__array__"):
         return value
     axes.check_unlabelled(value)

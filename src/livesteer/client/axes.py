@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,6 +18,11 @@ _DEGREES = dict.fromkeys(("lon", "long", "longitude", "degrees_east", "degree_ea
 _DEGREES |= dict.fromkeys(("lat", "latitude", "degrees_north", "degree_north", "degrees_n"), 1)
 _ROTATED = {"rlon": 0, "grid_longitude": 0, "rlat": 1, "grid_latitude": 1}
 _AXES = {"x": 0, "easting": 0, "y": 1, "northing": 1, "z": 2} | _DEGREES | _ROTATED
+_COMPASS = {"west": "xmin", "south": "ymin", "east": "xmax", "north": "ymax"}
+_EDGES = _COMPASS | {name[0]: it for name, it in _COMPASS.items()} | {"left": "xmin", "right": "xmax"}
+_FLAT_EDGES = _EDGES | {"bottom": "ymin", "top": "ymax"}  # in 3-D those may be of z
+_SIDES = {"min": 0, "lo": 0, "max": 1, "hi": 1}
+_EDGE = re.compile(r"(min|max)?_?(.+?)_?(?:(min|max|lo|hi)|\d)?")
 _SYSTEM_KEYS = ("crs_wkt", "spatial_ref", "crs", "proj4", "proj4_params", "proj4string", "esri_pe_string", "epsg_code")
 
 
@@ -195,6 +201,28 @@ def in_axis_order(spec: ObjectSpec, name: str, value: Any) -> Any:
         return value
     numbers = np.array(value.tolist()) if getattr(getattr(value, "dtype", None), "names", None) else np.asarray(value)
     return numbers[..., np.argsort(order)].tolist()
+
+
+def in_corner_order(box: Any) -> list[Any]:
+    """A named tuple's numbers, the low corner first. What a name doesn't say, its place does."""
+    dim, order = len(box) // 2, []
+    for at, label in enumerate(map(str.lower, box._fields)):
+        parts = _EDGE.fullmatch((_FLAT_EDGES if dim == 2 else _EDGES).get(label, label))
+        assert parts
+        place = _SIDES.get(parts[1] or parts[3], at // dim) * dim + _AXES.get(parts[2], at % dim)
+        order.append(-1 if label in ("width", "height") else place)
+    if sorted(order) != list(range(len(box))):
+        raise BadRequest(f"the region is labelled {', '.join(box._fields)}; give plain numbers, the low corner first")
+    return [box[at] for at in np.argsort(order)]
+
+
+def check_x_last(layer: Any) -> None:
+    """Of a DataArray in a list, which NumPy will stack as it lies."""
+    if layer.indexes or any(_axis(layer[dim]) not in (None, at) for at, dim in enumerate(layer.dims[::-1])):
+        raise BadRequest(
+            f"values is a list of arrays that are labelled along {', '.join(map(str, layer.dims))}; "
+            "join them with xarray.concat, or pass their .values"
+        )
 
 
 def check_unlabelled(box: Any) -> None:

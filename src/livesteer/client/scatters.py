@@ -52,7 +52,10 @@ def _attributes(variable: Any) -> dict[str, Any]:
 
 
 def check_unplaced(values: Any) -> None:
-    """A table whose axes have no names is stretched over a mesh, so its labels must not be positions."""
+    """A list, or a table whose axes have no names, is stretched over a mesh, so its labels must not be positions."""
+    for member in map(as_labelled, meanings.members(values)) if isinstance(values, list | tuple) else ():
+        if meanings.has_coords(member):
+            axes.check_x_last(member)
     for axis in values.axes if hasattr(values, "iloc") else ():
         numbers = library("pandas", "xarray").to_numeric(axis.to_flat_index(), errors="coerce").dropna()
         if len(numbers) and not np.array_equal(numbers, np.arange(len(axis))):

@@ -8,7 +8,7 @@ import { brief, count, moment, number, shortfall, withUnit } from "./format.js";
 import { paintAxes, paintColourBar } from "./paint.js";
 import { Plane } from "./plane.js";
 import { factsOf, isLine, isWindow, profileOf, tableOf } from "./results.js";
-import { saveButtons, stamped } from "./save.js";
+import { saveButtons, stamped, totalIfCut } from "./save.js";
 
 const ROWS_MAX = 100;
 const WINDOW_MARGIN = { left: 62, top: 6, right: 84, bottom: 34 };
@@ -38,7 +38,7 @@ export class Answer {
     const paint = isWindow(reply.result) ? paintWindow : isLine(reply.result) ? paintProfile : null;
     const canvas = paint && make("canvas");
     const rows = table && !paint ? firstRows(table) : [];
-    const cut = table && reply.result.total > table.length ? [["total", reply.result.total]] : [];
+    const cut = table ? totalIfCut(table, reply) : [];
     const buttons = saveButtons({
       name: () => [spec.name, view, args.field, "step", reply.step].filter((it) => it !== undefined).join(" "),
       table: () => stamped(table ?? factTable(facts), reply, withUnit("time", spec.time_unit), cut),

@@ -10,7 +10,7 @@ import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
 import { Plane, dimOf, refinement, spacing } from "./plane.js";
 import { poll } from "./poll.js";
 import { tableOf } from "./results.js";
-import { saveButtons, stamped } from "./save.js";
+import { saveButtons, stamped, totalIfCut } from "./save.js";
 import { fetchScene, holds } from "./scene.js";
 import { readNumber } from "./typed.js";
 
@@ -201,7 +201,7 @@ export class MapView {
   #saveButtons() {
     const table = ({ spec, field, plane, main: { reply } }) => {
       const rows = tableOf({ spec, args: { field: field || undefined, axis: plane.axis }, result: reply.result });
-      return stamped(rows, reply, withUnit("time", spec.time_unit));
+      return stamped(rows, reply, withUnit("time", spec.time_unit), totalIfCut(rows, reply));
     };
     const words = (scene) => `${scene.spec.name} ${scene.field}. ${caption.shown(scene)}. ${shortfall(scene.missing)}`;
     return saveButtons({

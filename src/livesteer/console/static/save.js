@@ -31,6 +31,9 @@ export function stamped({ headings, length, row }, { step, time, missing }, time
   };
 }
 
+/** A column for `stamped`, if the table has only the first rows of a longer list. */
+export const totalIfCut = ({ length }, { result: { total } }) => (total > length ? [["total", total]] : []);
+
 function csv({ headings, length, row }) {
   const line = (cells) => `${cells.map(cell).join(",")}\r\n`;
   return new Blob([line(headings), ...Array.from({ length }, (_, i) => line(row(i)))], { type: "text/csv" });
