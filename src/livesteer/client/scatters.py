@@ -38,7 +38,8 @@ def _from_netcdf(variable: Any) -> Any:
     numbers, dims = np.asanyarray(variable), variable.dimensions
     if np.ma.is_masked(numbers) or len(set(dims)) != numbers.ndim:
         return numbers
-    visible, group, attrs = {}, variable.group(), _attributes(variable)
+    visible: dict[str, Any] = {}
+    group, attrs = variable.group(), _attributes(variable)
     while group is not None:
         visible, group = group.variables | visible, group.parent
     names = [*dims, *f"{attrs.get('coordinates', '')} {attrs.get('grid_mapping', '')}".replace(":", " ").split()]
