@@ -603,7 +603,9 @@ class Commands:
         return ""
 
     def _cancel(self, index: int) -> Result:
-        saved = self._repeats.actions.pop(index, None)
+        saved, resumed = self._repeats.actions.pop(index, None), self.resumed
+        if saved and index <= resumed.index and index not in resumed.schedules and saved.step == resumed.step:
+            saved = None  # it had ended when the checkpoint was taken
         if self._schedules.remove(index) is None and not (saved and saved.status == "cancelled"):
             return Result("rejected", True, error=f"command {index} has no action that is still to run")
         self._note_action(index, Result("cancelled", True))
