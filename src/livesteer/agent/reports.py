@@ -9,6 +9,7 @@ from livesteer.agent.processes import rank_state
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.staging import Stager
 from livesteer.frames import control
+from livesteer.model.catalogue import Catalogue
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 
@@ -59,7 +60,8 @@ class Reporter:
         if placed != (frames.attempt, frames.ranks):  # reading a frame found ranks that the figures leave out
             return False
         self.reported, first, before = newest, frames.readers[0], self._vitals
-        catalogue = self._ranks.catalogue() if self._ranks.board else frames.declared()
+        if (catalogue := self._ranks.catalogue()) == Catalogue() or not self._ranks.board:
+            catalogue = frames.declared()
         if (roster := (placed, self.stall, self._problem, catalogue)) != self._roster:
             self._roster = roster
             member = tree.Member(self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem)
