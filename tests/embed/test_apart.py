@@ -15,7 +15,7 @@ def build_c(folder):
 
 
 def build_fortran(folder):
-    sources = [*config("--fortran-mpi"), HERE / "apart.f90", *config("--libs")]
+    sources = [*config("--fortran-mpi"), HERE / "apart.f90", *config("--libs"), "-Wl,-z,text"]
     run(shutil.which("mpifort", path=SYSTEM_PATH), "-O2", *sources, "-o", "apart.out", cwd=folder, PATH=SYSTEM_PATH)
     return shutil.which("mpiexec", path=SYSTEM_PATH)
 

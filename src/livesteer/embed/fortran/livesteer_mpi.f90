@@ -22,14 +22,16 @@ contains
     integer, intent(out), optional :: stat
     type(state), pointer, save :: attached => null()
     type(state), pointer :: own, unused
+    type(c_funptr) :: posting  ! passed as a constant, it would need a text relocation, which some linkers refuse
     integer :: rank, ranks, code
+    posting = c_funloc(post)
     allocate (own)
     call MPI_Comm_dup(comm, own%comm, code)
     call MPI_Comm_rank(comm, rank, code)
     call MPI_Comm_size(comm, ranks, code)
     call livesteer_attach(livesteer_comm(rank, ranks, c_loc(own), c_funloc(minimum), c_funloc(broadcast), &
                                          c_funloc(start), c_funloc(finish)), resume, options, stat, &
-                          storage_size(own) / 8, c_funloc(post))
+                          storage_size(own) / 8, posting)
     code = 0
     if (present(stat)) code = stat
     unused => own
