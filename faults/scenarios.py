@@ -285,8 +285,10 @@ def _gap_between_steps_s(stage: Stage) -> float:
     """The median time for which a client is shown the same step. Waits for the budget don't count."""
     with stage.connect(timeout=RECOVERY_S) as run:
         shown_s: dict[int, float] = defaultdict(float)
+        deadline = time.monotonic() + RECOVERY_S
         while len(shown_s) < HEARD_STEPS:
-            began = time.monotonic()
+            if (began := time.monotonic()) > deadline:
+                raise Stuck(f"in {RECOVERY_S:.0f} s, a client was shown only {len(shown_s)} of {HEARD_STEPS} steps")
             with suppress(livesteer.Overloaded):
                 step = run[stage.MESH].max("age").step
                 time.sleep(0.01)

@@ -46,3 +46,8 @@ A larger floor would pass it, but would break the 5% wherever upkeep is between 
 **Tried for the trial.** Having its clients withdraw commands after 30 s was taken back, since it didn't end with that either. The trial is unchanged.
 
 **`timers` passes** at the default budget: see [bug 376](bug-376-newcomer-waits-in-crowd.md).
+
+**The trial now ends, and fails.** A timing that takes over 60 s, like any other wait there, is a violation. On five cores of a busy machine, `abacus-timers --seed 4` says after 67 s that a client was shown only 6 of 12 steps.
+`timers --seed 4` passed beside it, with 16 faults. The cause is as above, and no further fix was tried.
+
+`tests/system/test_costly.py` was tried again with the release's limit of 10 steps at the default budget, five at a time. The longest gaps were 3 to 19 steps, and four runs of ten failed, so its limit stays at 30.
