@@ -14,6 +14,7 @@ import logging
 import math
 from binascii import crc_hqx
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from itertools import islice
 from time import monotonic, perf_counter, thread_time
 from types import CodeType
@@ -72,6 +73,10 @@ class Spent(NamedTuple):
     commands: int  # the same on all ranks
 
 
+def _keys_of(command: Command) -> list[str]:
+    return [command.key] if command.key else [key for part in command.parts for key in _keys_of(part)]
+
+
 class Commands:
     def __init__(
         self, comm: Communicator, opening: AttemptStart, source: LogSource, writer: FrameWriter | None
@@ -117,6 +122,7 @@ class Commands:
         self._cpu_s = self._held_s = self._lapped_at = 0.0
         self.pace, self._waits = Pace(), ((-1, -1), False)
         self._payloads.skipped = frozenset(script.skipped)
+        self._scripted = len(script.entries)  # ranks may differ in those that come after
         self._payloads.expect_script(resumed.index + len(script.entries))
         if not self.ledger.take(script.entries):
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
@@ -162,6 +168,29 @@ class Commands:
         """`reaction` returns what has gone wrong without ending the run."""
         self._reactions[effect] = reaction, per_step
         self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.items())), 0)
+
+    def in_doubt_after_deleting(self, name: str) -> int | None:
+        """A command whose fate depends on whether a resumed solver's first `delete` of this name is a new deletion.
+
+        It is taken for a start-up's unless the run has deleted the name since its own. Decided commands go by name.
+        """
+        count, named = self.resumed.incarnations[name], self._named_at_first.get(name, [])
+        if count < 2 and all([incarnation <= count for incarnation, _, _ in named]):
+            return None
+        return next((index for incarnation, index, undecided in named if undecided and incarnation >= count), None)
+
+    @cached_property
+    def _named_at_first(self) -> dict[str, list[tuple[int, int, bool]]]:
+        """Before the first boundary: each incarnation that a command names, its index, and whether it is undecided."""
+        waiting = [(index, it, index not in self._repeats.actions) for index, it in self._schedules.waiting.items()]
+        for place, entry in enumerate(islice(self.ledger.pending, self._scripted)):
+            if entry.index not in self._payloads.skipped:
+                waiting.append((entry.index, decode_command(entry.body), place >= len(self._repeats.steps)))
+        named: dict[str, list[tuple[int, int, bool]]] = {}
+        for index, command, undecided in waiting:
+            for key in _keys_of(command):
+                named.setdefault(name_in(key), []).append((int(key.rpartition("#")[2]), index, undecided))
+        return named
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""

@@ -86,6 +86,7 @@ class Steering:
         self._incarnations = self._commands.incarnations
         self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
         self._doubted_values: dict[str, dict[str, Any]] = {}  # the same, if they were deleted before the first step
+        self._doubted_commands: dict[str, int | None] = {}  # one that waits for each name that was
         self._time = 0.0
         self._begun = self._closed = False
         self._unsaved, self._pid, self._upgraded = opening.unsaved, os.getpid(), opening.script.upgraded
@@ -184,6 +185,7 @@ class Steering:
         dropped = {key: self._saved_values.pop(key) for key in list(self._saved_values) if name_in(key) == name}
         if not self._begun and name in self._commands.resumed.incarnations and not self._has_anywhere(name):
             self._doubted_values |= dropped
+            self._doubted_commands[name] = self._commands.in_doubt_after_deleting(name)
             return  # it may be starting up as it first did, so commands that wait for this name are still for it
         self._commands.values_elsewhere.pop(f"{name}#{self._incarnations.get(name, 0)}", None)
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
@@ -325,6 +327,12 @@ class Steering:
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if spec.name in self._objects.own:
             raise UsageError(f"an object named {spec.name!r} exists already; delete it first")
+        if not self._begun and (index := self._doubted_commands.get(spec.name)):
+            raise UsageError(
+                f"this resumed run has deleted {spec.name!r} before declaring it, so it is unclear which one command "
+                f"{index} is for. If this is the checkpoint's object, leave out that delete when steering.step >= 0; "
+                f"if it is a new one, declare {spec.name!r} before deleting it"
+            )
         spec = replace(spec, incarnation=self._incarnations.get(spec.name, 0))
         made = self._commands.targets[spec.key] = kind(spec, self._comm.rank, self._publisher)
         self._objects.add(made)

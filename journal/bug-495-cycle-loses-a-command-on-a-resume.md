@@ -1,0 +1,17 @@
+# Bug 495: a solver that deletes and declares an object in each cycle lost an acked write on a resume
+
+State: partly fixed
+
+Found by a model, testing resumes. The write ended as `deleted`, and an action for the cycle before ran on the new points. The fix of bug 4 caused it.
+
+**Cause.** A resumed solver's first `delete` is taken for a start-up that clears the name, so the new object is numbered as the old one.
+
+**What is done.** [No rule serves both solvers](bug-310-first-delete-is-ambiguous.md), so the declaration is refused, with the line to change, where the answer matters and there is reason for doubt.
+It matters if an undecided command or action names that object or a later one. There is reason if the name has been deleted twice, or a logged command names a later object.
+Counting the `delete` on that evidence would have served this solver as 8e7a9b2 did, but a start-up that also deletes in mid-run would then lose its commands in silence.
+
+**What is left.** After the first cycle, with no command for the second's object in the log, nothing differs from a start-up, and an action for the first's runs. Refusing there would stop every start-up that clears a name and has an action waiting.
+
+**Cost.** Both kinds of solver may now need that line. The cyclic one needed none under 8e7a9b2.
+
+**Test.** `tests/found/test_cycles_that_delete_their_points.py`. Its refusal failed before, and the first cycle's case is expected to fail.
