@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import shutil
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -61,6 +62,36 @@ def test_a_command_follows_what_its_sender_saw(start_cluster, tmp_path, gateway,
         cluster.start_command([*command, "resume"])
         wait_until(lambda: last.status().attempt == 2, 60, "the resume")
         assert ticket.wait().step > seen
+
+
+@pytest.mark.parametrize("given", ["before the resume", "after it"])
+def test_a_command_in_doubt_follows_what_its_sender_saw_and_a_later_one_need_not(start_cluster, tmp_path, given):
+    (program := tmp_path / "solver.py").write_text(SOLVER)
+    command = [sys.executable, str(program), str(tmp_path)]
+    cluster = start_cluster(command=command, nodes=1, ranks=1)
+    with cluster.connect(timeout=60) as run:
+        water = run["water"]
+        wait_until(lambda: water.probe("level", (0.5, 0.5)).step > 1)
+        run._inner.session.note(1, seen := run.status().step + (500 if given == "before the resume" else 10**8))
+        cluster.signal_simulation(9)
+        wait_until(lambda: not cluster.simulation_running(), 30, "the solver's end")
+        cluster.stop("gateway0")
+        if given == "before the resume":
+            with pytest.raises(livesteer.Unavailable) as doubt:
+                water.add("level", 1.0, timeout=1)
+        cluster.hold("agent0")
+        cluster.hold("gateway0")
+        for node in Path(cluster.cluster.shm_dir).iterdir():  # as after a reboot: no command is taken until the resume
+            shutil.rmtree(node, ignore_errors=True)
+        cluster.release("gateway0")
+        cluster.release("agent0")
+        cluster.start_command([*command, "resume"])
+        with cluster.connect(timeout=60) as other:
+            wait_until(lambda: (it := other.status()).attempt == 2 and it.state == "running", 60, "the resume")
+        if given == "before the resume":
+            assert doubt.value.ticket.wait().step > seen
+        else:
+            assert water.add("level", 1.0).wait().step < seen
 
 
 def test_a_client_says_what_it_has_seen_though_its_gateway_has_yet_to_hear(start_cluster, tmp_path):

@@ -38,8 +38,7 @@ class BodyEncoder:
         command = self._command(call, request.uploads)
         command = replace(command, cost_us=self._prices.stamp_us(command))
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
-        seen = request.seen.step if request.seen.attempt == self._run_state.attempt else -1  # from any gateway
-        body = codec.encode(replace(command, after_step=max(self._run_state.reached, seen)))
+        body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen, request.age_s)))
         if len(body) > ENTRY_BYTES_MAX:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
         return command, body

@@ -32,6 +32,7 @@ class RunState:
     def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt, self.has_stations = 0, bool(cluster.stations)
         self.newest_attempt = 0  # that the log knows
+        self._resumed_at = -math.inf  # when that followed the one before, if this gateway saw it
         self.everyone = self.heard = 0  # sets of ranks
         self.vitals = tree.Vitals()
         self.price = 1.0  # of an agent's CPU time, as last heard
@@ -114,6 +115,16 @@ class RunState:
     def reached(self) -> int:
         """The latest step of which anything has been heard. News of an object can come before that of its step."""
         return max(self.step, self._children.catalogue.step)
+
+    def note_attempt(self, attempt: int) -> None:
+        if attempt != self.newest_attempt:
+            self._resumed_at = self._clock() if attempt == self.newest_attempt + 1 else -math.inf
+            self.newest_attempt = attempt
+
+    def step_to_follow(self, seen: api.Seen, age_s: float) -> int:
+        """For a command that was given so long ago. One that is newer than a resume is not held for the old steps."""
+        is_older = seen.attempt == self.newest_attempt - 1 and self._clock() - age_s < self._resumed_at
+        return max(self.reached, seen.step if is_older or seen.attempt == self.attempt else -1)
 
     @property
     def cut_off(self) -> bool:

@@ -172,7 +172,8 @@ class Submit(Message):
     void: bool = False
     proof: str = ""  # from the Ack of `acked`
     untyped: dict[str, Any] = {}  # arguments from a URL as they read with no declaration, by which a repeat is known
-    seen: Seen = Seen()  # a resumed run applies it only after that step
+    seen: Seen = Seen()  # a resumed run applies it only after that step, if it was given before the resume
+    age_s: float = 0.0  # since it was given
 
 
 class Ack(Message):
