@@ -28,15 +28,17 @@ from functools import partial
 from typing import TYPE_CHECKING, NamedTuple
 from weakref import WeakKeyDictionary
 
+from livesteer.frames.receipts import KEPT
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.command_prices import FREE, CommandPrices, Quote
 from livesteer.gateway.run_state import RunState
 from livesteer.grant import constants
 from livesteer.grant.fading import Fading
 from livesteer.grant.grant import overdraft_s
-from livesteer.model.entries import BACKLOG_MAX, CANCEL, SCHEDULES_MAX, WAIT_FOR_TURN_S
+from livesteer.model.entries import BACKLOG_MAX, CANCEL, SCHEDULE, SCHEDULES_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded, SteeringError
 from livesteer.wire import blobs
+from livesteer.wire.receipts import ACTIONS
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -49,6 +51,8 @@ _IDLE = 0.4  # recent commands: a caller with fewer has had none for a second
 _CANCELS_S = 100.0  # all schedules may be cancelled in about this long with no credit
 _AMPLE = 7 / 8  # of the savings
 _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
+# The ranks keep so many receipts of actions. A new schedule makes two, and one that is waiting makes one more.
+_UNSAVED_SCHEDULES_MAX = (KEPT[ACTIONS] - SCHEDULES_MAX) // 2 * 7 // 8
 _OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
 _UPLOADS_ANY_SIZE = 2  # commands with large arrays that may be open, however large those are
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
@@ -176,6 +180,8 @@ class CommandQueue:
             return True
         if log.sealed or not funds.ballot:
             return log.sealed or unsaved < _OPEN_UNPRICED_MAX
+        if quote.kind == SCHEDULE and unsaved >= _UNSAVED_SCHEDULES_MAX:
+            return False
         now = self._loop.time()
         if quote is FREE or (quote.kind == CANCEL and self._cancels.read(now) < SCHEDULES_MAX):
             return unsaved < _UNSAVED_MAX

@@ -1,0 +1,15 @@
+# Bug 496: after a gateway's outage, actions that had run stayed `scheduled` in the history
+
+State: fixed
+
+A model noted it while reading, and another reproduced it. With 1,000 actions waiting, 700 more schedules were acked, and the gateway stopped. All 1,700 ran, and some were listed as waiting for good.
+
+**Cause.** A rank keeps its newest 2,048 receipts of actions. A schedule makes two, and gateways bounded only the receipts of entries.
+
+**Fix.** A gateway lets a schedule into the log only while fewer than 458 entries have no saved outcome. Otherwise it waits, as it does for the budget.
+
+**Failed attempts.** With steps of 10 ms the budget usually refused the schedules first, so the test has long steps. A larger ring was weighed, and would take 450 KB more of each rank's shared memory.
+
+**Not tried.** A resume's revisions use the same ring, so over 2,048 changed outcomes during one outage may still overflow it.
+
+**Test.** `tests/found/test_many_actions_while_the_gateway_is_away.py` failed before the fix.
