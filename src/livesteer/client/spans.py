@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterator
+from fractions import Fraction
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,6 +16,8 @@ from livesteer.model.grid import grid_of
 from livesteer.model.spec import ObjectSpec
 
 _SLACK = 0.01  # of a cell, since files often hold coordinates in 32 bits
+_NEAR = 0.0013  # of a cell, besides rounding; not a round number, so that no grid's edges lie just at this limit
+_PARTS_MAX = 24  # of a mesh's cell, of which an array's cell may be a whole number
 
 
 class Span(NamedTuple):
@@ -51,9 +54,35 @@ def of(spec: ObjectSpec, array: Any, axes: list[Axis], box: list[float], chosen:
         span, slack = Span(it.order, float(it.rising[0] - size / 2), float(it.rising[-1] + size / 2)), it.slack(size)
         if turn := axes[axis].turn:
             span = _wrapped(span, low, high, turn, slack if chosen else max(slack, crs.grain_of(spec) / 2.01))
-        snapped = [end if abs(at - end) <= slack else at for at, end in ((span.low, low), (span.high, high))]
+        snapped = [
+            end if abs(at - end) <= slack else _on_grid(spec, axis, at, size, it.rounding)
+            for at, end in ((span.low, low), (span.high, high))
+        ]
         found[axis] = Span(span.order, *snapped)
     return found
+
+
+def _on_grid(spec: ObjectSpec, axis: int, edge: float, size: float, rounding: float) -> float:
+    """An array's edge, without the rounding that would decide where a cell goes whose centre is between two elements.
+
+    It moves to a centre or an edge of the mesh's cells, if it all but lies there, so that adjacent parts meet. Failing
+    that, it moves to a fraction of a cell from which the inner edges can fall on centres.
+    """
+    if not spec.cells:
+        return edge
+    grid = grid_of(spec)
+    spacings = grid.spacing[:, axis].tolist()
+    slack = min(_NEAR * min(size, spacings[-1]) + rounding, size / 4)
+    for parts_max in (1, _PARTS_MAX):
+        near = []
+        for level, spacing in enumerate(spacings):
+            parts = 2 * Fraction(size / spacing).limit_denominator(parts_max).denominator
+            at = float(grid.centres(level, axis, np.round(parts * (edge - grid.low[axis]) / spacing) / parts - 0.5))
+            if abs(at - edge) <= slack < spacing / parts / 2:
+                near.append(at)
+        if near:
+            return min(near)  # levels may round a centre differently, and all must go to the part that starts there
+    return edge
 
 
 def _centres(axis: Axis) -> _Centres:
