@@ -26,4 +26,6 @@ that it went unanswered. Refusing on that alone would refuse every second `add 1
 
 **A request that is still waiting** can't be told from a parallel one either: see [bug 362](bug-362-equal-nameless-commands.md).
 
+An `Idempotency-Key` header was weighed, and not built. curl sends none unasked, and whoever can add one can give `client` and `seq`.
+
 Refusing all nameless commands would break every example in the released manual. `client` and `seq` make both cases safe. A test of the first is expected to fail.

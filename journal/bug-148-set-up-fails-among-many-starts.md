@@ -14,5 +14,6 @@ exited with 1 and "Address already in use", naming the address. That the origina
 
 **Why nothing changes.** `init` writes down the ports that it is given, often for other machines, and ends. Nothing of ours runs that could hold them, and a gateway can't move, since every other process knows it by that address.
 It refuses with the cause, and with `--supervise` it serves as soon as the port is free.
+Letting an unsupervised gateway wait too was weighed, and not built: a second gateway started by mistake would then seem to run, and the first case's port may never be free.
 
 **Test.** `tests/system/test_taken_port.py` shows both. It needed no change to pass. A third case, in which the port stays taken and the gateway must serve, is expected to fail.
