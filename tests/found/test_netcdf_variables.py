@@ -88,3 +88,23 @@ def test_a_variable_that_lies_elsewhere_is_refused(run, file):
     assert run["map"].max("bed").value == 15
     with pytest.raises(BadRequest, match="concat"):
         run["sea"].scatter("bed", [add(file, "row", "x", CENTRES)] * 2)
+
+
+def test_gaps_and_packing_are_refused_though_the_library_is_told_to_ignore_them(run, file):
+    holed = np.ma.masked_equal(ROWS, 3)
+    packed, whole = add(file, "packed", "yx", ROWS, "i2", scale_factor=0.5), add(file, "whole", "yx", ROWS)
+    gaps = [
+        add(file, "marked", "yx", holed, missing_value=-9999.0),
+        add(file, "both", "yx", holed, "i2", scale_factor=0.5),
+    ]
+    file.set_auto_mask(False)
+    for variable in gaps:
+        with pytest.raises(BadRequest, match="1 gaps"):
+            run["sea"].scatter("bed", variable)
+        assert not variable.mask
+    run["sea"].scatter("bed", packed).wait()
+    assert run["sea"].max("bed").value == 15
+    file.set_auto_scale(False)
+    with pytest.raises(BadRequest, match="is packed"):
+        run["sea"].scatter("bed", packed)
+    run["sea"].scatter("bed", whole).wait()

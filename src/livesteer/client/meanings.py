@@ -37,7 +37,9 @@ def check(name: str, value: Any, unit: str) -> None:
     gaps = value.coords.get("missing") if has_coords(value) else None
     if gaps is not None and gaps.dtype == bool and value.dtype.kind != "f" and gaps.any():
         raise BadRequest(f"{name} has gaps, as its coordinate `missing` says; fill them and drop that, or cut them off")
-    if (attrs := getattr(value, "attrs", None)) is not None:
+    if is_netcdf(value):
+        _check_netcdf(name, value)
+    elif (attrs := getattr(value, "attrs", None)) is not None:
         _check_packing(name, value, attrs)
         _check_gaps(name, np.asarray(value), attrs, getattr(value, "encoding", {}))
 
@@ -45,6 +47,15 @@ def check(name: str, value: Any, unit: str) -> None:
 def has_coords(value: Any) -> bool:
     """As xarray's objects do. The `coords` of a Shapely geometry or a sparse array are something else."""
     return hasattr(value, "dims") and hasattr(value, "coords")
+
+
+def is_netcdf(value: Any) -> bool:
+    """A Variable of the netCDF4 library."""
+    return hasattr(type(value), "get_dims") and hasattr(type(value), "ncattrs")
+
+
+def netcdf_attrs(variable: Any) -> dict[str, Any]:
+    return {name: variable.getncattr(name) for name in variable.ncattrs()}
 
 
 def members(value: Any) -> Iterator[Any]:
@@ -83,6 +94,20 @@ def _same_unit(one: str, other: str) -> bool:
     except ValueError:
         return one.casefold() == other.casefold()
     return a.is_convertible(b) and all(math.isclose(a.convert(it, b), it, abs_tol=1e-12) for it in (0.0, 1.0))
+
+
+def _check_netcdf(name: str, variable: Any) -> None:
+    """Its library unpacks it and masks its gaps, unless it has been told not to."""
+    if not variable.scale:
+        _check_packing(name, variable, netcdf_attrs(variable))
+    if not variable.mask:
+        variable.set_auto_mask(True)
+        try:
+            count = np.ma.count_masked(variable[...])
+        finally:
+            variable.set_auto_mask(False)
+        if count:
+            raise BadRequest(f"{name} has {count} gaps, as its file marks them; fill them, or cut them off")
 
 
 def _check_packing(name: str, value: Any, attrs: dict[str, Any]) -> None:

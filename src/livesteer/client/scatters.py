@@ -20,7 +20,7 @@ from livesteer.model.spec import ObjectSpec
 
 def as_labelled(values: Any) -> Any:
     """A Variable of xarray or netCDF4, or a pandas table whose axes have names, is a DataArray in all but type."""
-    if hasattr(type(values), "get_dims") and hasattr(type(values), "ncattrs"):
+    if meanings.is_netcdf(values):
         return _from_netcdf(values)
     for member in meanings.members(values) if isinstance(values, list | tuple) else ():
         if getattr(member, "indexes", None) or (meanings.has_coords(member) and "id" in member.coords):
@@ -34,22 +34,18 @@ def as_labelled(values: Any) -> Any:
 
 
 def _from_netcdf(variable: Any) -> Any:
-    """With the coordinates and grid mapping that its file gives it. Its own library unpacks it, and masks its gaps."""
+    """With the coordinates and grid mapping that its file gives it."""
     numbers, dims = np.asanyarray(variable), variable.dimensions
     if np.ma.is_masked(numbers) or len(set(dims)) != numbers.ndim:
         return numbers
     visible: dict[str, Any] = {}
-    group, attrs = variable.group(), _attributes(variable)
+    group, attrs = variable.group(), meanings.netcdf_attrs(variable)
     while group is not None:
         visible, group = group.variables | visible, group.parent
     names = [*dims, *f"{attrs.get('coordinates', '')} {attrs.get('grid_mapping', '')}".replace(":", " ").split()]
     found = [visible[name] for name in names if name in visible and set(visible[name].dimensions) <= set(dims)]
-    coords = {it.name: (it.dimensions, np.ma.getdata(it[...]), _attributes(it)) for it in found}
+    coords = {it.name: (it.dimensions, np.ma.getdata(it[...]), meanings.netcdf_attrs(it)) for it in found}
     return library("xarray", "xarray").DataArray(np.asarray(numbers), coords, dims, attrs=attrs)
-
-
-def _attributes(variable: Any) -> dict[str, Any]:
-    return {name: variable.getncattr(name) for name in variable.ncattrs()}
 
 
 def check_unplaced(values: Any) -> None:
