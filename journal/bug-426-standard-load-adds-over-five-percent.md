@@ -48,3 +48,17 @@ So an agent on the ranks' cores probably costs their caches more than its price 
 **Tests.** `tests/core/test_charges.py` moves a clock at each of the library's calls, and compares that with the accounts. It leaves out the two outermost calls, which come before any clock. `tests/races/test_subscribed_steps.py` counts frames and answering boundaries among the real roles.
 
 **Timed again** at f7ed6ce, by turns with the release, on the Desk. Tuned added 5.2, 4.5 and 6.7% (release 2.8, 4.6, 5.7), and ordinary 4.0, 3.1 and 4.1% (1.9, 2.5, 3.6). At 39d23fa they had added 4.6, 8.0, 6.5 and 7.7, 7.4, 5.3.
+
+**Three more attempts failed,** each a change of one constant. They ran by turns with the unchanged code, on five cores of a machine with a load of 60 to 100:
+`python -m bench versus --source . --source CHANGED -- --case tuned --step-ms 25 --steady 8 --turns 40 --no-replay --nodes 1 --ranks-per-node 2 --patches 600 --work 4.16`.
+
+| Change | Added, % | Direct, % | Served, % | p99, ms |
+|---|---|---|---|---|
+| None | 5.1, 3.7, 3.2 | 4.7, 4.3, 3.9 | 100 | 10, 14, 17 |
+| The ranks earn 65% of the budget, not 85 | 1.9, 4.8, 5.9 | 4.3, 4.6, 4.8 | 100, but 98 in two runs' turns | 93, 37, 48; once acks took 4.4 s |
+| An agent on a spare core is charged 25%, not 5 | 6.5, 5.6, 2.7 | 5.2, 4.3, 3.8 | 88, 70, 80 | Infinite |
+| None, a second series | 6.2, 6.3, 4.5, 6.2 | 4.3, 5.1, 4.2, 4.5 | 85, 100, 100, 100 | Infinite, 73, 8, 11 |
+| Fresh frames 80 ms apart, not 50 | 1.9, 5.6, 8.8, 4.4 | 4.0, 4.3, 7.8, 4.5 | 100, 100, 100, 99.8 | 76, 77, 69, 77 |
+
+Added times are good to 2 to 8 points, and direct ones mostly to 1, so a gain of half a point would not have shown. The benchmark called half of the runs unsound. Each change cost service and showed no gain, so none was kept.
+Of a charge of about 4%, upkeep takes 1.3, frames 1.6, commands 0.6 and agents 0.5. So refusing queries saves little, and the direct figure is only about 0.4 above the charge. No cost was found that could be measured and charged.
