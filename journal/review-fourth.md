@@ -6,7 +6,7 @@ A model that wrote none of the changes read every change to an existing test fro
 
 | Test | What it had lost | Now |
 |---|---|---|
-| `test_endings.py`: `silence_s=30` | The gateway no longer dropped the frozen agent's link, so nothing showed an outcome arriving after that. The seven old cases pass | Both settings run. The usual one must send its commands within 0.7 s of the freeze, and has been seen to miss that once |
+| `test_endings.py`: `silence_s=30` | The gateway no longer dropped the frozen agent's link, so nothing showed an outcome arriving after that. The seven old cases pass | Both settings run. The usual one had to send its commands within 0.7 s of the freeze, and missed that once. The roles now pass no verdict on a silence until they are sent |
 | `test_command_applies_before_the_step_its_sender_saw.py` | It waited for the gateway to hear of the step, which is the bug's own gap | No wait for the same or a restarted gateway, which pass. At another it **fails**, so [bug 452](bug-452-command-applies-before-the-step-seen.md) is partly fixed |
 | `test_clocks_apart.py` | Its failing case was deleted. The test in C rightly replaces it for C, but not for a solver's own communicator | It still **hangs**, and is restored. [Bug 309](bug-309-clocks-apart-hang.md) is partly fixed |
 | `test_edit_cost.py` | A boundary was added to avoid a new cost. The test was right | Both run. The old case shows [bug 473](bug-473-early-fetches-walk-the-stack.md) now and then |

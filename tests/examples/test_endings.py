@@ -7,6 +7,7 @@ import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from types import SimpleNamespace
 
 import numpy as np
@@ -30,8 +31,35 @@ def settings():
 EITHER_PATIENCE = pytest.mark.parametrize("settings", [{}, {"silence_s": 30.0}], ids=["usual", "slow to notice"])
 
 
+HOLD_VERDICTS = """
+import os
+from livesteer.tree.pulse import Pulse
+measure = Pulse.silence_s
+Pulse.silence_s = lambda *args: 0.0 if os.path.exists({flag!r}) else measure(*args)
+"""
+
+
+@pytest.fixture
+def freezing_the_agent(tmp_path, monkeypatch):
+    """No role notices within the block, or its commands would race the silence. It still counts from the freeze."""
+    (hooks := tmp_path / "hooks").mkdir()
+    (flag := hooks / "unnoticed").touch()
+    (hooks / "sitecustomize.py").write_text(HOLD_VERDICTS.format(flag=str(flag)))
+    monkeypatch.setenv("PYTHONPATH", str(hooks), prepend=":")
+
+    @contextmanager
+    def freezing(cluster):
+        cluster.signal("agent0", signal.SIGSTOP)
+        yield
+        flag.unlink()
+
+    return freezing
+
+
 @pytest.fixture
 def cluster(tmp_path, request, settings):
+    if "freezing_the_agent" in request.fixturenames:
+        request.getfixturevalue("freezing_the_agent")  # before the roles start
     if (gateways := getattr(request, "param", 1)) > 1 and not shutil.which("etcd"):
         pytest.skip("etcd is not on the PATH")
     options = {"nodes": 1, "saltmarsh": None, "budget": 1.0, "gateways": gateways, "settings": settings}
@@ -91,13 +119,13 @@ def test_a_checkpoint_that_is_larger_than_any_message_resumes(cluster):
 
 
 @EITHER_PATIENCE
-def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkeypatch):
+def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, freezing_the_agent, monkeypatch):
     monkeypatch.setattr("livesteer.wire.blobs._DOWNLOAD_S", 600.0)
     steering = attach(cluster)
     forcing = steering.parameters("forcing", wind=Param(0.0), rain=Param(np.zeros(1)))
     with connect(cluster, steering) as run:
-        cluster.signal("agent0", signal.SIGSTOP)  # so that it fetches nothing
-        first, _ = run["forcing"].set(wind=5.0), run["forcing"].set(rain=np.ones(100_000))
+        with freezing_the_agent(cluster):  # so that it fetches nothing
+            first, _ = run["forcing"].set(wind=5.0), run["forcing"].set(rain=np.ones(100_000))
         for path in list(cluster.folder.rglob("blobs/*")):
             path.unlink()
         began = time.monotonic()
@@ -111,15 +139,17 @@ def test_a_lost_array_costs_closing_only_the_commands_from_it_on(cluster, monkey
     ("cluster", "member"), [(1, False), (2, False), (2, True)], ids=["sqlite", "etcd", "member"], indirect=["cluster"]
 )
 @EITHER_PATIENCE
-def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster, member):
+def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster, freezing_the_agent, member):
     gateways = [f"gateway{it}" for it in range(cluster.gateways)]
+    if member:  # gateways serve before the third has joined, and until then no member can be spared
+        wait_until(lambda: all("is a voter" in cluster.output(f"log{it}") for it in range(3)), 120)
     steering = attach(cluster)
     knobs = steering.parameters("knobs", gain=Param(1.0))
     with connect(cluster, steering) as run:
         run["knobs"].set(gain=2)
         wait_until(lambda: step(steering) or steering.index)
-        cluster.signal("agent0", signal.SIGSTOP)
-        _, ticket = run["knobs"].set(gain=3), run["knobs"].set(gain=4)
+        with freezing_the_agent(cluster):
+            _, ticket = run["knobs"].set(gain=3), run["knobs"].set(gain=4)
         if member:  # the first that rank 0 asks; it stays frozen
             os.kill(etcd_pid(cluster.cluster, cluster.data("log0"), 0), signal.SIGSTOP)
         for name in gateways:
@@ -134,15 +164,15 @@ def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster, membe
 @pytest.mark.parametrize("cluster", [1, 2], ids=["sqlite", "etcd"], indirect=True)
 @pytest.mark.parametrize("kept", [True, False])
 @EITHER_PATIENCE
-def test_closing_takes_a_large_array_from_a_frozen_gateways_folder(cluster, kept):
+def test_closing_takes_a_large_array_from_a_frozen_gateways_folder(cluster, freezing_the_agent, kept):
     steering, gateways = attach(cluster), [f"gateway{it}" for it in range(cluster.gateways)]
     forcing = steering.parameters("forcing", rain=Param(np.zeros(1)), gain=Param(1.0))
     with connect(cluster, steering) as run:
         run["forcing"].set(gain=2)
         wait_until(lambda: step(steering) or steering.index)
-        cluster.signal("agent0", signal.SIGSTOP)
-        for values in ({"gain": 3}, {"rain": np.ones(100_000)}, {"gain": 4}):
-            run["forcing"].set(**values)
+        with freezing_the_agent(cluster):
+            for values in ({"gain": 3}, {"rain": np.ones(100_000)}, {"gain": 4}):
+                run["forcing"].set(**values)
         for name in gateways:
             cluster.signal(name, signal.SIGSTOP)
         for path in () if kept else cluster.folder.glob("runs/*/*/blobs/" + "?" * 64):
