@@ -70,4 +70,4 @@ A model, trying to break it, found seven bugs, and the worst were worse than tho
 | A rank's group with no leader has been told | It had not, and `run` never ended ([460](bug-460-leaderless-group-hangs-run.md)) |
 
 The 180 endings had shown none of these. Each could have had a patch, but each earlier patch to the launcher had bred a bug, so we took the turns out.
-Bugs 361, 390, 412, 424 and 428 are as they were before. The fixes of [442](bug-442-signal-by-name-comes-twice.md) and [443](bug-443-hold-is-out-of-step-with-the-trap.md) came with the turns, don't depend on them, and stay.
+Bugs 390, 412, 424 and 428 are as they were before, and [361](bug-361-second-sigterm-after-inner-timeout.md) has a narrower rule. The fixes of [442](bug-442-signal-by-name-comes-twice.md) and [443](bug-443-hold-is-out-of-step-with-the-trap.md) came with the turns, don't depend on them, and stay.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import signal
 import sys
+import time
 from collections.abc import Iterator
 
 import psutil
@@ -171,7 +172,6 @@ def test_a_solver_goes_on_as_soon_as_a_trap_has_told_it(site, monkeypatch):
     assert end(site, f"trap 'kill $!; wait; {COPY}' TERM\n$SOLVER &\nwait") == [*SAVED, "copied"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 361: an inner timeout's signal can't be seen")
 @pytest.mark.parametrize("solver", ["$SOLVER", "$SOLVER & wait", "mpiexec -n 1 $SOLVER"])
 def test_a_rank_that_has_closed_saves_after_an_inner_time_limit(site, solver):
     (site.home / "solver.py").write_text(CLOSES_AND_SAVES)
@@ -181,11 +181,20 @@ def test_a_rank_that_has_closed_saves_after_an_inner_time_limit(site, solver):
     assert (job.wait(90), events(site)[-1]) == (0, "saved")
 
 
-@pytest.mark.parametrize("program", [SOLVER, CLOSES_AND_SAVES], ids=["a helper", "a rank"])
-def test_what_a_timed_script_leaves_behind_is_told(site, program):
-    (site.home / "solver.py").write_text(program)
+def test_a_helper_that_a_timed_script_leaves_behind_is_told(site):
     wrapper = "$SOLVER & until [ -s events ]; do sleep 0.1; done"
     assert (start(site, "bash", "-c", f"timeout 1h sh -c '{wrapper}'; date").wait(90), events(site)) == (0, SAVED)
+
+
+def test_a_rank_that_a_timed_script_leaves_behind_runs_until_it_is_asked_to_end(site):
+    (site.home / "solver.py").write_text(CLOSES_AND_SAVES)
+    wrapper = "$SOLVER & until [ -s events ]; do sleep 0.1; done"
+    job = start(site, "bash", "-c", f"timeout 1h sh -c '{wrapper}'; touch ended")
+    until((site.home / "ended").exists, "the script to end")
+    time.sleep(5)
+    assert events(site) == ["ready"]
+    job.terminate()
+    assert (job.wait(90), events(site)) == (0, SAVED)
 
 
 def test_a_solver_that_is_signalled_by_name_is_told_once(site):

@@ -275,7 +275,8 @@ class LocalCluster:
         if ranks:
             words, environment = under_mpi(words, ranks, self.cluster.nodes), ON_THIS_MACHINE | environment
         mark = f"{self.cluster.shm_dir}/{name}/"
-        self._simulations[name] = Simulation(words, environment, mark, self.pins.ranks, self._output(name), echo)
+        output, census = self._output(name), process_list.Census(self.cluster)
+        self._simulations[name] = Simulation(words, environment, mark, self.pins.ranks, output, census.new_ranks, echo)
         process_list.register(self.folder, Process(SIMULATION, name, node, self._simulations[name].pid))
 
     def _close_simulations(self) -> None:

@@ -15,7 +15,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
@@ -33,6 +33,7 @@ ENDED_AS_ASKED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # as we and a shell
 STRAGGLE_S = 1.0  # how long a process may outlast the handlers before it is told too
 FLUSH_S = 5.0  # the longest wait for a disk to take the last output
 _POLL_S = 0.05
+_CENSUS_S = 0.5
 _PIPE_BYTES = 1 << 20
 _HEARD = (signal.SIGINT, signal.SIGQUIT, signal.SIGTERM)
 
@@ -51,10 +52,12 @@ class Simulation:
         mark: str,
         cores: Sequence[int],
         output: Path,
+        new_ranks: Callable[[], Iterable[psutil.Process]],
         echo: Outlet | None = None,
     ) -> None:
         self.exit_code: int | None = None  # once all its processes have ended; negative for a signal
-        self._mark, self._echo = mark, echo
+        self._mark, self._echo, self._new_ranks = mark, echo, new_ranks
+        self._timers: set[psutil.Process] = set()  # each `timeout` within the command that has started a rank
         self._turn = threading.Lock()
         self._present: set[psutil.Process] | None = None  # when it was asked to end
         self._told: set[psutil.Process] = set()
@@ -151,9 +154,12 @@ class Simulation:
         self._job_is_ending = self._sentinel.has_had(signal.SIGTERM)
         if self._job_is_ending:
             return found
+        if self._process.returncode is None:
+            return []
+        groups = {it.pid for it in self._timers if not family.is_alive(it)}  # only their scripts know if they ran out
         if self._process.returncode in (self._timed_out or ()):
-            return [it for it in found if family.group_of(it) == self.pid]
-        return []
+            groups.add(self.pid)
+        return [it for it in found if family.group_of(it) in groups]
 
     def _pause(self, scripts: dict[psutil.Process, list[psutil.Process]]) -> None:
         """What they would have read from their commands goes to the run's output."""
@@ -221,8 +227,13 @@ class Simulation:
         if self._timed_out is None and family.name_of(command) == family.TIMER:
             self._timed_out = family.statuses_at_limit(command)
 
+    def _notice_inner_timers(self) -> None:
+        for it in chain(*map(family.ancestors, self._new_ranks())):
+            if it.pid != self.pid and family.name_of(it) == family.TIMER and family.statuses_at_limit(it):
+                self._timers.add(it)
+
     def _watch(self) -> None:
-        needed_at, command = time.monotonic(), psutil.Process(self.pid)
+        needed_at, counted_at, command = time.monotonic(), time.monotonic(), psutil.Process(self.pid)
         while True:
             self._notice_timer(command)
             time.sleep(_POLL_S)
@@ -231,6 +242,9 @@ class Simulation:
                 code, overdue = self._process.poll(), time.monotonic() > needed_at + STRAGGLE_S
                 if self._killed or code == -signal.SIGKILL:
                     family.kill(self._mark, self._process.pid)
+                if time.monotonic() > counted_at + _CENSUS_S:
+                    self._notice_inner_timers()
+                    counted_at = time.monotonic()
                 self._release_held()
                 self._reap_orphans()
                 awaited = self._awaited.difference(*map(family.ancestors, self._paused))  # those wait for the paused
