@@ -11,6 +11,8 @@ That doesn't depend on how a view ended, or on which gateway sent it, so it fixe
 
 With everything on one core, a view of 0.3 s in a loop ran 5 times in 40 s, whether it raised, was on a nested mesh (from one thread or twelve), or lost its client. Another client's stock queries waited 0.04 s at most.
 
+With three nodes of uneven speed and three gateways, two or three views ran. Stock queries waited 0.08 s at most, and a cheap view of the simulation's own was served again after 110 to 170 s.
+
 **Not chosen.** A cap in the ranks would turn the rest into a debt, which stops stock queries too. That is bug 330 again.
 
 **Cost.** Four or five such views run before the rest wait, where three do if they are timed. If nodes or rounds finish one view in several periods, each counts, so views may be held back sooner.
