@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 477: 411 fixed, 37 partly fixed, 19 not reached, 1 tried and failed, 9 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 499: 441 fixed, 43 partly fixed, 4 not reached, 2 tried and failed, 9 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -44,35 +44,27 @@ some of them. Of 477: 411 fixed, 37 partly fixed, 19 not reached, 1 tried and fa
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
 | [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
 | [341](bug-341-start-up-delete-loses-values.md) | shown to be impossible | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
-| [361](bug-361-second-sigterm-after-inner-timeout.md) | partly fixed | A solver got a second SIGTERM if its job script ended after an inner `timeout` |
+| [361](bug-361-second-sigterm-after-inner-timeout.md) | partly fixed | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
 | [362](bug-362-equal-nameless-commands.md) | partly fixed | Nameless commands that were never answered applied twice |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
+| [390](bug-390-background-taken-for-foreground.md) | partly fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
 | [394](bug-394-next-line-behind-a-program.md) | partly fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [412](bug-412-timed-background-solver-told-twice.md) | partly fixed | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
 | [424](bug-424-python-driver-runs-on.md) | partly fixed | After SIGTERM, a Python driver went on to its next case |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
+| [428](bug-428-driver-with-numpy-runs-on.md) | tried and failed | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
+| [450](bug-450-old-revocation-not-spread.md) | partly fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
 | [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
-| [454](bug-454-save-to-a-pipe-cut.md) | not reached | Under a Python driver, a save to a pipe is cut short after SIGTERM |
-| [455](bug-455-two-commands-under-a-driver.md) | not reached | With two commands under a Python driver, a failed save gives status 0, or the slower is cut short |
-| [456](bug-456-delayed-trap-finds-no-solver.md) | not reached | A trap that is made to wait finds its solver gone |
-| [457](bug-457-driver-misses-last-output.md) | not reached | A Python driver never reads its solver's last output after SIGTERM |
-| [458](bug-458-read-after-close-takes-values-back.md) | not reached | Reading a field after `close()` takes a command's values out of the solver's array |
-| [459](bug-459-resume-forgets-fetches.md) | not reached | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
-| [460](bug-460-leaderless-group-hangs-run.md) | not reached | `run` never ends if its script leaves a rank in a group whose leader has gone |
-| [461](bug-461-solver-awaits-paused-driver.md) | not reached | A solver that computes until its Python driver answers never ends after SIGTERM |
-| [462](bug-462-long-reason-taken-for-another.md) | not reached | A group that fails with a long message is taken back in a replay, though the run kept it |
-| [463](bug-463-sighup-in-a-turn.md) | not reached | A saving solver behind `timeout` dies of SIGHUP when its Python driver ends |
-| [464](bug-464-stored-array-never-arrives.md) | not reached | A handler that assigns a stored array is `applied`, but the solver never gets it |
-| [465](bug-465-dead-learner-blocks-a-restart.md) | not reached | If the third log member dies while it copies, a restart of another stops commands |
+| [459](bug-459-resume-forgets-fetches.md) | partly fixed | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
+| [464](bug-464-stored-array-never-arrives.md) | partly fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
 | [466](bug-466-pair-restarted-seconds-apart.md) | not reached | With the third log member gone, restarting the other two seconds apart stops commands |
-| [467](bug-467-looking-asked-twice.md) | not reached | If `looking` is asked after each of two `agree` calls, confirmed writes are lost |
-| [473](bug-473-early-fetches-walk-the-stack.md) | not reached | Before an object's first boundary, each fetch or edit walks the solver's stack |
-| [474](bug-474-failing-slow-view-unbounded.md) | not reached | A slow view that raises is lent time without limit |
-| [475](bug-475-old-pair-cannot-reopen.md) | not reached | Two log members that wrote about 128 MB without the third can't reopen the log |
-| [476](bug-476-nested-slow-view-unbounded.md) | not reached | On a nested mesh, a slow view is lent time without limit |
-| [477](bug-477-abandoned-slow-view-unbounded.md) | not reached | A slow call of a cheap view is lent time without limit if its client disconnects |
+| [487](bug-487-binding-after-apply-loses-commands.md) | not reached | A solver that binds a new array only after `apply` loses commands, with no error |
+| [490](bug-490-doubtful-command-before-the-step-seen.md) | partly fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
+| [495](bug-495-cycle-loses-a-command-on-a-resume.md) | partly fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
+| [497](bug-497-index-differs-after-a-skip.md) | not reached | After a skip, a replay gives an action another `steering.index` |
+| [499](bug-499-cycle-still-loses-an-acked-write.md) | not reached | A cyclic solver's resume still drops an acked write, with no refusal |
 
 ## Fixed
 
@@ -427,7 +419,6 @@ some of them. Of 477: 411 fixed, 37 partly fixed, 19 not reached, 1 tried and fa
 | [387](bug-387-attempt-number-is-misread.md) | fixed | After going back to an older log, the only job could take no checkpoint |
 | [388](bug-388-unused-slot-of-another-type.md) | fixed | A list's unused slot of another dtype made its field fail |
 | [389](bug-389-held-group-gets-sighup.md) | fixed | A solver behind `timeout` died of SIGHUP when its script ended |
-| [390](bug-390-background-taken-for-foreground.md) | fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
 | [391](bug-391-trap-waits-for-a-paused-script.md) | fixed | `run` hung when a script with a trap ran its solver through an inner script |
 | [392](bug-392-time-limit-misses-the-solver.md) | fixed | A solver that `timeout` hadn't reached ran on for good |
 | [393](bug-393-launcher-steals-a-pipe.md) | fixed | The launcher took half of what a solver wrote to `<(...)` |
@@ -459,7 +450,6 @@ some of them. Of 477: 411 fixed, 37 partly fixed, 19 not reached, 1 tried and fa
 | [423](bug-423-group-fails-elsewhere.md) | fixed | A group that failed at another of its commands on a resume kept its old outcome |
 | [425](bug-425-driver-sees-its-shell-die.md) | fixed | A Python driver reported a good save as a failure |
 | [427](bug-427-scheduled-group-fails-elsewhere.md) | fixed | A scheduled group that fails at another command on a resume keeps its old outcome |
-| [428](bug-428-driver-with-numpy-runs-on.md) | fixed | A Python driver that imports NumPy, or sets a timeout, still ran on after SIGTERM |
 | [429](bug-429-repaired-handler-is-taken-back.md) | fixed | A group is taken back again on a resume, though its changed handler now builds on the write |
 | [430](bug-430-repeat-behind-a-voided-note.md) | fixed | A nameless command applied twice across kills of its gateway |
 | [431](bug-431-labelled-point-read-backwards.md) | fixed | A point labelled y, x was read as x, y |
@@ -481,11 +471,43 @@ some of them. Of 477: 411 fixed, 37 partly fixed, 19 not reached, 1 tried and fa
 | [447](bug-447-pint-powers-refused.md) | fixed | A Pint quantity in the right unit was refused if the unit had a power |
 | [448](bug-448-console-drops-line-breaks.md) | fixed | The console dropped the line breaks of a text argument's default |
 | [449](bug-449-group-said-to-touch-nothing.md) | fixed | A group that changed the run was headed 'touched nothing' |
-| [450](bug-450-old-revocation-not-spread.md) | fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
 | [451](bug-451-gateway-opens-a-parted-log.md) | fixed | A gateway opened a log that had been copied without its `-wal` file and its marks |
 | [453](bug-453-subscription-outlives-a-full-memory.md) | fixed | Subscriptions never ended if shared memory was full at the last step |
+| [454](bug-454-save-to-a-pipe-cut.md) | fixed | Under a Python driver, a save to a pipe is cut short after SIGTERM |
+| [455](bug-455-two-commands-under-a-driver.md) | fixed | With two commands under a Python driver, a failed save gives status 0, or the slower is cut short |
+| [456](bug-456-delayed-trap-finds-no-solver.md) | fixed | A trap that is made to wait finds its solver gone |
+| [457](bug-457-driver-misses-last-output.md) | fixed | A Python driver never reads its solver's last output after SIGTERM |
+| [458](bug-458-read-after-close-takes-values-back.md) | fixed | Reading a field after `close()` takes a command's values out of the solver's array |
+| [460](bug-460-leaderless-group-hangs-run.md) | fixed | `run` never ends if its script leaves a rank in a group whose leader has gone |
+| [461](bug-461-solver-awaits-paused-driver.md) | fixed | A solver that computes until its Python driver answers never ends after SIGTERM |
+| [462](bug-462-long-reason-taken-for-another.md) | fixed | A group that fails with a long message is taken back in a replay, though the run kept it |
+| [463](bug-463-sighup-in-a-turn.md) | fixed | A saving solver behind `timeout` dies of SIGHUP when its Python driver ends |
+| [465](bug-465-dead-learner-blocks-a-restart.md) | fixed | If the third log member dies while it copies, a restart of another stops commands |
+| [467](bug-467-looking-asked-twice.md) | fixed | If `looking` is asked after each of two `agree` calls, confirmed writes are lost |
 | [468](bug-468-variable-scattered-untransposed.md) | fixed | An xarray Variable with dimensions (x, y) was scattered untransposed |
 | [469](bug-469-empty-client-named-true.md) | fixed | An empty client= in a query string became the name 'true' |
 | [470](bug-470-netcdf-default-fill.md) | fixed | Integers equal to NetCDF's default fill read as no data in exports |
 | [471](bug-471-window-lacks-its-offset.md) | fixed | A 3-D window's to_xarray() did not say where it cuts |
 | [472](bug-472-csv-omits-total.md) | fixed | The console's CSV of a cut list omitted its total |
+| [473](bug-473-early-fetches-walk-the-stack.md) | fixed | Before an object's first boundary, each fetch or edit walks the solver's stack |
+| [474](bug-474-failing-slow-view-unbounded.md) | fixed | A slow view that raises is lent time without limit |
+| [475](bug-475-old-pair-cannot-reopen.md) | fixed | Two log members that wrote about 128 MB without the third can't reopen the log |
+| [476](bug-476-nested-slow-view-unbounded.md) | fixed | On a nested mesh, a slow view is lent time without limit |
+| [477](bug-477-abandoned-slow-view-unbounded.md) | fixed | A slow call of a cheap view is lent time without limit if its client disconnects |
+| [478](bug-478-second-voter-of-a-closed-log.md) | fixed | If the founder stops before the log opens, the second voter can't restart it |
+| [479](bug-479-refused-gather-outlasts-its-timeout.md) | fixed | A gather that the queue refused was asked again for up to 900 s, whatever its timeout |
+| [480](bug-480-netcdf-variable-scattered-plain.md) | fixed | A netCDF4 Variable was scattered as a plain array, so transposed or upside down |
+| [481](bug-481-websocket-subscription-never-ends.md) | fixed | A WebSocket subscription never ended if the run's last step could not be shown |
+| [482](bug-482-late-revocation-takes-new-token.md) | fixed | A gateway that was paused during a revocation revoked the user's next token |
+| [483](bug-483-named-box-and-listed-layers.md) | fixed | A box given as a named tuple, or a list of (x, y) layers, was applied to other cells |
+| [484](bug-484-map-csv-omits-total.md) | fixed | The CSV of the console's map held 10,000 of 12,000 points, and didn't say so |
+| [485](bug-485-taking-back-touches-deleted-memory.md) | fixed | Taking a group back touched the memory of an object that had been deleted |
+| [486](bug-486-fortran-without-realloc-lhs.md) | fixed | The Fortran module failed under `-fno-realloc-lhs` |
+| [488](bug-488-no-objects-after-emptying.md) | fixed | If shared memory was emptied just before an attempt's first step, clients were told that the run had no objects |
+| [489](bug-489-functions-that-fetch-hang-a-command.md) | fixed | A command hung the solver if two fields' functions read a third from the object |
+| [491](bug-491-second-cancel-applies.md) | fixed | After a resume from the very step of a cancel, a second cancel was `applied` |
+| [492](bug-492-tiles-leave-a-seam.md) | fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
+| [493](bug-493-fortran-text-relocation.md) | fixed | The Fortran module for MPI needed a text relocation |
+| [494](bug-494-float32-corners-shift-columns.md) | fixed | A scatter with 32-bit coordinates skipped a column and shifted the others |
+| [496](bug-496-actions-receipts-overwritten.md) | fixed | After a gateway's outage, actions that had run stayed `scheduled` in the history |
+| [498](bug-498-netcdf-masking-turned-off.md) | fixed | With masking or scaling turned off, a netCDF4 Variable's gaps and packed numbers were scattered as data |
