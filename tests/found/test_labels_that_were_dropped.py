@@ -171,3 +171,22 @@ def test_a_list_of_layers_is_refused_unless_they_have_x_last(run, kind):
         run["air"].scatter("heat", [layer.T, layer.T])
     run["air"].scatter("heat", [layer, layer]).wait()
     assert np.array_equal(run["air"].window("heat", shape=(4, 4)).value, rows)
+
+
+def test_labels_count_down_a_table_and_in_any_coordinate(run):
+    pandas, sea = pytest.importorskip("pandas"), run["sea"]
+    table = pandas.DataFrame({"y": [1.0, 2.0], "x": [5.0, 6.0]})
+    for via in (table, table.T, xarray.DataArray(table.T)):
+        assert sea.line("column", (0, 0), (7, 7), via=via).result["via"] == [[5, 1], [6, 2]]
+    assert sea.probe("column", xarray.DataArray([1.5, 5.5], {"axis": ("n", ["y", "x"])}, "n")).value == 5
+    box = xarray.DataArray([0, 3, 4, 8], {"edge": ("n", ["xmin", "xmax", "ymin", "ymax"])}, "n")
+    with pytest.raises(livesteer.BadRequest, match="labelled"):
+        sea.max("column", region=box)
+
+
+@pytest.mark.parametrize(("given", "axis", "at"), [({"axis": None}, "z", 2), ({"axis": "y", "offset": 0.5}, "y", 0.5)])
+def test_a_geotiff_says_where_it_cuts(run, tmp_path, given, axis, at):
+    rasterio, reply = pytest.importorskip("rasterio"), run["air"].window("heat", shape=(4, 4), **given)
+    reply.save(tmp_path / "cut.tif")
+    with rasterio.open(tmp_path / "cut.tif") as file:
+        assert float(file.tags()[axis]) == at == reply.to_xarray().coords[axis]

@@ -189,6 +189,8 @@ def check_position(spec: ObjectSpec, name: str, value: Any, upright: bool = Fals
 
 def in_axis_order(spec: ObjectSpec, name: str, value: Any) -> Any:
     """A point, or rows of points, with x first if its numbers are named."""
+    if getattr(value, "ndim", 0) == 2 and not _names_axes(value) and _names_axes(getattr(value, "T", None)):
+        value = value.T
     labels = [str(it).lower() for it in _labels(value)]
     if not labels and isinstance(value, list | tuple) and any(map(_labels, value)):
         return [in_axis_order(spec, name, it) for it in value]
@@ -237,12 +239,19 @@ def _may_be_lon_lat(spec: ObjectSpec) -> bool:
     return _is_lon_lat(spec.crs) if spec.crs else crs.may_be_degrees(crs.outline_of(spec))
 
 
+def _names_axes(value: Any) -> bool:
+    labels = {str(it).lower() for it in _labels(value)}
+    return bool(labels) and labels <= _AXES.keys()
+
+
 def _labels(value: Any) -> list[Any]:
     """Along the last axis of a table, DataArray, record or named tuple."""
     if hasattr(value, "iloc"):
         return list(value.axes[-1])
     if meanings.has_coords(value):
-        return list(value.indexes.get(value.dims[-1], ())) if value.dims else []
+        along = [it for it in value.coords.values() if it.ndim and it.dims == value.dims[-1:]]
+        texts = [it.values.tolist() for it in along if it.dtype.kind in "OUT"]
+        return list(value.indexes.get(value.dims[-1], texts[0] if texts else ())) if value.dims else []
     return list(getattr(value, "_fields", None) or getattr(getattr(value, "dtype", None), "names", None) or ())
 
 

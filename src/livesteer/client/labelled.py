@@ -76,9 +76,20 @@ def _raster(reply: ReplyLike) -> Raster:
         raise BadRequest(f"a GeoTIFF holds a picture such as a window, and {reply.view} gives none; use .nc")
     value = result["value"]
     values = {name: with_gaps(name, value, np.broadcast_to(result.get("mask", False), value.shape))}
-    crs = reply.spec.crs if reply.args.get("axis", "z") == "z" else ""  # an upright plane is on no map
+    crs = reply.spec.crs if _axis(reply) == "z" else ""  # an upright plane is on no map
     facts = {"object": reply.spec.name, "step": reply.step, "time": reply.time, "complete": int(reply.complete)}
-    return Raster(values, {name: result.get("unit", "")}, result["extent"][:2], spacing, crs, facts)
+    return Raster(values, {name: result.get("unit", "")}, result["extent"][:2], spacing, crs, facts | _cut(reply))
+
+
+def _axis(reply: ReplyLike) -> str:
+    """The one that a picture looks along."""
+    return reply.args.get("axis") or "z"
+
+
+def _cut(reply: ReplyLike) -> dict[str, Any]:
+    """Where on that axis it lies, if it is a plane through a 3-D object."""
+    is_cut = "offset" in reply.result and "axis" in reply.spec.views[reply.view].params
+    return {_axis(reply): reply.result["offset"]} if is_cut else {}
 
 
 def _spacing(result: dict[str, Any]) -> list[float]:
@@ -92,11 +103,10 @@ def _spacing(result: dict[str, Any]) -> list[float]:
 def _coordinates(reply: ReplyLike, value: np.ndarray) -> tuple[list[str], dict[str, Any]]:
     result = reply.result
     if "extent" in result and value.ndim == 2:
-        across, up = (axis for axis in AXES if axis != reply.args.get("axis", "z"))
+        across, up = (axis for axis in AXES if axis != _axis(reply))
         x0, y0, x1, y1 = result["extent"]
         coords = {across: _centres(x0, x1, value.shape[1]), up: _centres(y0, y1, value.shape[0])}
-        is_cut = "offset" in result and "axis" in reply.spec.views[reply.view].params
-        return [up, across], coords | ({reply.args.get("axis", "z"): result["offset"]} if is_cut else {})
+        return [up, across], coords | _cut(reply)
     if "start" in result and "end" in result and value.ndim == 1:
         vertices = np.array([result["start"], *result.get("via", ()), result["end"]])
         reached = np.append(0, np.linalg.norm(np.diff(vertices, axis=0), axis=1).cumsum())
