@@ -14,7 +14,6 @@ import logging
 import math
 from binascii import crc_hqx
 from collections.abc import Callable, Sequence
-from functools import cached_property
 from itertools import islice
 from time import monotonic, perf_counter, thread_time
 from types import CodeType
@@ -44,6 +43,7 @@ from livesteer.model.spec import name_in
 from livesteer.rank.applier import PRESENT_RULES, Applier, Arrays, Result, is_librarys_refusal, met_no_refusal
 from livesteer.rank.clock import held_s
 from livesteer.rank.comm import Communicator, Counting
+from livesteer.rank.doubts import Doubts, with_keys
 from livesteer.rank.ending import hold_alike
 from livesteer.rank.failures import Failures, describe
 from livesteer.rank.fates import Fates
@@ -71,10 +71,6 @@ class Spent(NamedTuple):
     reductions: int  # that made the ranks meet; the same on all of them
     blocked_s: float  # in those reductions
     commands: int  # the same on all ranks
-
-
-def _keys_of(command: Command) -> list[str]:
-    return [command.key] if command.key else [key for part in command.parts for key in _keys_of(part)]
 
 
 class Commands:
@@ -110,6 +106,8 @@ class Commands:
         self._repeated_at = -math.inf  # a new command's sender may have seen what ran then, effects and all
         self._skipped = {*resumed.skipped, *dropped}
         self._new_skips = [it for it in opening.skip if it > resumed.index or it in dropped]
+        skipping = bool(dropped) or max(script.skipped, default=0) > resumed.index
+        self._doubts = Doubts(self.incarnations, opening.clues, skipping)
         self._warned_of: int | None = None  # the step of a closing
         self._astray = ""  # why this attempt is not the run's, so that nothing of it may be saved
         self._reactions: dict[str, tuple[Callable[[], UsageError | None], int]] = {}
@@ -122,7 +120,6 @@ class Commands:
         self._cpu_s = self._held_s = self._lapped_at = 0.0
         self.pace, self._waits = Pace(), ((-1, -1), False)
         self._payloads.skipped = frozenset(script.skipped)
-        self._scripted = len(script.entries)  # ranks may differ in those that come after
         self._payloads.expect_script(resumed.index + len(script.entries))
         if not self.ledger.take(script.entries):
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
@@ -169,28 +166,9 @@ class Commands:
         self._reactions[effect] = reaction, per_step
         self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.items())), 0)
 
-    def in_doubt_after_deleting(self, name: str) -> int | None:
-        """A command whose fate depends on whether a resumed solver's first `delete` of this name is a new deletion.
-
-        It is taken for a start-up's unless the run has deleted the name since its own. Decided commands go by name.
-        """
-        count, named = self.resumed.incarnations[name], self._named_at_first.get(name, [])
-        if count < 2 and all([incarnation <= count for incarnation, _, _ in named]):
-            return None
-        return next((index for incarnation, index, undecided in named if undecided and incarnation >= count), None)
-
-    @cached_property
-    def _named_at_first(self) -> dict[str, list[tuple[int, int, bool]]]:
-        """Before the first boundary: each incarnation that a command names, its index, and whether it is undecided."""
-        waiting = [(index, it, index not in self._repeats.actions) for index, it in self._schedules.waiting.items()]
-        for place, entry in enumerate(islice(self.ledger.pending, self._scripted)):
-            if entry.index not in self._payloads.skipped:
-                waiting.append((entry.index, decode_command(entry.body), place >= len(self._repeats.steps)))
-        named: dict[str, list[tuple[int, int, bool]]] = {}
-        for index, command, undecided in waiting:
-            for key in _keys_of(command):
-                named.setdefault(name_in(key), []).append((int(key.rpartition("#")[2]), index, undecided))
-        return named
+    def doubt(self, name: str) -> int | None:
+        """Call it for a `delete` that is not counted. Returns a command for which it is unclear what that means."""
+        return self._doubts.add(name, self._schedules.waiting, self._repeats.actions)
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
@@ -513,12 +491,9 @@ class Commands:
 
     def _for_present_objects(self, command: Command, saved: Outcome | None) -> Command:
         """One that has run at this step found the object that has its name, however often that has been deleted."""
-        if not saved or saved.moved or saved.step != self._step or not self._repeats.binds(saved):
-            return command
-        if not command.key:
-            return replace(command, parts=tuple([self._for_present_objects(it, saved) for it in command.parts]))
-        name = name_in(command.key)
-        return replace(command, key=f"{name}#{self.incarnations.get(name, 0)}")
+        if saved and not saved.moved and saved.step == self._step and self._repeats.binds(saved):
+            return with_keys(command, lambda key: f"{name_in(key)}#{self.incarnations.get(name_in(key), 0)}")
+        return with_keys(command, self._doubts.key_now) if self._doubts.names else command
 
     def _note(self, receipt: Receipt, saved: Outcome | None, command: Command | None) -> None:
         lapped_at, self._lapped_at = self._lapped_at, perf_counter() - self._comm.blocked_s
@@ -597,8 +572,9 @@ class Commands:
     def _schedule(self, index: int, schedule: Command, saved: Outcome | None) -> Result:
         if "at_time" in schedule.args:
             self._time_before, self._time = self._times.least((self._time_before, self._time))
+        schedule = self._for_present_objects(schedule, saved)
         if self._repeats.binds(saved):
-            self._schedules.add(index, self._for_present_objects(schedule, saved))
+            self._schedules.add(index, schedule)
             return Result("applied", True)
         if reason := self._schedules.objection(schedule, self._before):
             return Result("rejected", True, error=reason)

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
+from livesteer.model.entries import BACKLOG_MAX, SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.run_folder import COPIED_BYTES_PER_S
 from livesteer.rank.takeover import note_attempt, started_file
@@ -69,6 +69,13 @@ class LogClient:
             for entry in self._call(tree.Fetch(after)).script.entries[: last - after]:
                 after = entry.index
                 yield entry
+
+    def unsaved(self, progress: Progress, script: Script) -> Iterator[Entry]:
+        """The entries that follow the script's. A backlog at most, since clients may be adding more."""
+        after = first = progress.index + len(script.entries)
+        while after < first + BACKLOG_MAX and (page := self._call(tree.Fetch(after)).script.entries):
+            after = page[-1].index
+            yield from page
 
     def download(self, blob: Blob) -> bytes:
         if not self._closing:

@@ -21,6 +21,7 @@ from livesteer.model.cluster import Cluster, LogPlace, load_cluster
 from livesteer.model.entries import CHECKPOINT_FORMAT, Blob, Command, Entry, Outcome, Progress, Script, genesis
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.comm import Communicator, from_first
+from livesteer.rank.doubts import Clues, gather_clues
 from livesteer.rank.ledger import decode_command
 from livesteer.rank.takeover import Lookout
 from livesteer.wire import codec
@@ -67,6 +68,7 @@ class AttemptStart(Struct, frozen=True):
     error: str = ""
     unsaved: Unsaved | None = None
     skip: list[int] = []  # as `attach` was given it
+    clues: dict[str, Clues] = {}
 
     @property
     def budget(self) -> float:
@@ -108,7 +110,8 @@ class LogSource:
             log = WholeLog.read(self._replay)
             progress = _adopt(progress, log.run_id)
             script = self._with_blobs(log.replay(progress, skip))
-            return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()))
+            clues = gather_clues(progress, script, log.unsaved()) if progress else {}
+            return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()), clues=clues)
         if not self._folder:
             return AttemptStart(Script(progress.run_id, attempt=progress.attempt) if progress else Script(""), progress)
         from livesteer.rank.log_client import LogClient
@@ -120,7 +123,8 @@ class LogSource:
         attempt, script = self._client.begin(progress, skip, _abandoned_attempt(cluster.run_id, progress))
         self.run_folder = RunFolder(Lookout(Path(self._folder), cluster.run_id, attempt), cluster)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
-        return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
+        clues = gather_clues(progress, script, self._client.unsaved(progress, script)) if progress else {}
+        return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster), clues=clues)
 
     def seal(self, attempt: int, step: int, after: int | None, digest: bytes = b"") -> Ending:
         """Close the log, and get the entries that follow `after`, whose hash is `digest`, as far as they can be had."""

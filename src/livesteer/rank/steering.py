@@ -185,7 +185,7 @@ class Steering:
         dropped = {key: self._saved_values.pop(key) for key in list(self._saved_values) if name_in(key) == name}
         if not self._begun and name in self._commands.resumed.incarnations and not self._has_anywhere(name):
             self._doubted_values |= dropped
-            self._doubted_commands[name] = self._commands.in_doubt_after_deleting(name)
+            self._doubted_commands[name] = self._commands.doubt(name)
             return  # it may be starting up as it first did, so commands that wait for this name are still for it
         self._commands.values_elsewhere.pop(f"{name}#{self._incarnations.get(name, 0)}", None)
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
