@@ -84,7 +84,7 @@ def test_one_restarts_soon_after_the_third_has_gone(members, gone):
 @pytest.mark.parametrize(
     "when",
     with_and_without(
-        "has the furthest disk", "is a voter", "bug 466: both forget their pair before they restart the log", False
+        "has the furthest disk", "is a voter", "bug 466: an ending member waits only 8 s for its partner to join", False
     ),
 )
 def test_both_restart_one_after_the_other(members, when):

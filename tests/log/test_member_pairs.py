@@ -40,6 +40,21 @@ from livesteer.log import member
 member.Member._open = lambda *_: asyncio.sleep(0)
 member.main()
 """
+JOINS_ONCE_LET = """
+import asyncio
+from pathlib import Path
+from livesteer.log import member
+
+join, is_voter, gate = member.Member._join_as_learner, member.Member._is_voter, Path("GATE")
+
+async def is_voter_once_alone(it):
+    return gate.with_name("alone").exists() and await is_voter(it)
+
+member.FINISH_S = 120
+member.Member._join_as_learner = lambda it, reports: join(it, reports) if gate.exists() else asyncio.sleep(0)
+member.Member._is_voter = is_voter_once_alone
+member.main()
+"""
 SLOW_TO_MAKE_ROOM = """
 import time
 from livesteer.log import member, member_disk
@@ -151,6 +166,31 @@ async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_open
     members.close()
     members.start(*members.all)
     assert await count_commands(members) == 2
+
+
+KILLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 466: both have forgotten their pair by then")
+
+
+@pytest.mark.parametrize("how", ["ended", pytest.param("killed", marks=KILLED)])
+async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeypatch, how):
+    """The partner is also slow to notice that it has become a voter."""
+    members = start()
+    await pair_up(members)
+    members.close()
+    gate = members.folder / "gate"
+    with monkeypatch.context() as patch:
+        patch.setattr("tests.log.members._MEMBER", JOINS_ONCE_LET.replace("GATE", str(gate)))
+        members.start(0, 1)
+    (founder,) = await happens(lambda: [it for it in (0, 1) if "restarts the log" in members.said(it)])
+    members.supervisors[founder].terminate() if how == "ended" else members.kill(founder)
+    gate.touch()
+    if how == "ended":
+        await happens(lambda: members.supervisors[founder].poll() is not None)
+    gate.with_name("alone").touch()
+    members.start(founder)
+    if how == "killed":
+        assert not await stays_closed(members, 0, 1)
+    await log_up_to(members, 2)
 
 
 async def test_a_learner_that_is_slow_to_make_room_is_not_taken_to_be_gone(start, monkeypatch):

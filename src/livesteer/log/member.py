@@ -55,6 +55,7 @@ QUORUM_LOST_S = 3.0  # several elections
 DEFERRALS_MAX = 30  # ticks for which an earlier member, or a learner that doesn't run, may hold up a joiner
 AUDIT_S, AUDIT_SHARE = 60.0, 0.02  # a voter reads its own copy this often, and for this share of its time at most
 REREAD_S = 10.0
+FINISH_S = 8.0  # for a witness that is asked to end; a role has 10 s
 RENOTE_S = 2.0  # a note counts only while etcd's last two journal files, of 64 MB each, reach back to it
 _BLOCKED = (
     "waits, since too few disks are sound, and those that can't be read may hold acked commands; "
@@ -108,6 +109,10 @@ class Member:
         self._task = asyncio.create_task(self._supervise())
 
     async def close(self) -> None:
+        """A witness first reopens the log. Once it has begun to, no disk shows that two members are enough."""
+        deadline = self._now() + FINISH_S
+        while self._report.partner is not None and self._now() < deadline:
+            await asyncio.sleep(TICK_S)
         if self.state == "voting":
             with suppress(TimeoutError):
                 async with asyncio.timeout(ASK_S):
@@ -305,8 +310,12 @@ class Member:
             except Damaged as error:
                 raise Unavailable(f"the copy that the others gave it is damaged: {error}") from error
             self._disk.sync(data)
-            await self._until(lambda: self._promote(me), lambda: self._is_listed(me))
-            await self._until(self._is_voter, lambda: self._is_listed(me))
+            try:
+                await self._until(lambda: self._promote(me), lambda: self._is_listed(me))
+                await self._until(self._is_voter, lambda: self._is_listed(me))
+            except Unavailable:  # if it was made a voter just before, it may be a witness
+                if not any(it.id == me and not it.learner for it in (await self._voice.own_view())[1]):
+                    raise
             self._disk.trust(data)
             await self._vote(data)
 
@@ -390,6 +399,8 @@ class Member:
                         others = [it.id for it in roll.members if self._peer not in it.peers]
                         reclaimed = await voice.reclaim_space(others, reclaimed)
                         await self._open(roll, awaited) if closed else is_open.set()
+                    if not closed:
+                        self._report = MemberReport("running")
                     if len(roll.members) != 2:
                         self._noted = None
                     elif not closed and (not self._noted or healthy > sighted + RENOTE_S):
