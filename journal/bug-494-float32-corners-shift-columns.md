@@ -11,4 +11,4 @@ when inner ones are. So an edge may also move to a fraction of a cell, down to a
 
 **Test.** `test_a_centre_between_two_elements_takes_the_second_though_coordinates_have_32_bits` in `tests/found/test_scatters_in_tiles.py`. All three cases failed before.
 
-**Cost.** Where rounding is over a quarter of a cell, or of that fraction of one, the coordinates can't say which element is meant, and the edge stays.
+**Cost.** Where rounding is over 1% of a cell, the edge stays. That remainder is counted under bug 492.

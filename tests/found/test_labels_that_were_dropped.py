@@ -145,13 +145,21 @@ def test_a_box_whose_numbers_are_named_is_read_by_its_names(run):
         run["sea"].set("level", 1.0, region=namedtuple("Box", names)(*numbers)).wait()
         return np.argwhere(run["sea"].window("level", shape=(8, 8)).value).tolist()
 
-    for names in ("left bottom right top", "x1 y1 x2 y2", "minx miny maxx maxy", "W S E N", "a b c d"):
+    for names in (
+        "left bottom right top",
+        "x1 y1 x2 y2",
+        "minx miny maxx maxy",
+        "W S E N",
+        "a b c d",
+        "r0 z0 r1 z1",
+        "ymin zmin ymax zmax",
+    ):
         assert written(names, 4, 0, 6, 1) == [[0, 4], [0, 5]], names
     for names in ("south west north east", "min_lat min_lon max_lat max_lon", "y0 x0 y1 x1"):
         assert written(names, 0, 4, 1, 6) == [[0, 4], [0, 5]], names
-    for names in ("xmin xmax ymin ymax", "xlo xhi ylo yhi", "left right bottom top"):
+    for names in ("xmin xmax ymin ymax", "xlo xhi ylo yhi", "left right bottom top", "xmin xmax zmin zmax"):
         assert written(names, 4, 6, 0, 1) == [[0, 4], [0, 5]], names
-    for names in ("x0 x1 y0 y1", "x y width height", "x y w h"):
+    for names in ("x0 x1 y0 y1", "x y width height", "x y w h", "z0 x0 z1 x1"):
         with pytest.raises(livesteer.BadRequest, match="labelled"):
             written(names, 1, 2, 3, 4)
     for names, numbers in [

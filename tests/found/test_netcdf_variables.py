@@ -11,7 +11,7 @@ import pytest
 from livesteer import BadRequest
 from tests.found.still_solver_support import start_solver
 
-netcdf, _ = pytest.importorskip("netCDF4"), pytest.importorskip("xarray")
+netcdf, xarray = pytest.importorskip("netCDF4"), pytest.importorskip("xarray")
 
 ROWS = np.arange(16.0).reshape(4, 4)
 CENTRES = np.arange(4) + 0.5
@@ -108,3 +108,14 @@ def test_gaps_and_packing_are_refused_though_the_library_is_told_to_ignore_them(
     with pytest.raises(BadRequest, match="is packed"):
         run["sea"].scatter("bed", packed)
     run["sea"].scatter("bed", whole).wait()
+
+
+def test_coordinates_that_are_still_packed_are_refused(run, file):
+    add(file, "x", "x", CENTRES, "i2", scale_factor=0.5)
+    bed = add(file, "bed", "yx", ROWS)
+    run["sea"].scatter("bed", bed).wait()
+    assert run["sea"].window("bed", shape=(4, 4)).value.tolist() == ROWS.tolist()
+    file.set_auto_scale(False)
+    for values in bed, xarray.DataArray(ROWS, {"x": ("x", file["x"][:].data, {"scale_factor": 0.5})}, ("y", "x")):
+        with pytest.raises(BadRequest, match="x of values is packed"):
+            run["sea"].scatter("bed", values)

@@ -207,13 +207,16 @@ def in_axis_order(spec: ObjectSpec, name: str, value: Any) -> Any:
 
 def in_corner_order(box: Any) -> list[Any]:
     """A named tuple's numbers, the low corner first. What a name doesn't say, its place does."""
-    dim, order = len(box) // 2, []
-    for at, label in enumerate(map(str.lower, box._fields)):
-        parts = _EDGE.fullmatch((_FLAT_EDGES if dim == 2 else _EDGES).get(label, label))
-        assert parts
-        place = _SIDES.get(parts[1] or parts[3], at // dim) * dim + _AXES.get(parts[2], at % dim)
-        order.append(-1 if label in ("width", "height") else place)
-    if sorted(order) != list(range(len(box))):
+    dim, labels = len(box) // 2, [it.lower() for it in box._fields]
+    edges = _FLAT_EDGES if dim == 2 else _EDGES
+    parts = [found.groups() for it in labels if (found := _EDGE.fullmatch(edges.get(it, it)))]
+    names = list(dict.fromkeys(name for _, name, _ in parts))
+    axes = {it: at for at, it in enumerate(names)} if dim == 2 and names[1:] == ["z"] else _AXES  # an upright plane
+    order = [
+        _SIDES.get(before or after, at // dim) * dim + axes.get(name, at % dim)
+        for at, (before, name, after) in enumerate(parts)
+    ]
+    if sorted(order) != list(range(len(box))) or {"width", "height"} & {*labels}:
         raise BadRequest(f"the region is labelled {', '.join(box._fields)}; give plain numbers, the low corner first")
     return [box[at] for at in np.argsort(order)]
 
@@ -268,7 +271,8 @@ def check_placeless(name: str, value: Any, unit: str) -> None:
 def _check_units(spec: ObjectSpec, found: list[Axis]) -> None:
     for it, spellings in zip(found, _unit_spellings(spec), strict=False):
         if it.centres is not None:
-            meanings.check_unit(f"the {it.centres.name} of values", it.centres, *spellings)
+            meanings.check_unit(name := f"the {it.centres.name} of values", it.centres, *spellings)
+            meanings.check_packing(name, it.centres, it.centres.attrs)
 
 
 def _unit_spellings(spec: ObjectSpec) -> tuple[list[str], ...]:

@@ -40,7 +40,7 @@ def check(name: str, value: Any, unit: str) -> None:
     if is_netcdf(value):
         _check_netcdf(name, value)
     elif (attrs := getattr(value, "attrs", None)) is not None:
-        _check_packing(name, value, attrs)
+        check_packing(name, value, attrs)
         _check_gaps(name, np.asarray(value), attrs, getattr(value, "encoding", {}))
 
 
@@ -55,7 +55,9 @@ def is_netcdf(value: Any) -> bool:
 
 
 def netcdf_attrs(variable: Any) -> dict[str, Any]:
-    return {name: variable.getncattr(name) for name in variable.ncattrs()}
+    """Without those that its library has already applied to its numbers."""
+    applied = ("scale_factor", "add_offset", "_Unsigned") if variable.scale else ()
+    return {name: variable.getncattr(name) for name in variable.ncattrs() if name not in applied}
 
 
 def members(value: Any) -> Iterator[Any]:
@@ -99,7 +101,7 @@ def _same_unit(one: str, other: str) -> bool:
 def _check_netcdf(name: str, variable: Any) -> None:
     """Its library unpacks it and masks its gaps, unless it has been told not to."""
     if not variable.scale:
-        _check_packing(name, variable, netcdf_attrs(variable))
+        check_packing(name, variable, netcdf_attrs(variable))
     if not variable.mask:
         variable.set_auto_mask(True)
         try:
@@ -110,7 +112,7 @@ def _check_netcdf(name: str, variable: Any) -> None:
             raise BadRequest(f"{name} has {count} gaps, as its file marks them; fill them, or cut them off")
 
 
-def _check_packing(name: str, value: Any, attrs: dict[str, Any]) -> None:
+def check_packing(name: str, value: Any, attrs: dict[str, Any]) -> None:
     for key, neutral in (("scale_factor", 1), ("add_offset", 0), ("scales", 1), ("offsets", 0)):
         if np.any(np.asarray(attrs.get(key, neutral)) != neutral):
             raise BadRequest(f"{name} is packed, with a {key} of {brief(attrs[key])}; {_DECODE}")

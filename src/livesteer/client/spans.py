@@ -55,11 +55,18 @@ def of(spec: ObjectSpec, array: Any, axes: list[Axis], box: list[float], chosen:
         if turn := axes[axis].turn:
             span = _wrapped(span, low, high, turn, slack if chosen else max(slack, crs.grain_of(spec) / 2.01))
         snapped = [
-            end if abs(at - end) <= slack else _on_grid(spec, axis, at, size, it.rounding)
+            end if abs(at - end) <= slack else _on_grid(spec, axis, at, size, _rounding_shown(axes[axis], it))
             for at, end in ((span.low, low), (span.high, high))
         ]
         found[axis] = Span(span.order, *snapped)
     return found
+
+
+def _rounding_shown(axis: Axis, centres: _Centres) -> float:
+    """0 if the coordinates are exact: evenly spaced to the last bit, and just what they are printed as."""
+    ends = axis.centres.values[centres.order[[0, 1 % len(centres.order), -1]]]
+    exact = len(set(np.diff(centres.rising))) <= 1 and all(float(str(it)) == float(it) for it in ends)
+    return 0.0 if exact else centres.rounding
 
 
 def _on_grid(spec: ObjectSpec, axis: int, edge: float, size: float, rounding: float) -> float:
@@ -72,7 +79,8 @@ def _on_grid(spec: ObjectSpec, axis: int, edge: float, size: float, rounding: fl
         return edge
     grid = grid_of(spec)
     spacings = grid.spacing[:, axis].tolist()
-    slack = min(_NEAR * min(size, spacings[-1]) + rounding, size / 4)
+    cell = min(size, spacings[-1])
+    slack = min(_NEAR * cell + rounding, _SLACK * cell)
     for parts_max in (1, _PARTS_MAX):
         near = []
         for level, spacing in enumerate(spacings):
