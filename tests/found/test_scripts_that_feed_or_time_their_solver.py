@@ -66,6 +66,11 @@ def test_a_background_solver_is_told_only_by_its_trap(site, delay_s, start):
     assert end(site, f"{trap}\n{start} &\nwait") == [*SAVED, "copied"]
 
 
+@pytest.mark.parametrize("option", ["-k 0.5", "--kill-after=0.5"])
+def test_a_time_limit_that_has_not_run_out_kills_no_solver(site, option):
+    assert end(site, f"trap '{COPY}' TERM\ntimeout {option} 1h $SOLVER") == [*SAVED, "copied"]
+
+
 @pytest.mark.parametrize("solver", ["$SOLVER", "timeout 1h $SOLVER"])
 def test_a_solver_saves_though_a_trap_ends_its_subshell(site, solver):
     assert end(site, f"trap 'kill $!' TERM\n(cd .; {solver}; date) &\nwait") == SAVED

@@ -154,8 +154,9 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
             for child in foreground:  # which grows
                 foreground += children.get(child.pid, [])
             found.in_the_way += foreground
-        # Once a `timeout` has passed SIGTERM on, it ignores another, as from the trap.
-        timed = {it: timer for timer in foreground if name_of(timer) == TIMER for it in children.get(timer.pid, [])}
+        # Once a `timeout` has passed SIGTERM on, it ignores another, as from the trap. But with -k it goes on to kill.
+        timers = [it for it in foreground if name_of(it) == TIMER and not _kills_after(it)]
+        timed = {it: timer for timer in timers for it in children.get(timer.pid, [])}
         return [process, *[timed.get(it, it) if number == signal.SIGTERM else it for it in handlers]]
 
     for parent in children.keys() - {process.pid for process in processes}:
@@ -186,14 +187,22 @@ def left_to_trap(script: psutil.Process) -> dict[psutil.Process, psutil.Process]
     return found
 
 
-def statuses_at_limit(timer: psutil.Process) -> tuple[int, ...]:
-    """Those by which a `timeout` shows that it has sent SIGTERM to its whole group."""
+def _options_of(timer: psutil.Process) -> dict[str, str] | None:
     words = []
     with suppress(psutil.Error):
         words = timer.cmdline()[1:]
-    try:
-        options = dict(getopt(words, "fk:ps:v", _TIMER_OPTIONS)[0])
-    except GetoptError:
+    with suppress(GetoptError):
+        return dict(getopt(words, "fk:ps:v", _TIMER_OPTIONS)[0])
+    return None
+
+
+def _kills_after(timer: psutil.Process) -> bool:
+    return not {"-k", "--kill-after"}.isdisjoint(_options_of(timer) or ())
+
+
+def statuses_at_limit(timer: psutil.Process) -> tuple[int, ...]:
+    """Those by which a `timeout` shows that it has sent SIGTERM to its whole group."""
+    if (options := _options_of(timer)) is None:
         return ()
     name = (options.get("-s") or options.get("--signal") or "TERM").upper().removeprefix("SIG")
     if name not in ("TERM", str(int(signal.SIGTERM))) or options.keys() & {"-f", "--foreground"}:
