@@ -24,6 +24,7 @@ from tests.ports import free_ports
 from tests.support import wait_until
 
 T = TypeVar("T")
+PORTS = 32  # for a run: each gateway takes four with its log member, and each station one
 ROOT = Path(__file__).parents[2]
 SOLVER = (sys.executable, str(Path(__file__).with_name("deployment_solver.py")))
 
@@ -73,7 +74,7 @@ class Deployment:
         return said
 
     def init(self, *options: object, program: object = "livesteer") -> dict[str, Any]:
-        self.must(program, "init", "--dir", self.folder, "--port", free_ports(20), "--shm-dir", self.shm, *options)
+        self.must(program, "init", "--dir", self.folder, "--port", free_ports(PORTS), "--shm-dir", self.shm, *options)
         return json.loads((self.folder / "cluster.json").read_text())
 
     def role(self, kind: str, *options: object, name: str = "", program: object = "livesteer") -> Any:
