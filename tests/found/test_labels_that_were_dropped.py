@@ -162,6 +162,9 @@ def test_a_box_whose_numbers_are_named_is_read_by_its_names(run):
     for names in ("x0 x1 y0 y1", "x y width height", "x y w h", "z0 x0 z1 x1"):
         with pytest.raises(livesteer.BadRequest, match="labelled"):
             written(names, 1, 2, 3, 4)
+    for names in ("xmin zmin xmax zmax", "ymin zmin ymax zmax"):
+        with pytest.raises(livesteer.BadRequest, match="labelled"):
+            run["air"].set("heat", 1.0, region=namedtuple("Box", names)(0, 1, 2, 3))
     for names, numbers in [
         ("west south bottom east north top", (0, 1, 2, 1, 3, 4)),
         ("z0 y0 x0 z1 y1 x1", (2, 1, 0, 4, 3, 1)),

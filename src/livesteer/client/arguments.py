@@ -124,7 +124,7 @@ def region(spec: ObjectSpec, value: Any) -> Any:
     if hasattr(value, "__geo_interface__"):
         return Region.parse(value).to_wire()
     if isinstance(value, tuple) and len(getattr(value, "_fields", ())) in (4, 6):
-        return axes.in_corner_order(value)
+        return axes.in_corner_order(spec, value)
     if not hasattr(value, "__array__"):
         return value
     axes.check_unlabelled(value)

@@ -205,13 +205,14 @@ def in_axis_order(spec: ObjectSpec, name: str, value: Any) -> Any:
     return numbers[..., np.argsort(order)].tolist()
 
 
-def in_corner_order(box: Any) -> list[Any]:
+def in_corner_order(spec: ObjectSpec, box: Any) -> list[Any]:
     """A named tuple's numbers, the low corner first. What a name doesn't say, its place does."""
     dim, labels = len(box) // 2, [it.lower() for it in box._fields]
     edges = _FLAT_EDGES if dim == 2 else _EDGES
     parts = [found.groups() for it in labels if (found := _EDGE.fullmatch(edges.get(it, it)))]
     names = list(dict.fromkeys(name for _, name, _ in parts))
-    axes = {it: at for at, it in enumerate(names)} if dim == 2 and names[1:] == ["z"] else _AXES  # an upright plane
+    is_upright = spec.dim != 3 and dim == 2 and names[1:] == ["z"]
+    axes = {names[0]: 0, "z": 1} if is_upright else _AXES
     order = [
         _SIDES.get(before or after, at // dim) * dim + axes.get(name, at % dim)
         for at, (before, name, after) in enumerate(parts)
