@@ -113,7 +113,10 @@ class LogSource:
             clues = gather_clues(progress, script, log.unsaved()) if progress else {}
             return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()), clues=clues)
         if not self._folder:
-            return AttemptStart(Script(progress.run_id, attempt=progress.attempt) if progress else Script(""), progress)
+            if not progress:
+                return AttemptStart(Script(""))
+            dropped = sorted(progress.schedules.keys() & skip)
+            return AttemptStart(Script(progress.run_id, skipped=dropped, attempt=progress.attempt), progress)
         from livesteer.rank.log_client import LogClient
         from livesteer.rank.run_folder import RunFolder
 
