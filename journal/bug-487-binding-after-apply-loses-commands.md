@@ -1,6 +1,6 @@
 # Bug 487: a solver that binds a new array only after `apply` loses commands, with no error
 
-State: not reached
+State: tried and failed
 
 A model suspected it from reading, and another showed it on one rank, for a solver that swaps two arrays and for one that makes new ones. The manual says to bind before `apply`.
 
@@ -14,4 +14,10 @@ A model suspected it from reading, and another showed it on one rank, for a solv
 | Has not changed since | So does this, while its model is at rest, which is when users pour water in. And every such binding would read the array |
 | Nothing else refers to it | It misses a swap, and refuses a solver that keeps its state in the mesh, unless fetches count, which a [resume forgets](handlers-arrays.md#a-rule-with-no-history) |
 
-**Test.** `tests/core/test_binding_late.py` has a case that is expected to fail.
+**Tried.** A prototype refused a write once two steps in a row had left the bound array alone, and had written the one that was then bound, unchanged, after `apply`. That rule spares a solver that steps in place, and one at rest.
+It refused the write that was lost. But it also refused a solver that redoes its step from the old array when `apply` returns an effect, and which gets its commands today.
+The two make the same calls with the same contents until the command has run, so no refusal can tell them apart.
+
+Only a `failed` outcome after the fact could. It would need a digest, before `apply`, of an array that is not bound yet, and a further agreement among the ranks. That was not built.
+
+**Test.** `tests/core/test_binding_late.py` has a case that is expected to fail, and the solver that redoes its step.
