@@ -1,0 +1,10 @@
+# Bug 511: polling a cheap view during one slow call has all own views refused
+
+State: not reached
+
+Found by a model, testing the fix of [bug 474](bug-474-failing-slow-view-unbounded.md), though it is older. On two nodes, one call took 1.5 and 3 s of shared cores while another user polled a cheap view.
+That view was then refused for the rest of the trial. It was served if the polling began after the call, and in the release 8e7a9b2.
+
+**Cause.** By reading, `_watch_for_loan` counts a view that has only waited behind the slow one as slow too, each time that it is tried again. That came with the fix of bug 330.
+
+**Test.** The second in `tests/found/test_one_slow_call_holds_others_views.py` is expected to fail.
