@@ -11,6 +11,6 @@ Found by a model, testing the operator's tools. The gateway and the solver crash
 **Rejected.** Always heeding the step. Commands apply in order, so one new command from a client that had been idle would hold up everybody's until a resume from an old checkpoint had got that far again.
 Heeding it for every command that is sent twice has the same fault, since the first copy after a restart often goes to a dead connection.
 
-**What stays.** A gateway that starts only after the resume has begun can't tell when that was, and holds the command only to what it has heard. The same goes for a command that is in doubt through two resumes.
+**What stays.** A gateway that starts only after the resume has begun can't tell when that was, and holds the command only to what it has heard. Nor can one of several gateways: see [bug 513](bug-513-late-gateway-holds-a-new-command.md). The same goes for a command that is in doubt through two resumes.
 
-**Test.** `test_a_command_in_doubt_follows_what_its_sender_saw_and_a_later_one_need_not`, in `tests/found/test_command_applies_before_the_step_its_sender_saw.py`. Its first case failed before. The finder's script passes.
+**Test.** `test_a_command_in_doubt_follows_what_its_sender_saw_and_a_later_one_need_not`, in `tests/found/test_command_applies_before_the_step_its_sender_saw.py`. Its first case failed before. The finder's script passes. The next test there, of a gateway that starts later, is expected to fail.

@@ -6,7 +6,7 @@ A model noted it while reading, and another reproduced it. With 1,000 actions wa
 
 **Cause.** A rank keeps its newest 2,048 receipts of actions. A schedule makes two, and gateways bounded only the receipts of entries.
 
-**Fix.** A gateway lets a schedule into the log only while fewer than 458 entries have no saved outcome. Otherwise it waits, as it does for the budget.
+**Fix.** A gateway lets a schedule into the log only while the ring has room for the actions that wait, and twice for each unsaved schedule. The first limit was cruder, and caused [bug 508](bug-508-schedules-refused-in-a-long-step.md). Otherwise it waits, as it does for the budget.
 
 **Failed attempts.** With steps of 10 ms the budget usually refused the schedules first, so the test has long steps. A larger ring was weighed, and would take 450 KB more of each rank's shared memory.
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import shutil
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -92,6 +93,32 @@ def test_a_command_in_doubt_follows_what_its_sender_saw_and_a_later_one_need_not
             assert doubt.value.ticket.wait().step > seen
         else:
             assert water.add("level", 1.0).wait().step < seen
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 490: that gateway can't tell when the resume began")
+def test_a_command_in_doubt_follows_what_its_sender_saw_at_a_gateway_that_starts_later(start_cluster, tmp_path):
+    (program := tmp_path / "solver.py").write_text(SOLVER)
+    command = [sys.executable, str(program), str(tmp_path)]
+    cluster, awake = start_cluster(command=command, nodes=1, ranks=1), threading.Event()
+    with cluster.connect(timeout=120) as run:
+        water, session = run["water"], run._inner.session
+        wait_until(lambda: water.probe("level", (0.5, 0.5)).step > 1)
+        session.note(1, seen := run.status().step + 3000)
+        cluster.signal_simulation(9)
+        wait_until(lambda: not cluster.simulation_running(), 30, "the solver's end")
+        cluster.stop("gateway0")
+        with pytest.raises(livesteer.Unavailable) as doubt:
+            water.add("level", 1.0, timeout=1)
+        session.loop.call_soon_threadsafe(awake.wait, 120)  # the client is away until then
+        try:
+            cluster.kill("gateway0")
+            cluster.start_command([*command, "resume"])
+            with cluster.connect(timeout=60) as other:
+                wait_until(lambda: (it := other.status()).attempt == 2 and it.state == "running", 60, "the resume")
+            cluster.restart("gateway0")
+        finally:
+            awake.set()
+        assert doubt.value.ticket.wait().step > seen
 
 
 def test_a_client_says_what_it_has_seen_though_its_gateway_has_yet_to_hear(start_cluster, tmp_path):

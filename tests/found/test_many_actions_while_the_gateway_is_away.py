@@ -40,6 +40,24 @@ while True:
 """
 
 
+def test_a_long_step_takes_hundreds_of_schedules_after_as_many_other_commands(tmp_path):
+    with deployment(tmp_path) as site:
+        site.init("--budget", "1")
+        site.roles()
+        site.start("solver", sys.executable, "-c", SOLVER, env={"LIVESTEER_DIR": str(site.folder)})
+        with site.connect(timeout=60) as run:
+            for _ in range(10):  # so that both kinds have a price
+                run["tally"].set(level=1.0)
+                run.schedule("tally", "note", {}, at_step=10**6).wait()
+            (tmp_path / "pause").touch()
+            until((tmp_path / "paused").exists, "the solver to pause")
+            for _ in range(300):
+                run["tally"].set(level=1.0)
+            last = [run.schedule("tally", "note", {}, at_step=10**6) for _ in range(200)][-1]
+            (tmp_path / "pause").unlink()
+            assert last.wait().status == "applied"
+
+
 def test_the_history_shows_that_each_has_run(tmp_path):
     with deployment(tmp_path) as site:
         site.init("--budget", "1")

@@ -55,6 +55,19 @@ member.Member._join_as_learner = lambda it, reports: join(it, reports) if gate.e
 member.Member._is_voter = is_voter_once_alone
 member.main()
 """
+SLOW_TO_START = """
+import time
+from livesteer.log import etcd_process, member
+
+environment = etcd_process.EtcdProcess._environment
+
+def slowly(it, options):
+    time.sleep(5 * ("initial-cluster-state" in options))
+    return environment(it, options)
+
+etcd_process.EtcdProcess._environment = slowly
+member.main()
+"""
 SLOW_TO_MAKE_ROOM = """
 import time
 from livesteer.log import member, member_disk
@@ -193,10 +206,11 @@ async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeyp
     await log_up_to(members, 2)
 
 
-async def test_a_learner_that_is_slow_to_make_room_is_not_taken_to_be_gone(start, monkeypatch):
+@pytest.mark.parametrize("program", [SLOW_TO_MAKE_ROOM, SLOW_TO_START], ids=["to make room", "to start"])
+async def test_a_learner_that_is_slow_still_joins(start, monkeypatch, program):
     members = start()
     await pair_up(members)
-    monkeypatch.setattr("tests.log.members._MEMBER", SLOW_TO_MAKE_ROOM)
+    monkeypatch.setattr("tests.log.members._MEMBER", program)
     members.start(2)
     assert await count_commands(members) == 1
 

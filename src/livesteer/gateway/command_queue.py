@@ -51,8 +51,7 @@ _IDLE = 0.4  # recent commands: a caller with fewer has had none for a second
 _CANCELS_S = 100.0  # all schedules may be cancelled in about this long with no credit
 _AMPLE = 7 / 8  # of the savings
 _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # beyond its own limit, the log refuses for good
-# The ranks keep so many receipts of actions. A new schedule makes two, and one that is waiting makes one more.
-_UNSAVED_SCHEDULES_MAX = (KEPT[ACTIONS] - SCHEDULES_MAX) // 2 * 7 // 8
+_ACTION_RECEIPTS_MAX = KEPT[ACTIONS] - 48  # the rest is for what other gateways are logging
 _OPEN_UNPRICED_MAX = 64  # before the ranks have said what a command costs
 _UPLOADS_ANY_SIZE = 2  # commands with large arrays that may be open, however large those are
 _WAITING_MAX, _WAITING_BYTES_MAX = 16384, 16 << 20
@@ -180,7 +179,7 @@ class CommandQueue:
             return True
         if log.sealed or not funds.ballot:
             return log.sealed or unsaved < _OPEN_UNPRICED_MAX
-        if quote.kind == SCHEDULE and unsaved >= _UNSAVED_SCHEDULES_MAX:
+        if quote.kind == SCHEDULE and self._action_receipts(unsaved) >= _ACTION_RECEIPTS_MAX:
             return False
         now = self._loop.time()
         if quote is FREE or (quote.kind == CANCEL and self._cancels.read(now) < SCHEDULES_MAX):
@@ -204,6 +203,11 @@ class CommandQueue:
             reserve_s += min(min(own, others) * funds.command_s, (funds.full_s + below_s) * _LEFT_MAX)
         saved_s = min(balance_s, max(funds.commands_s, funds.full_s))
         return unsaved < _UNSAVED_MAX and owed_s + reserve_s < saved_s + below_s
+
+    def _action_receipts(self, unsaved: int) -> int:
+        """How many the ranks may have to keep: one for each action that waits, and two for each new schedule."""
+        plain = sum([count for kind, (count, _) in self._kinds.items() if kind != SCHEDULE])
+        return len(self._log.scheduled) + 2 * (unsaved - plain)
 
     def _is_behind(self, share: _Share, now: float) -> bool:
         """Whether it has none open, and has had fewer than one of the callers for whom it leaves the savings."""

@@ -117,8 +117,10 @@ class RunState:
         return max(self.step, self._children.catalogue.step)
 
     def note_attempt(self, attempt: int) -> None:
+        """Only a lone gateway knows when one begins. One of several may hear of it at any time afterwards."""
         if attempt != self.newest_attempt:
-            self._resumed_at = self._clock() if attempt == self.newest_attempt + 1 else -math.inf
+            begins = attempt == self.newest_attempt + 1 and len(self._cluster.gateways) == 1
+            self._resumed_at = self._clock() if begins else -math.inf
             self.newest_attempt = attempt
 
     def step_to_follow(self, seen: api.Seen, age_s: float) -> int:

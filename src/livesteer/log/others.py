@@ -27,7 +27,8 @@ class Others:
         self.indices = [it for it in range(len(place.peers)) if it != index]
         self._now = asyncio.get_running_loop().time
         self._absent: dict[int, float] = {}  # since when, by member
-        self._refusing: dict[int, float] = {}
+        self._refusing: dict[int, tuple[str, float, float]] = {}  # a learner's id, its deadline, and how long it had
+        self._start_s = REFUSING_S
 
     async def reports(self) -> dict[int, MemberReport]:
         return dict(zip(self.indices, await asyncio.gather(*map(self._ask, self.indices)), strict=True))
@@ -43,30 +44,36 @@ class Others:
                 await self._voice.remove_a_placeholder()
 
     async def remove_the_gone(self, refusing_s: float) -> None:
-        """A member whose etcd has ended must join anew anyway. With it gone, either of the other two is a witness.
-
-        A sound learner's ports refuse for a moment as its etcd starts, and only its peer port answers while it copies.
-        """
+        """A member whose etcd has ended must join anew anyway. With it gone, either of the other two is a witness."""
         for index, report in (await self.reports()).items() if len(self.indices) == 2 else ():
-            gone_s = self._lasted_s(self._absent, index, report.state == "unreachable")
-            has_ended = self._lasted_s(self._refusing, index, report.refuses) >= REFUSING_S
-            if gone_s < (refusing_s if report.refuses else SILENT_S) or not (roll := await self._voice.roll()):
+            if not report.refuses:
+                self._refusing.pop(index, None)
+            if report.state != "unreachable":
+                self._absent.pop(index, None)
                 continue
-            peer, is_dead_arbiter = self._place.peers[index], has_ended and self._voice.has_enough(roll)
+            first = self._absent.setdefault(index, self._now())
+            peer, gone_s = self._place.peers[index], self._now() - first
+            if not (report.refuses or gone_s >= SILENT_S) or not (roll := await self._voice.roll()):
+                continue
             for member in (it for it in roll.members if peer in it.peers or it.is_seat):
-                may_be_copying = member.learner and not (member.is_seat or is_dead_arbiter)
-                if may_be_copying and (gone_s < SILENT_S or await self._answers(peer)):
-                    continue
-                if await self._voice.remove(roll, member) and await self._voice.commits():
+                if member.learner and not member.is_seat:
+                    # Only its peer port answers while it copies.
+                    is_gone = report.refuses and self._has_ended(index, member.id) and self._voice.has_enough(roll)
+                    is_gone = is_gone or (gone_s >= SILENT_S and not await self._answers(peer))
+                else:
+                    is_gone = gone_s >= refusing_s
+                if not member.learner:
+                    self._start_s = REFUSING_S
+                if is_gone and await self._voice.remove(roll, member) and await self._voice.commits():
                     logger.info("log member %d has removed the absent member %d", self._index, index)
 
-    def _lasted_s(self, since: dict[int, float], index: int, holds: bool) -> float:
-        """Negative if it doesn't hold now."""
-        if not holds:
-            since.pop(index, None)
-            return -1.0
-        first = since.setdefault(index, self._now())
-        return self._now() - first
+    def _has_ended(self, index: int, learner: str) -> bool:
+        """Of a learner whose port refuses. Its etcd may only be slow to start, so the next has twice as long."""
+        if (known := self._refusing.get(index)) is None or known[0] != learner:
+            known = self._refusing[index] = learner, self._now() + self._start_s, self._start_s
+        if has_ended := self._now() >= known[1]:
+            self._start_s = 2 * known[2]
+        return has_ended
 
     async def _ask(self, index: int) -> MemberReport:
         try:
