@@ -12,6 +12,7 @@ import pytest
 
 import livesteer.aio
 from tests.found.still_solver_support import start_solver
+from tests.support import wait_until
 
 SOLVER = """
 import os
@@ -95,5 +96,32 @@ def test_a_websocket_subscription_ends_if_no_step_as_new_as_its_last_was_kept(st
             async with asyncio.timeout(40):
                 while not (answer.get("ended") or answer.get("final")):
                     answer = await socket.receive_json()
+
+    asyncio.run(follow())
+
+
+def test_a_websocket_subscription_to_an_ended_run_outlasts_a_silent_node(start_cluster, tmp_path):
+    (program := tmp_path / "solver.py").write_text(SOLVER)
+    cluster = start_cluster(command=[sys.executable, str(program), str(tmp_path / "end"), "False"], nodes=1, ranks=1)
+    (tmp_path / "end").touch()
+    cluster.wait_simulation(60)
+    with cluster.connect(timeout=60) as run:
+        wait_until(lambda: run.status().state == "ended")
+    connection = json.loads((cluster.folder / "connection.json").read_text())
+    asked = {"object": "water", "view": "probe", "args": {"field": "level", "at": [0.5, 0.5]}}
+
+    async def follow() -> None:
+        async with aiohttp.ClientSession() as http, http.ws_connect(f"{connection['gateways'][0]}/api/ws") as socket:
+            await socket.send_json({"type": "Login", "id": 1, "token": connection["token"]})
+            await socket.receive()
+            cluster.stop("agent0")
+            try:
+                await socket.send_json({"type": "Subscribe", "id": 2, **asked})
+                answer = await socket.receive_json(timeout=60)
+            finally:
+                cluster.cont("agent0")
+            while not answer.get("ended"):
+                assert not answer.get("final"), answer
+                answer = await socket.receive_json(timeout=60)
 
     asyncio.run(follow())

@@ -13,7 +13,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 from livesteer.model.spec import ObjectSpec
 
-PLAIN = "or pass its .values, lowest y first and x last, to stretch them over the region"
+PLAIN = "or pass its .values (in netCDF4, [:]), lowest y first and x last, to stretch them over the region"
 _DEGREES = dict.fromkeys(("lon", "long", "longitude", "degrees_east", "degree_east", "degrees_e"), 0)
 _DEGREES |= dict.fromkeys(("lat", "latitude", "degrees_north", "degree_north", "degrees_n"), 1)
 _ROTATED = {"rlon": 0, "grid_longitude": 0, "rlat": 1, "grid_latitude": 1}

@@ -170,7 +170,7 @@ class Browser(Exchange):
         try:
             update = await follower.next()
         except Unavailable as error:
-            if request.seen.attempt <= ended == run_state.attempt and run_state.is_current:
+            if request.seen.attempt <= ended == run_state.attempt and run_state.is_current and run_state.heard:
                 raise  # the run had ended all along, so no later step will come
             self.send(api.Failure.of(request.id, error))
             return RETRY_S
