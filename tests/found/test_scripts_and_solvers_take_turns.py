@@ -12,6 +12,7 @@ import pytest
 
 from tests.found.deployment_support import Deployment, deployment, until
 from tests.found.test_scripts_under_the_launcher import COPY, NEXT, SAVED, SOLVER, bug, end, events
+from tests.found.test_signals_that_others_pass_on import signal_the_job
 
 NOTE = """
 import os, signal, sys, time
@@ -186,14 +187,17 @@ def test_a_helper_that_a_timed_script_leaves_behind_is_told(site):
     assert (start(site, "bash", "-c", f"timeout 1h sh -c '{wrapper}'; date").wait(90), events(site)) == (0, SAVED)
 
 
-def test_a_rank_that_a_timed_script_leaves_behind_runs_until_it_is_asked_to_end(site):
+@pytest.mark.parametrize("whole_job", [False, True])
+def test_a_rank_that_a_timed_script_leaves_behind_runs_until_it_is_asked_to_end(site, whole_job):
     (site.home / "solver.py").write_text(CLOSES_AND_SAVES)
-    wrapper = "$SOLVER & until [ -s events ]; do sleep 0.1; done"
+    wrapper = "$SOLVER & until [ -s events ]; do sleep 0.1; done; echo $! > pid"
     job = start(site, "bash", "-c", f"timeout 1h sh -c '{wrapper}'; touch ended")
     until((site.home / "ended").exists, "the script to end")
     time.sleep(5)
     assert events(site) == ["ready"]
-    job.terminate()
+    if whole_job:
+        psutil.Process(int((site.home / "pid").read_text())).terminate()
+    signal_the_job(job, signal.SIGTERM) if whole_job else job.terminate()
     assert (job.wait(90), events(site)) == (0, SAVED)
 
 

@@ -154,8 +154,9 @@ def recipients(processes: list[psutil.Process], number: int) -> Recipients:
             for child in foreground:  # which grows
                 foreground += children.get(child.pid, [])
             found.in_the_way += foreground
-        # Once a `timeout` has passed SIGTERM on, it ignores another, as from the trap. But with -k it goes on to kill.
-        timers = [it for it in foreground if name_of(it) == TIMER and not _kills_after(it)]
+        # Once a `timeout` has passed SIGTERM on, it ignores another, as from the trap.
+        # But it may pass it on twice, and starts the clock of -k, so one that no trap can signal is left out.
+        timers = [it for it in foreground if name_of(it) == TIMER and _may_be_a_job(it, process, below)]
         timed = {it: timer for timer in timers for it in children.get(timer.pid, [])}
         return [process, *[timed.get(it, it) if number == signal.SIGTERM else it for it in handlers]]
 
@@ -187,22 +188,14 @@ def left_to_trap(script: psutil.Process) -> dict[psutil.Process, psutil.Process]
     return found
 
 
-def _options_of(timer: psutil.Process) -> dict[str, str] | None:
+def statuses_at_limit(timer: psutil.Process) -> tuple[int, ...]:
+    """Those by which a `timeout` shows that it has sent SIGTERM to its whole group."""
     words = []
     with suppress(psutil.Error):
         words = timer.cmdline()[1:]
-    with suppress(GetoptError):
-        return dict(getopt(words, "fk:ps:v", _TIMER_OPTIONS)[0])
-    return None
-
-
-def _kills_after(timer: psutil.Process) -> bool:
-    return not {"-k", "--kill-after"}.isdisjoint(_options_of(timer) or ())
-
-
-def statuses_at_limit(timer: psutil.Process) -> tuple[int, ...]:
-    """Those by which a `timeout` shows that it has sent SIGTERM to its whole group."""
-    if (options := _options_of(timer)) is None:
+    try:
+        options = dict(getopt(words, "fk:ps:v", _TIMER_OPTIONS)[0])
+    except GetoptError:
         return ()
     name = (options.get("-s") or options.get("--signal") or "TERM").upper().removeprefix("SIG")
     if name not in ("TERM", str(int(signal.SIGTERM))) or options.keys() & {"-f", "--foreground"}:
@@ -331,6 +324,12 @@ def _is_foreground(child: psutil.Process, shell: psutil.Process) -> bool:
     if source == os.devnull and (_is_deaf(child) or _has(child, "SigCgt", signal.SIGQUIT)):
         return False
     return not all(map(_is_deaf, [child, *descendants(child)]))  # `time` ignores them only for itself
+
+
+def _may_be_a_job(timer: psutil.Process, shell: psutil.Process, commands: list[psutil.Process]) -> bool:
+    """`timeout` hides the signs of `&`, but what reads its output keeps them, or under `set -m` shares its group."""
+    readers = [it for it in commands if _file(it, 0) == _file(timer, 1) != _file(shell, 1)]
+    return _file(timer, 0) != _file(shell, 0) or any(_is_deaf(it) or group_of(it) == timer.pid for it in readers)
 
 
 def _is_deaf(process: psutil.Process) -> bool:

@@ -57,7 +57,7 @@ class Simulation:
     ) -> None:
         self.exit_code: int | None = None  # once all its processes have ended; negative for a signal
         self._mark, self._echo, self._new_ranks = mark, echo, new_ranks
-        self._timers: set[psutil.Process] = set()  # each `timeout` within the command that has started a rank
+        self._timed_ranks: set[tuple[psutil.Process, psutil.Process]] = set()  # each with an inner `timeout` above it
         self._turn = threading.Lock()
         self._present: set[psutil.Process] | None = None  # when it was asked to end
         self._told: set[psutil.Process] = set()
@@ -131,8 +131,8 @@ class Simulation:
         return family.members(self._mark, self._process.pid) if self.exit_code is None else []
 
     def _ask_to_end(self, found: list[psutil.Process]) -> None:
-        if found and self._present is None and (told := self._told_already(found)):
-            self._present = set(found)
+        if found and (told := self._told_already(found)):
+            self._present = {*found, *(self._present or ())}
             self._told.update(told)
             self._awaited.update(told)
             family.send(found, signal.SIGCONT)
@@ -151,12 +151,13 @@ class Simulation:
 
     def _told_already(self, found: list[psutil.Process]) -> list[psutil.Process]:
         """Those to wait for, if a scheduler or `timeout` has ended it. A saving solver may have no handler left."""
-        self._job_is_ending = self._sentinel.has_had(signal.SIGTERM)
-        if self._job_is_ending:
+        if self._sentinel.has_had(signal.SIGTERM):
+            self._job_is_ending = True
             return found
-        if self._process.returncode is None:
+        if self._present is not None or self._process.returncode is None:
             return []
-        groups = {it.pid for it in self._timers if not family.is_alive(it)}  # only their scripts know if they ran out
+        # Only its script knows whether an inner one ran out. A rank that outlasts it is the sign.
+        groups = {timer.pid for rank, timer in self._timed_ranks if rank in found and timer not in found}
         if self._process.returncode in (self._timed_out or ()):
             groups.add(self.pid)
         return [it for it in found if family.group_of(it) in groups]
@@ -228,9 +229,9 @@ class Simulation:
             self._timed_out = family.statuses_at_limit(command)
 
     def _notice_inner_timers(self) -> None:
-        for it in chain(*map(family.ancestors, self._new_ranks())):
-            if it.pid != self.pid and family.name_of(it) == family.TIMER and family.statuses_at_limit(it):
-                self._timers.add(it)
+        for rank in self._new_ranks():
+            timers = [it for it in family.ancestors(rank) if it.pid != self.pid and family.name_of(it) == family.TIMER]
+            self._timed_ranks.update((rank, it) for it in timers if family.statuses_at_limit(it))
 
     def _watch(self) -> None:
         needed_at, counted_at, command = time.monotonic(), time.monotonic(), psutil.Process(self.pid)
