@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 499: 441 fixed, 43 partly fixed, 4 not reached, 2 tried and failed, 9 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 513: 453 fixed, 45 partly fixed, 3 not reached, 3 tried and failed, 9 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -59,12 +59,14 @@ some of them. Of 499: 441 fixed, 43 partly fixed, 4 not reached, 2 tried and fai
 | [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
 | [459](bug-459-resume-forgets-fetches.md) | partly fixed | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
 | [464](bug-464-stored-array-never-arrives.md) | partly fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
-| [466](bug-466-pair-restarted-seconds-apart.md) | not reached | With the third log member gone, restarting the other two seconds apart stops commands |
-| [487](bug-487-binding-after-apply-loses-commands.md) | not reached | A solver that binds a new array only after `apply` loses commands, with no error |
+| [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
+| [487](bug-487-binding-after-apply-loses-commands.md) | tried and failed | A solver that binds a new array only after `apply` loses commands, with no error |
 | [490](bug-490-doubtful-command-before-the-step-seen.md) | partly fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
+| [492](bug-492-tiles-leave-a-seam.md) | partly fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
 | [495](bug-495-cycle-loses-a-command-on-a-resume.md) | partly fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
-| [497](bug-497-index-differs-after-a-skip.md) | not reached | After a skip, a replay gives an action another `steering.index` |
-| [499](bug-499-cycle-still-loses-an-acked-write.md) | not reached | A cyclic solver's resume still drops an acked write, with no refusal |
+| [506](bug-506-one-slow-call-holds-all-views.md) | not reached | One call of a slow view has everybody's own views refused |
+| [510](bug-510-held-view-blocks-stock-queries.md) | not reached | A view that is held back blocks its connection's stock queries |
+| [511](bug-511-waiting-view-counts-as-slow.md) | not reached | Polling a cheap view during one slow call has all own views refused |
 
 ## Fixed
 
@@ -506,8 +508,20 @@ some of them. Of 499: 441 fixed, 43 partly fixed, 4 not reached, 2 tried and fai
 | [488](bug-488-no-objects-after-emptying.md) | fixed | If shared memory was emptied just before an attempt's first step, clients were told that the run had no objects |
 | [489](bug-489-functions-that-fetch-hang-a-command.md) | fixed | A command hung the solver if two fields' functions read a third from the object |
 | [491](bug-491-second-cancel-applies.md) | fixed | After a resume from the very step of a cancel, a second cancel was `applied` |
-| [492](bug-492-tiles-leave-a-seam.md) | fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
 | [493](bug-493-fortran-text-relocation.md) | fixed | The Fortran module for MPI needed a text relocation |
 | [494](bug-494-float32-corners-shift-columns.md) | fixed | A scatter with 32-bit coordinates skipped a column and shifted the others |
 | [496](bug-496-actions-receipts-overwritten.md) | fixed | After a gateway's outage, actions that had run stayed `scheduled` in the history |
+| [497](bug-497-index-differs-after-a-skip.md) | fixed | After a skip, a replay gives an action another `steering.index` |
 | [498](bug-498-netcdf-masking-turned-off.md) | fixed | With masking or scaling turned off, a netCDF4 Variable's gaps and packed numbers were scattered as data |
+| [499](bug-499-cycle-still-loses-an-acked-write.md) | fixed | A cyclic solver's resume still drops an acked write, with no refusal |
+| [500](bug-500-labels-down-a-table.md) | fixed | Points were read by position if their labels ran down a table, or were in a coordinate that is no index |
+| [501](bug-501-geotiff-lacks-its-offset.md) | fixed | A 3-D window's GeoTIFF didn't say where it cuts |
+| [502](bug-502-timeout-kills-before-its-limit.md) | fixed | After SIGTERM, `timeout -k` under a trap killed a saving solver before its limit |
+| [503](bug-503-exact-coordinates-moved.md) | fixed | A DataArray with exact 32-bit coordinates was moved by half a metre |
+| [504](bug-504-packed-coordinates.md) | fixed | Coordinates that were still packed were taken as positions |
+| [505](bug-505-upright-box-refused.md) | fixed | On a 2-D mesh, a box named (xmin, zmin, xmax, zmax) was refused |
+| [507](bug-507-slow-etcd-never-rejoins.md) | fixed | A log member whose etcd takes over 3 s to start never rejoined |
+| [508](bug-508-schedules-refused-in-a-long-step.md) | fixed | In a long step, a schedule was refused once 458 commands of any kind were waiting |
+| [509](bug-509-timed-wrappers-helper-hangs-run.md) | fixed | `run` never ends if a wrapper under `timeout` leaves a helper behind |
+| [512](bug-512-upright-box-read-as-flat.md) | fixed | On a 3-D mesh, a box named (xmin, zmin, xmax, zmax) was applied as x and y |
+| [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
