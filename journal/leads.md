@@ -12,29 +12,34 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 [Earlier leads](leads-settled-log.md) are settled.
 
-- Over 2,048 actions' receipts during a gateway's outage may overflow the ring that holds them.
+- Over 2,048 revised outcomes during a gateway's outage may overflow the ring of actions' receipts. Three gateways that admit schedules at once have a margin of only 48.
+- An action's outcome can be saved before its schedule's, and a crash between the two may turn it into `rejected`.
+- An earlier release's log is refused if `sqlite3` folded its `-wal` file after a crash. The error gives the way out.
+- A live copy of a member's folder may hold a pair's note that is newer than its journal, and a second restart before founding may lose the note. The pair would then wait for the third.
+- Following the changelog's `apply(step, time)` may reorder an old log's timed action against a command of the same step.
+- An agent that gets SIGTERM after the ranks have closed loses its node's last step, and the gap then blames its link. Seen once.
 - A resume from a later checkpoint can replace a revised failure's text, and the history can name ranks that the resume lacks.
 - One trial of three members printed two tracebacks, which were not kept, and recovered.
 - Status twice showed an older budget just after all roles restarted.
 
 ## Solvers
 
-- Binding after `apply` may lose confirmed writes, and taking a group back may touch a deleted object's memory.
-- The Fortran module fails at start-up under `-fno-realloc-lhs`.
-- A float32 clock above 2^19 may run an action a step late.
+- In C, `livesteer_set` refuses a fraction for an `int`, where Python widens it.
 - With 3,000 meshes on two ranks, the first reply took 12 s.
-- The kernel's watch on a static field never forgets how often it was tripped.
 
 ## Launchers and clients
 
-- A `netCDF4.Variable` with x first is scattered as a plain array.
+- Variables of `netCDF4.MFDataset`, h5netcdf and SciPy are probably scattered as plain arrays.
+- The gather route refuses a bare `?last_kept`, which views accept. `last_kept=1` works.
+- A failed save under two nested scripts whose traps don't wait exits with 0.
+- `solver | gzip` may lose the end of its output after SIGTERM.
 - SIGKILL of `run` during a save sends the solver two more SIGTERMs.
 - Results can be copied home before the save: by a trap on EXIT under an outer `timeout`, or a trap around `bash inner.sh &`.
 
 ## The budget
 
 - At the default budget on four cores, `python -m faults --clusters 1 --rate 100 --seed 822773 singly-log` delayed acks by up to 44 s.
-- A gather that the queue refuses is asked again for up to 900 s, whatever its timeout.
+- On a nested mesh, a slow derived field stopped all stock queries for 30 s or more.
 - Gathers in a loop beside six loops of queries got 42 to 61 through in 14 s, and 259 under 8e7a9b2, on a loaded machine.
 - Checking whether a token is revoked took a third of a saturated gateway's time.
 - The table of recovery times hasn't been measured again.
