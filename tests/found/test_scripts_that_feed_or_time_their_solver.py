@@ -66,14 +66,22 @@ def test_a_background_solver_is_told_only_by_its_trap(site, delay_s, start):
     assert end(site, f"{trap}\n{start} &\nwait") == [*SAVED, "copied"]
 
 
-@pytest.mark.parametrize("rest", ["", "| tee log", bug(412, "it may be in the background", "< input")])
+@pytest.mark.parametrize("rest", ["", "| tee log", "| tee -i log", bug(412, "it may be in the background", "< input")])
 def test_a_time_limit_that_has_not_run_out_kills_no_solver(site, rest):
     assert end(site, f"trap '{COPY}' TERM\ntimeout -k 0.5 1h $SOLVER {rest}") == [*SAVED, "copied"]
 
 
-def test_a_background_pipeline_with_a_time_to_kill_is_told_once(site):
-    trap = f"trap 'sleep 0.6; kill $(jobs -p); wait; {COPY}' TERM"
-    assert end(site, f"{trap}\ntimeout -k 60 1h $SOLVER apart | tee log &\nwait") == [*SAVED, "copied"]
+@pytest.mark.parametrize(
+    "start",
+    [
+        "timeout -k 60 1h $SOLVER apart | tee log & wait",
+        "timeout 1h $SOLVER apart 2>&1 > results | tee log & wait",
+        "echo a > cases; while read case; do timeout 1h $SOLVER apart & wait; done < cases",
+        bug(514, "it shows no sign of &", "while read case; do timeout 1h $SOLVER apart & wait; done < <(echo a)"),
+    ],
+)
+def test_a_timed_background_solver_that_keeps_the_scripts_input_is_told_once(site, start):
+    assert end(site, f"trap 'sleep 0.6; kill $(jobs -p); wait; {COPY}' TERM\n{start}") == [*SAVED, "copied"]
 
 
 @pytest.mark.parametrize("solver", ["$SOLVER", "timeout 1h $SOLVER"])

@@ -327,9 +327,15 @@ def _is_foreground(child: psutil.Process, shell: psutil.Process) -> bool:
 
 
 def _may_be_a_job(timer: psutil.Process, shell: psutil.Process, commands: list[psutil.Process]) -> bool:
-    """`timeout` hides the signs of `&`, but what reads its output keeps them, or under `set -m` shares its group."""
-    readers = [it for it in commands if _file(it, 0) == _file(timer, 1) != _file(shell, 1)]
-    return _file(timer, 0) != _file(shell, 0) or any(_is_deaf(it) or group_of(it) == timer.pid for it in readers)
+    """`timeout` hides the signs of `&`, but what reads its output keeps them, or under `set -m` shares its group.
+
+    In a loop that reads a file, `&` leaves no sign at all.
+    """
+    if not _pipe(shell, 0) or _file(timer, 0) != _file(shell, 0):
+        return True
+    outputs = {_file(timer, 1), _file(timer, 2)} - {_file(shell, 1), _file(shell, 2)}
+    readers = [it for it in commands if _file(it, 0) in outputs]
+    return any(_has(it, "SigIgn", signal.SIGQUIT) or group_of(it) == timer.pid for it in readers)
 
 
 def _is_deaf(process: psutil.Process) -> bool:
