@@ -11,7 +11,7 @@ Found by a model, trying to break the launcher's fixes. Release 8e7a9b2 told onl
 **What is left.** A trap that takes over a second to signal a background pipeline. A longer hold would delay every foreground solver's save by as much.
 A plain background solver is told twice as well, if its trap takes over a second to tell it and ends without `wait`. It looks just like one whose trap tidied up and left, which must be told.
 And `timeout` itself signals its child and then its group. With no Livesteer, the two came apart in 4 of 80 tries. Under a trap, that also holds for a `timeout` in the foreground that has an input of its own, since the launcher tells it. That also starts the clock of its `-k`.
-Three tests keep their solver out of `timeout`'s group, so as not to meet its double signal, which no test shows.
+Two tests keep their solver out of `timeout`'s group, so as not to meet its double signal, which no test shows.
 
 **Tried, and undone.** When the hold ended, the script was paused until the pipeline had ended, as one of the launcher's [turns](launch-turns.md).
 The trap's `kill` then failed, and under `set -e` nothing was copied home: [bug 456](bug-456-delayed-trap-finds-no-solver.md).

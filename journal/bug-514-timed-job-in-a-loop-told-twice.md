@@ -11,6 +11,8 @@ The solver was told twice, and lost its save with status 0, four times of four. 
 
 **Weighed.** Going through `timeout` again unless it has `-k` would mend all of this. But it cut 4 saves of 16 short with a plain foreground `timeout`, which seems the commoner script.
 
+**Cost.** Under a trap, a foreground `timeout -k` in such a loop now has its clock started by SIGTERM, as it does in a pipeline under `set -m`.
+
 **What is left.** A loop that reads from a pipe, and `set -m`.
 
 **Test.** `test_a_timed_background_solver_that_keeps_the_scripts_input_is_told_once` in `tests/found/test_scripts_that_feed_or_time_their_solver.py`. Two cases failed before and pass, and the loop on a pipe is expected to fail.

@@ -241,6 +241,27 @@ def test_a_stored_array_reaches_a_solver_that_never_fetches(tmp_path):
     assert level.all()
 
 
+EASED = pytest.mark.xfail(strict=True, raises=UsageError, reason="bug 516: it looks like an array that is only stored")
+
+
+@pytest.mark.parametrize("style", ["fetches", "static", pytest.param("given", marks=EASED)])
+def test_a_solver_may_use_a_steady_new_array_and_still_update_the_old(tmp_path, style):
+    scene = Scene(tmp_path)
+    water, name = scene.water, "bed" if style == "static" else "level"
+    water["level"] = np.zeros(scene.shape)
+    water[name] = measured = np.zeros(scene.shape)
+    steady = np.ones(scene.shape)
+    water.command(lambda target: target.__setitem__(name, steady), name="switch")
+    scene.publish()
+    if style == "fetches":
+        water[name]
+    water.handlers["switch"].apply(water)
+    for _ in range(12):
+        measured += 2
+        water.touched()
+        assert (shown(scene, name) == 1).all()
+
+
 FORGOTTEN = pytest.mark.xfail(strict=True, reason="bug 459: a resume forgets that the solver fetches the field")
 
 

@@ -74,10 +74,15 @@ def test_a_time_limit_that_has_not_run_out_kills_no_solver(site, rest):
 @pytest.mark.parametrize(
     "start",
     [
-        "timeout -k 60 1h $SOLVER apart | tee log & wait",
-        "timeout 1h $SOLVER apart 2>&1 > results | tee log & wait",
-        "echo a > cases; while read case; do timeout 1h $SOLVER apart & wait; done < cases",
-        bug(514, "it shows no sign of &", "while read case; do timeout 1h $SOLVER apart & wait; done < <(echo a)"),
+        "timeout -k 60 1h $SOLVER | tee log & wait",
+        "timeout 1h $SOLVER 2>&1 > results | tee log & wait",
+        "echo a > cases; while read case; do timeout 1h $SOLVER & wait; done < cases",
+        bug(
+            514,
+            "it shows no sign of &",
+            "while read case; do timeout 1h $SOLVER & wait; done < <(echo a)",
+            strict=False,
+        ),
     ],
 )
 def test_a_timed_background_solver_that_keeps_the_scripts_input_is_told_once(site, start):

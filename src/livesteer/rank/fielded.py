@@ -555,14 +555,13 @@ class Fielded(Steerable):
             self.arrays[field] = new
         del new
         if self._has_solver_got(field, before.array, arguments):
-            if not before.function and self._may_be_in_use(field, before):  # the new one may only be stored
+            if self._may_be_in_use(field, before):  # the new one may only be stored
                 self._begin_rivalry(field, before.array)
             return True
         if not (before.function or self._was_lost(field)):
             if before.table is not self.table or not _solver_shows(before.array):
                 return True
-            early = self._early_fetches.get(field)
-            fetches = were_in_time_loop(early) if early else field in self._fetched
+            fetches = self._solver_fetches(field)
             if not fetches and self._copy_through(field, before, announced):
                 return True
             if fetches or announced:
@@ -590,8 +589,14 @@ class Fielded(Steerable):
             self.watches[field] = before.watch
             self._trusted.pop(field, None)
 
+    def _solver_fetches(self, field: str) -> bool:
+        early = self._early_fetches.get(field)
+        return were_in_time_loop(early) if early else field in self._fetched
+
     def _may_be_in_use(self, field: str, before: _Replaced) -> bool:
         """Whether the solver may still compute the field in the array that a handler has replaced."""
+        if before.function or field in self.static or self._solver_fetches(field):
+            return False
         return before.table is self.table and self._is_fields_own(field, before) and _solver_shows(before.array)
 
     def _is_fields_own(self, field: str, before: _Replaced) -> bool:
