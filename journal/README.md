@@ -109,6 +109,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Second review: lent pages, header kernels, the budget and batched writes](review-second.md)
 - [Third review: tests that were changed](review-third.md)
 - [Fourth review: tests that were changed](review-fourth.md)
+- [Fifth review: tests that were changed](review-fifth.md)
 - [Checks that were loosened after they failed](review-changed-tests.md)
 - [Keeping CI short](ci-time.md)
 
