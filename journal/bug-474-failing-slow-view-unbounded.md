@@ -15,6 +15,6 @@ With three nodes of uneven speed and three gateways, two or three views ran. Sto
 
 **Not chosen.** A cap in the ranks would turn the rest into a debt, which stops stock queries too. That is bug 330 again.
 
-**Cost.** Four or five such views run before the rest wait, where three do if they are timed. If nodes or rounds finish one view in several periods, each counts, so views may be held back sooner.
+**Cost.** Four or five such views run before the rest wait, where three do if they are timed. A view that nodes or rounds finished in several periods counted once for each, which was [bug 506](bug-506-one-slow-call-holds-all-views.md).
 
 **Tests.** `tests/found/test_slow_view_that_fails.py`, and `test_slow_views_that_a_gateway_never_times_are_held_to_the_budget` in `tests/grant/test_grant.py`. Both failed before.

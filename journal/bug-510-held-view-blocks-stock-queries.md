@@ -7,4 +7,4 @@ Another's `max` then waited up to 2 s, and a third or more were refused. On a co
 
 **Cause.** By reading, the queue offers only a connection's first query, and a held view stays first until it is shed.
 
-**Test.** The last in `tests/found/test_one_slow_call_holds_others_views.py` is expected to fail.
+**Test.** The third in `tests/found/test_one_slow_call_holds_others_views.py` is expected to fail.

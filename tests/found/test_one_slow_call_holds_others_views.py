@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import pytest
 
-from livesteer import Overloaded, Unavailable
+from livesteer import Overloaded, SteeringError, Unavailable
 from tests.found.test_slow_view_that_is_not_counted import warm_up
 
 VIEWS = """
@@ -84,7 +84,6 @@ def start(start_cluster, tmp_path, monkeypatch):
     return start
 
 
-@bug("bug 506: each node and round of one call counts as a slow view")
 def test_a_cheap_view_is_served_after_one_slow_call(start):
     with start("nested").connect(timeout=60) as run:
         run["water"].query("fit", each_s=0.5)
@@ -92,7 +91,6 @@ def test_a_cheap_view_is_served_after_one_slow_call(start):
         assert run["water"].query("count", timeout=5).complete
 
 
-@bug("bug 511: a cheap view that has waited behind a slow one counts as slow")
 def test_a_cheap_view_is_served_during_and_after_one_slow_call(start):
     cluster = start()
     with cluster.connect(timeout=60) as ada, cluster.connect(timeout=60) as bob, ThreadPoolExecutor(1) as pool:
@@ -120,3 +118,16 @@ def test_stock_queries_pass_a_held_view_on_their_connection(start):
         while time.monotonic() < until:
             time.sleep(0.3)
             assert run["water"].max("h", timeout=1.5).complete
+
+
+@bug("bug 517: a cheap view that times out behind a slow one counts as slow")
+def test_a_cheap_view_is_served_after_it_has_timed_out_behind_one_slow_call(start):
+    cluster = start()
+    with cluster.connect(timeout=60) as ada, cluster.connect(timeout=60) as bob, ThreadPoolExecutor(1) as pool:
+        fit = pool.submit(ada["water"].query, "fit", each_s=2.5)
+        while not fit.done():
+            with suppress(SteeringError):
+                bob["water"].query("count", timeout=1)
+            time.sleep(0.5)
+        time.sleep(2)
+        assert bob["water"].query("count", timeout=5).complete

@@ -249,5 +249,15 @@ def test_slow_views_that_a_gateway_never_times_are_held_to_the_budget(grant, vie
         spending.hear(Funds(*grant.funds()), 0.0)
         runs = not spending.holds_views()
         ran += runs
+        spending.note_view(view_us * runs / 1e6)
         assert settle(grant, views_us=view_us * runs).queries_us > 0 and grant.loan_us < 5 * view_us
     assert 0.5 * BUDGET < ran * view_us / (5000 * STEPS * STEP_US) < BUDGET
+
+
+def test_one_slow_view_that_nodes_finish_in_different_periods_holds_no_others_back(grant):
+    spending = Spending(1)
+    for _ in range(8):
+        settle(grant, views_us=600_000)
+        spending.hear(Funds(*grant.funds()), 0.0)
+    spending.expect_loan("ada")
+    assert not spending.holds_views()

@@ -66,6 +66,7 @@ class Flight(Struct, eq=False, gc=False):
     part: int = 0  # of the window
     work_s: float = 0.0  # as estimated then
     price: float = 1.0  # of a second of that, in its lane
+    worked_s: float = 0.0  # by the agents on a slow one, in all rounds of this try; infinite if they haven't all said
 
     @property
     def reply_bytes(self) -> int:

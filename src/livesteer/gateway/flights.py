@@ -8,6 +8,7 @@ ranks are lacking, it waits while a failover is likely, and then names the gaps.
 from __future__ import annotations
 
 import asyncio
+import math
 from collections import Counter
 from enum import Enum, auto
 from typing import Any, Protocol
@@ -364,7 +365,7 @@ class Flights:
     def _start_again(self, flight: Flight) -> None:
         self._counters["queries_retried"] += 1
         flight.tries += 1
-        for it in (flight, *self._land(flight)):  # or followers would each have to learn the same, one at a time
+        for it in (flight, *self._land(flight, retried=True)):  # or followers would each have to learn the same in turn
             it.needs_frame, it.losses = it.needs_frame or flight.needs_frame, max(it.losses, flight.losses)
             it.lost_serial, it.slow = max(it.lost_serial, flight.lost_serial), it.slow or flight.slow
             self._owner.readmit(it)
@@ -382,9 +383,20 @@ class Flights:
             if not flight.rounds and (answer := tally.answers[item.number]):
                 self._owner.learn(item, answer)
 
-    def _land(self, flight: Flight) -> list[Flight]:
+    def _worked_s(self, flight: Flight, tally: Tally, retried: bool) -> float:
+        """Infinite if unknown. A cheap view loses frames while it waits behind a slow one, so its next try decides."""
+        answers = [answer for item in flight.items if (answer := tally.answers[item.number])]
+        excused = retried and flight.tries <= _TRIES_MAX and not flight.caller.gone
+        lacking = self._run_state.everyone & ~(tally.answered | tally.skipped)
+        if (lacking and not excused) or any([it.error for it in answers]):
+            return math.inf
+        return sum([it.cost_s for it in answers])
+
+    def _land(self, flight: Flight, retried: bool = False) -> list[Flight]:
         """Take it out of its batch, and return its followers."""
         if tally := flight.tally:
+            if flight.slow and tally.serial > 0:
+                flight.worked_s += self._worked_s(flight, tally, retried)
             tally.flights.remove(flight)
             if not tally.flights:
                 self._tallies.close(tally)

@@ -155,6 +155,9 @@ class Queries:
         if held_bytes < flight.reserved_bytes:
             flight.caller.memory.release(flight.reserved_bytes - held_bytes)
             flight.reserved_bytes = held_bytes
+        if flight.worked_s and not (flight.tally or flight.path):
+            worked_s, flight.worked_s = min(flight.worked_s, self._loop.time() - flight.let_in_at), 0.0
+            self._spending.note_view(worked_s * slow_price(flight.price, self._run_state.vitals.shared))
         if not (flight.cost_s or flight.sent):
             return
         timed_s, worst_s = flight.price * sum([item.timed_s for item in flight.items]), flight.cost_s
@@ -170,13 +173,14 @@ class Queries:
 
     def _watch_for_loan(self, flight: Flight, timed_s: float, worst_s: float) -> None:
         """One that has gone unanswered for long may be the very cause. One that seems stranded may yet prove to be."""
-        now = self._loop.time()
+        now, counts = self._loop.time(), True
         if flight.slow and not flight.path:
+            counts = timed_s > 0 or now > flight.deadline  # or else it may only have waited behind another
             price = slow_price(flight.price, self._run_state.vitals.shared)
             timed_s, worst_s = timed_s * price / flight.price, max(worst_s, (now - flight.let_in_at) * price)
         overdue = now > min(flight.arrived_at + _PUT_OFF_S, flight.deadline)
         if lent := self._spending.may_be_lent(timed_s or worst_s * overdue):
-            self._spending.expect_loan(flight.caller.user)
+            self._spending.expect_loan(flight.caller.user, counts)
         flight.sent = flight.tally is not None and not lent
 
     def learn(self, item: Item, answer: Answer) -> None:

@@ -45,6 +45,7 @@ class Spending:
         self._debtors: set[object] = set()  # the users whose queries the loan may be for
         self._loans = 0  # and how many queries
         self._rises = 0  # reports in which it has grown, for whatever reason and through whichever gateway
+        self._suspects = 0  # runs of slow views that may have made it grow
         self._saving_since = math.inf
         self.reserve, self._bursting = Reserve(), False
         self._stalled, self._watched_at = False, 0.0
@@ -69,7 +70,7 @@ class Spending:
             if self._debtors and not self._has_loan():
                 self._debtors.clear()
             if not self._owes_much() and not self._is_unbilled():
-                self._loans = self._rises = 0
+                self._loans = self._rises = self._suspects = 0
             spare_s = (min(funds.queries_s, funds.full_s) - funds.full_s / 2) / self._scale
             self._ample_s = min(spare_s, COSTLY_SHARE * funds.full_s) if funds.ballot else math.inf
 
@@ -108,17 +109,22 @@ class Spending:
     def may_be_lent(self, cost_s: float) -> bool:
         return self._funds.ballot > 0 and cost_s > self._funds.full_s / 2
 
-    def expect_loan(self, user: object) -> None:
+    def expect_loan(self, user: object, counts: bool = True) -> None:
         """One of this user's queries has been costly, or may have."""
         self._debtors.add(user)
-        self._loans, self._unbilled = self._loans + 1, _BILLED_AFTER
+        self._loans, self._unbilled = self._loans + counts, _BILLED_AFTER
+
+    def note_view(self, worst_s: float) -> None:
+        """A run of a view in the agents' threads is over, and has cost at most so much."""
+        self._suspects += self.may_be_lent(worst_s)
 
     def holds_views(self) -> bool:
         """Whether no query may have an agent's thread, whatever its price, since too many have proved slow.
 
-        Not every slow view is timed, so the loan's own growth counts too. One view may add to that in two reports.
+        Not every slow view is timed, so the loan's own growth counts too. But each node and round of one view may add
+        to that in a report of its own, so it counts for no more views than may have been slow.
         """
-        return max(self._loans, self._rises - 1) > BORROWERS and self._owes_much()
+        return max(self._loans, min(self._rises - 1, self._suspects)) > BORROWERS and self._owes_much()
 
     def may_try(self, user: object, untimed_s: float, others_s: float) -> bool:
         """Whether a query whose cost isn't known may go beside others. Both amounts are what they may well cost."""
