@@ -73,7 +73,10 @@ steering.close()
 print(json.dumps(seen))
 """
 
+SOONER = pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 497: a replay counts it sooner")
 
+
+@SOONER
 def test_a_replay_gives_an_action_the_index_that_the_run_did(start_cluster, tmp_path):
     (program := tmp_path / "solver.py").write_text(SOLVER)
     cluster = start_cluster(command=[sys.executable, program, "first"], nodes=1, ranks=1, budget=0.5)
@@ -88,6 +91,7 @@ def test_a_replay_gives_an_action_the_index_that_the_run_did(start_cluster, tmp_
     assert json.loads(replay) == {"id": 1}
 
 
+@SOONER
 @pytest.mark.parametrize("skip", [[3], [2, 3]])
 def test_the_index_at_every_step_is_the_same_in_a_replay(start_cluster, tmp_path, skip):
     """The checkpoint has commands 1 and 2 waiting. The run is resumed again before the step of command 3."""

@@ -108,11 +108,6 @@ class Commands:
         self._new_skips = [it for it in opening.skip if it > resumed.index or it in dropped]
         skipping = bool(dropped) or max(script.skipped, default=0) > resumed.index
         self._doubts = Doubts(self.incarnations, opening.clues, skipping)
-        self._counted_from: dict[int, int] = {}  # by index: the step from which `index_at` counts a skipped entry
-        self._acting_first = False  # the actions that come before a boundary's entries are running
-        for outcome in () if script.upgraded else resumed.outcomes:
-            if outcome.status == "skipped" and not outcome.action:
-                self._count_later(outcome)
         self._warned_of: int | None = None  # the step of a closing
         self._astray = ""  # why this attempt is not the run's, so that nothing of it may be saved
         self._reactions: dict[str, tuple[Callable[[], UsageError | None], int]] = {}
@@ -175,13 +170,6 @@ class Commands:
         """Call it for a `delete` that is not counted. Returns a command for which it is unclear what that means."""
         return self._doubts.add(name, self._schedules.waiting, self._repeats.actions)
 
-    def index_at(self, step: int) -> int:
-        """For the solver. A skipped entry counts from its saved step, since attempts pass it at different ones."""
-        index = self.ledger.applied
-        while index in self._counted_from and self._counted_from[index] > step - self._acting_first + self._closing:
-            index -= 1
-        return index
-
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
         if self._time is not None:
@@ -206,7 +194,6 @@ class Commands:
             self._cpu_s += thread_time() - started
         self._compare_times()
         if self._has_next(last) or self._due_actions():
-            self._acting_first = True
             self._run_batch(last, reductions_max, cost_us_max)
             self._raise_held()
         if self._schedules.waiting:
@@ -418,7 +405,6 @@ class Commands:
         while self._repeats.is_overdue(self._step):
             self._apply_entry(overdue=True)
         self._run_actions()
-        self._acting_first = False
         watch = Stopwatch(comm, cost_us_max) if last > self.ledger.applied + 1 and cost_us_max < math.inf else None
         while self._has_next(last):
             command = self._apply_entry()
@@ -453,8 +439,6 @@ class Commands:
         step = saved.step if saved and index in self._payloads.skipped else self._step
         if index in self._payloads.skipped:
             self._skipped.add(index)
-            if saved and self._rules_of(index, command) == PRESENT_RULES:
-                self._count_later(saved)
             result, saved = Result("skipped", True), None
         elif saved and saved.status in FINAL and self._repeats.binds(saved):
             result = self._refuse_again(command, saved, self._rules_of(index, command))
@@ -473,10 +457,6 @@ class Commands:
         if not command.key:
             self._run_actions(self._before if overdue else None)
         return None if saved else command
-
-    def _count_later(self, skipped: Outcome) -> None:
-        """What `close()` applied came after the solver's work at that step."""
-        self._counted_from[skipped.index] = (skipped.step or 0) + skipped.closing
 
     def _warn_of_closing(self, saved: Outcome, overdue: bool) -> None:
         """Once for each closing that is repeated elsewhere. A replay has no history in which to say so."""

@@ -106,7 +106,7 @@ class Steering:
 
     @property
     def index(self) -> int:
-        return self._commands.index_at(self.step)
+        return self._ledger.applied
 
     @property
     def log_format(self) -> int:
