@@ -7,4 +7,6 @@ After that a write to one gauge took 41 ms, up from 1 ms. Eight a second added o
 
 **Cause.** A `Rival` of two arrays that never change is never decided. A command calls `interrupt`, so the next boundary digests both again.
 
+**Weighed, and not built.** Ending the watch after a few readings would cap the cost, but a solver that rests and then goes on in its old array would get stale replies with no error.
+
 **Test.** `test_later_commands_cost_no_more` in `tests/found/test_after_a_handlers_new_array.py` is expected to fail.

@@ -13,10 +13,8 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 [Earlier leads](leads-settled-log.md) are settled.
 
 - Over 2,048 revised outcomes during a gateway's outage may overflow the ring of actions' receipts. Three gateways that admit schedules at once have a margin of only 48.
-- An action's outcome can be saved before its schedule's, and a crash between the two may turn it into `rejected`.
 - An earlier release's log is refused if `sqlite3` folded its `-wal` file after a crash. The error gives the way out.
 - A live copy of a member's folder may hold a pair's note that is newer than its journal, and a second restart before founding may lose the note. The pair would then wait for the third.
-- Following the changelog's `apply(step, time)` may reorder an old log's timed action against a command of the same step.
 - An agent that gets SIGTERM after the ranks have closed loses its node's last step, and the gap then blames its link. Seen once.
 - A resume from a later checkpoint can replace a revised failure's text, and the history can name ranks that the resume lacks.
 - One trial of three members printed two tracebacks, which were not kept, and recovered.
@@ -24,6 +22,7 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 ## Solvers
 
+- After a cyclic solver's resume, an old handle may reach the next cycle's object.
 - In C, `livesteer_set` refuses a fraction for an `int`, where Python widens it.
 - With 3,000 meshes on two ranks, the first reply took 12 s.
 
@@ -39,6 +38,7 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 ## The budget
 
 - At the default budget on four cores, `python -m faults --clusters 1 --rate 100 --seed 822773 singly-log` delayed acks by up to 44 s.
+- With spare cores a looping slow view is never held back, and stock queries waited up to 4 s beside it.
 - On a nested mesh, a slow derived field stopped all stock queries for 30 s or more.
 - Gathers in a loop beside six loops of queries got 42 to 61 through in 14 s, and 259 under 8e7a9b2, on a loaded machine.
 - Checking whether a token is revoked took a third of a saturated gateway's time.

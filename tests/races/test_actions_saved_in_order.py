@@ -9,7 +9,6 @@ from tests.races.test_resumes import last_seen
 from tests.races.test_schedules import Timed, actions, run_to
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 524: it is saved before its schedule")
 @pytest.mark.parametrize("ahead", [-1, 0])
 def test_an_action_that_the_history_showed_as_applied_stays_so_after_a_crash(boot, ahead):
     world = boot(toy=Timed, step_s=0.3, unevenness=0.0, collective_s=0.02, checkpoint_every=1000)

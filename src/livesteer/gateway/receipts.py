@@ -8,6 +8,8 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
+from itertools import takewhile
 from typing import TYPE_CHECKING
 
 from livesteer.frames.receipts import KEPT
@@ -53,14 +55,13 @@ class ReceiptCollector:
         after, held, run_state = self._after(), self._sums.held, self._run_state
         for key in [key for key in held if key[1] <= after[key[0]]]:
             del held[key]
-        receipts, outcomes = [], []
-        for series in (ACTIONS, ENTRIES):
-            for number in range(after[series] + 1, after[series] + _BATCH_MAX):
-                if not self._is_ready(series, number):
-                    break
-                ranks, receipt = held[series, number]
-                receipts.append(receipt)
-                outcomes.append(receipt.outcome(whole=ranks == run_state.everyone))
+        entries = self._in_order(ENTRIES)
+        # An action waits for its schedule's outcome, without which a resume would take the schedule for new.
+        last = after[ENTRIES] + len(entries)
+        actions = takewhile(lambda it: it[1].index <= last or it[1].fate in _PLANS, self._in_order(ACTIONS))
+        batch = [*actions, *entries]
+        receipts = [receipt for _, receipt in batch]
+        outcomes = [receipt.outcome(whole=ranks == run_state.everyone) for ranks, receipt in batch]
         if receipts and receipts[-1].series == ENTRIES:
             outcomes += self._plans(receipts[-1].step)
         return receipts, outcomes
@@ -87,6 +88,11 @@ class ReceiptCollector:
 
     def _after(self) -> tuple[int, int]:
         return self._log.saved, self._actions_saved
+
+    def _in_order(self, series: int) -> list[tuple[int, Receipt]]:
+        after = self._after()[series]
+        numbers = takewhile(partial(self._is_ready, series), range(after + 1, after + _BATCH_MAX))
+        return [self._sums.held[series, number] for number in numbers]
 
     def _plans(self, step: int) -> list[Outcome]:
         """Schedules and cancellations can't wait for earlier actions: a client that is told of one may list them."""
