@@ -9,8 +9,8 @@ In the replay the gauge had id 1000002, not 1000001, and the checksum differed w
 An action in between reads an index that is too high.
 
 **Tried, and undone.** The ledger passed it as before, but `steering.index` counted it only from its saved step, or once a later command had applied. That mended the finder's script.
-But replies still carried the ledger's count, so for some steps they named more commands than the solver saw. Two trials of `python -m faults` failed on that: `abacus-resumes --seed 303089` and `abacus-resumes-strided --seed 303092`.
-It also left [bug 519](BUG519). Giving frames the later count too was not built: gateways compare it with the commands that they have confirmed.
+But replies still carried the ledger's count, so for some steps they named more commands than the solver saw. Two trials of `python -m faults` failed on that: `abacus-resumes --seed 303089` and `abacus-resumes-strided --seed 303092`. Both passed once it was undone.
+It also left [bug 519](bug-519-index-after-a-skip-in-an-upgraded-run.md). Giving frames the later count too was not built: gateways compare it with the commands that they have confirmed.
 
 **Weighed.** Never counting a skipped command would be wrong for a schedule that a checkpoint has waiting, which the run had counted. Waiting for its step would hold new commands back.
 

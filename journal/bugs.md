@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 513: 453 fixed, 45 partly fixed, 3 not reached, 3 tried and failed, 9 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and failed, 9 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -64,9 +64,21 @@ some of them. Of 513: 453 fixed, 45 partly fixed, 3 not reached, 3 tried and fai
 | [490](bug-490-doubtful-command-before-the-step-seen.md) | partly fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
 | [492](bug-492-tiles-leave-a-seam.md) | partly fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
 | [495](bug-495-cycle-loses-a-command-on-a-resume.md) | partly fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
-| [506](bug-506-one-slow-call-holds-all-views.md) | not reached | One call of a slow view has everybody's own views refused |
+| [497](bug-497-index-differs-after-a-skip.md) | tried and failed | After a skip, a replay gives an action another `steering.index` |
 | [510](bug-510-held-view-blocks-stock-queries.md) | not reached | A view that is held back blocks its connection's stock queries |
-| [511](bug-511-waiting-view-counts-as-slow.md) | not reached | Polling a cheap view during one slow call has all own views refused |
+| [511](bug-511-waiting-view-counts-as-slow.md) | partly fixed | Polling a cheap view during one slow call has all own views refused |
+| [514](bug-514-timed-job-in-a-loop-told-twice.md) | partly fixed | A background `timeout` that kept its script's input lost its solver's save |
+| [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | not reached | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
+| [516](bug-516-steady-new-array-is-refused.md) | partly fixed | A field was refused for good after a handler had given the solver a steady new array |
+| [517](bug-517-timed-out-view-counts-as-slow.md) | not reached | A cheap view that times out behind one slow call has all own views refused |
+| [518](bug-518-action-deleted-on-a-prediction.md) | not reached | After a resume, a waiting action ends as `deleted` though its object is still there |
+| [519](bug-519-index-after-a-skip-in-an-upgraded-run.md) | not reached | In an upgraded run, `steering.index` differs from the replay's after a skip and a second resume |
+| [520](bug-520-write-reaches-the-earlier-object.md) | not reached | A write for a later object reaches the earlier one, if a resume skips the replacing command |
+| [521](bug-521-later-commands-read-both-arrays.md) | not reached | After a handler has replaced a steady field's array, each later command reads both arrays |
+| [522](bug-522-new-patch-overwrites-stored-one.md) | not reached | A handler's list with some new patches overwrites the stored ones |
+| [523](bug-523-fortran-error-is-empty.md) | not reached | Under `-fno-automatic`, the Fortran module's error messages are empty |
+| [525](bug-525-adding-the-time-reorders-a-replay.md) | not reached | Giving `apply` the time reorders a timed action in the replay of an earlier log |
+| [526](bug-526-backlog-behind-a-reaction.md) | not reached | Acked commands pile up behind a reaction that runs once a step |
 
 ## Fixed
 
@@ -511,7 +523,6 @@ some of them. Of 513: 453 fixed, 45 partly fixed, 3 not reached, 3 tried and fai
 | [493](bug-493-fortran-text-relocation.md) | fixed | The Fortran module for MPI needed a text relocation |
 | [494](bug-494-float32-corners-shift-columns.md) | fixed | A scatter with 32-bit coordinates skipped a column and shifted the others |
 | [496](bug-496-actions-receipts-overwritten.md) | fixed | After a gateway's outage, actions that had run stayed `scheduled` in the history |
-| [497](bug-497-index-differs-after-a-skip.md) | fixed | After a skip, a replay gives an action another `steering.index` |
 | [498](bug-498-netcdf-masking-turned-off.md) | fixed | With masking or scaling turned off, a netCDF4 Variable's gaps and packed numbers were scattered as data |
 | [499](bug-499-cycle-still-loses-an-acked-write.md) | fixed | A cyclic solver's resume still drops an acked write, with no refusal |
 | [500](bug-500-labels-down-a-table.md) | fixed | Points were read by position if their labels ran down a table, or were in a coordinate that is no index |
@@ -520,8 +531,10 @@ some of them. Of 513: 453 fixed, 45 partly fixed, 3 not reached, 3 tried and fai
 | [503](bug-503-exact-coordinates-moved.md) | fixed | A DataArray with exact 32-bit coordinates was moved by half a metre |
 | [504](bug-504-packed-coordinates.md) | fixed | Coordinates that were still packed were taken as positions |
 | [505](bug-505-upright-box-refused.md) | fixed | On a 2-D mesh, a box named (xmin, zmin, xmax, zmax) was refused |
+| [506](bug-506-one-slow-call-holds-all-views.md) | fixed | One call of a slow view has everybody's own views refused |
 | [507](bug-507-slow-etcd-never-rejoins.md) | fixed | A log member whose etcd takes over 3 s to start never rejoined |
 | [508](bug-508-schedules-refused-in-a-long-step.md) | fixed | In a long step, a schedule was refused once 458 commands of any kind were waiting |
 | [509](bug-509-timed-wrappers-helper-hangs-run.md) | fixed | `run` never ends if a wrapper under `timeout` leaves a helper behind |
 | [512](bug-512-upright-box-read-as-flat.md) | fixed | On a 3-D mesh, a box named (xmin, zmin, xmax, zmax) was applied as x and y |
 | [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
+| [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |

@@ -73,7 +73,7 @@ steering.close()
 print(json.dumps(seen))
 """
 
-SOONER = pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 497: a replay counts it sooner")
+SOONER = pytest.mark.xfail(strict=False, raises=AssertionError, reason="bugs 497, 519: a replay counts it sooner")
 
 
 @SOONER

@@ -120,7 +120,7 @@ def test_stock_queries_pass_a_held_view_on_their_connection(start):
             assert run["water"].max("h", timeout=1.5).complete
 
 
-@bug("bug 517: a cheap view that times out behind a slow one counts as slow")
+@bug("bugs 511, 517: a cheap view that times out behind a slow one counts as slow")
 def test_a_cheap_view_is_served_after_it_has_timed_out_behind_one_slow_call(start):
     cluster = start()
     with cluster.connect(timeout=60) as ada, cluster.connect(timeout=60) as bob, ThreadPoolExecutor(1) as pool:
