@@ -9,4 +9,6 @@ Release 8e7a9b2 loses the action too.
 
 **Why the fix stays.** Bug 499 lost acked writes in every cyclic solver, which the release didn't. This needs a resume that departs from the first attempt.
 
+**Weighed, and not built.** Without the prediction, each such resume with an action waiting would be refused as unclear.
+
 **Test.** The first in `tests/found/test_object_that_a_resume_keeps.py` is expected to fail.

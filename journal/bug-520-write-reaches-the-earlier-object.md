@@ -7,4 +7,6 @@ The resume skips the first command, and the write applies to the old object, whe
 
 **Cause.** `Doubts.key_now` ignores that the resume skips anything.
 
+**Weighed, and not built.** Leaving keys alone after any skip would bring bug 499 back for each cyclic solver that skips a command. The two kinds of solver make the same calls.
+
 **Test.** The second in `tests/found/test_object_that_a_resume_keeps.py` is expected to fail.
