@@ -16,4 +16,4 @@ All ran on one machine, beside each other and the test suite. The product's code
 The finders' other scripts still fail for bugs 30, 31, 71, 140, 157 and 164. [Three can't set themselves up](review-fifth.md#scripts-that-can-no-longer-set-themselves-up).
 At 14b1c72, on shared cores, bug 151's script once read 24% added. It passed when run again on quieter ones, and passed here.
 
-**What this taught.** Each fix's own tests passed, and yet the campaign found that one was wrong, and a new tester broke most of the others' first versions. Run the campaign after each change to resumes.
+**What this taught.** Each fix's own tests passed, and yet the campaign found that one was wrong, and new testers broke many others' first versions. Run the campaign after each change to resumes.
