@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -136,6 +137,7 @@ def _check_blob_header(name: str, declared: dict[str, Param], args: dict[str, An
         numeric = False
     if not numeric or not 1 <= len(blob.shape) <= params.ARRAY_DIMS_MAX or min(blob.shape) < 1:
         raise BadRequest(f"{blob.param} must be an array of numbers, not {brief(blob.dtype)} of {brief(blob.shape)}")
+    params.check_size(blob.param, declared[blob.param], math.prod(blob.shape))
 
 
 def _new_values(spec: ObjectSpec, declared: dict[str, Param], args: dict[str, Any]) -> dict[str, Any]:

@@ -52,6 +52,9 @@ def typed(param: Param) -> Param:
     if kind is None:
         raise UsageError(f"cannot tell a parameter's type from the default {brief(default)}; give Param(type=...)")
     param = replace(param, type=kind, default=default, choices=tuple(param.choices))
+    for limit, of_kind in (("max_bytes", "str"), ("max_items", "array")):
+        if (most := getattr(param, limit)) is not None and (kind != of_kind or most < 0):
+            raise UsageError(f"{limit} must be 0 or more, and is only for a parameter of type {of_kind!r}")
     if default is None or kind == "field" or (kind == "region" and isinstance(default, str)):
         return param
     try:
@@ -203,9 +206,19 @@ def _str(spec: ObjectSpec, name: str, param: Param, value: Any) -> str:
         raise BadRequest(f"{name} must be text, not {brief(value)}")
     if len(value) > TEXT_CHARS_MAX:
         raise BadRequest(f"{name} has {len(value)} characters, and the limit is {TEXT_CHARS_MAX}")
+    if param.max_bytes is not None:
+        _check_fits(name, value, param.max_bytes)
     if param.choices and value not in param.choices:
         raise BadRequest(f"{name} cannot be {brief(value)}; {offer('choices', param.choices)}")
     return value
+
+
+def _check_fits(name: str, text: str, max_bytes: int) -> None:
+    """A text with a greatest length is meant for a C or Fortran variable, where a NUL would end it."""
+    if (size := len(text.encode(errors="replace"))) > max_bytes:
+        raise BadRequest(f"{name} takes {size} bytes, and the simulation has room for {max_bytes}; shorten it")
+    if "\0" in text:
+        raise BadRequest(f"{name} has a NUL character, which the simulation can't hold")
 
 
 def _field(spec: ObjectSpec, name: str, param: Param, value: Any) -> str:
@@ -293,12 +306,18 @@ def unrounded(name: str, lists: Any, array: np.ndarray) -> np.ndarray:
     raise BadRequest(f"{name} would be rounded: no type holds both its whole numbers beyond 2^53 and its other numbers")
 
 
+def check_size(name: str, param: Param, items: int) -> None:
+    if param.max_items is not None and items > param.max_items:
+        raise BadRequest(f"{name} has {items} numbers, and the simulation has room for {param.max_items}")
+
+
 def check_array(spec: ObjectSpec, name: str, param: Param, value: Any) -> np.ndarray:
     """A rectangular array of numbers within the parameter's range, which are finite unless its default's aren't."""
     if isinstance(value, (list, tuple)):
         value = _from_lists(name, value)
     if not isinstance(value, np.ndarray) or value.dtype.kind not in "biuf" or not 1 <= value.ndim <= ARRAY_DIMS_MAX:
         raise BadRequest(f"{name} must be an array of numbers, with 1 to {ARRAY_DIMS_MAX} dimensions")
+    check_size(name, param, value.size)
     if value.size:
         least, greatest = value.min().item(), value.max().item()
         if not (math.isfinite(least) and math.isfinite(greatest)):

@@ -24,6 +24,8 @@ class Param(Struct, frozen=True):
     type: ParamType | None = None
     required: bool = False
     nullable: bool = False
+    max_bytes: int | None = None  # of a text, in UTF-8
+    max_items: int | None = None  # of an array
 
 
 class Field(Struct, frozen=True):
