@@ -8,6 +8,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from livesteer.agent.portions import in_portions
+from livesteer.budget.allowance import Allowance
 from livesteer.frames import board, outbox
 from livesteer.frames.board import Board
 from livesteer.frames.outbox import Outbox
@@ -32,6 +33,11 @@ class LastBoundary(NamedTuple):
     regular_from: int = 0
     funds: Funds = Funds()
     shares: tuple[float, ...] = ()
+
+    @property
+    def allowance(self) -> Allowance:
+        budget = round(self.funds.income / 0.85, 6)
+        return Allowance(self.funds.ballot, budget, 2 * budget, self.shares)
 
 
 class NodeRanks:
@@ -111,9 +117,9 @@ class NodeRanks:
             asked, answered = (numbers[0], numbers[1]), (numbers[2], numbers[3])
             mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), bits.pack(bits.of(ranks))
             records = [memoryview(batches.join(batches.fit(buffers)))]
-            messages.append(
-                tree.Answers(gateway, self.attempt, tree.BOUNDARY, asked, answered, members, records, mark, funds)
-            )
+            message = tree.Answers(gateway, self.attempt, tree.BOUNDARY, asked, answered, members, records, mark, funds)
+            message.allowance = self.state().allowance
+            messages.append(message)
         for box, count in taken:
             box.take(count)
         return in_portions(messages, self.board) if messages and self.board else messages

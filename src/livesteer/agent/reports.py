@@ -88,6 +88,7 @@ class Reporter:
             state.shares,
             self._ranks.board.staged() if self._ranks.board else [],
             any([reader.ints[control.ANSWERING] > 1 for reader in frames.readers]),
+            state.allowance,
         )
         if urgent or vitals != before:
             self._vitals = vitals

@@ -25,7 +25,7 @@ _GREETING_S, _STRANGERS_MAX = 10.0, 4096
 _ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat))
 _NEWEST, _SERIAL = attrgetter("newest"), attrgetter("serial")
 _OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged", "vitals.safe", "vitals.revised")
-_OF_HEARD = attrgetter("applied", "ended", "shared", "price", "commanded", "funds.ballot")
+_OF_HEARD = attrgetter("applied", "ended", "shared", "price", "commanded", "allowance.period")
 _upward = codec.decoder(tree.Upward)
 logger = logging.getLogger(__name__)
 

@@ -12,6 +12,7 @@ from typing import Any
 
 from msgspec import Raw, Struct
 
+from livesteer.budget.allowance import Allowance
 from livesteer.grant.grant import Funds
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.entries import Entry, Outcome, Progress, Script
@@ -108,6 +109,7 @@ class Vitals(Struct, frozen=True, array_like=True):
     shares: tuple[float, ...] = ()  # of step time, for each of the grant's KINDS
     staged: list[int] = []  # each gateway's newest batch for the ranks
     commanded: bool = False  # some rank is busy with a command or its effects, as of the last report
+    allowance: Allowance = Allowance()
 
     @property
     def progress(self) -> tuple[int, int, bool, bool]:
@@ -153,6 +155,7 @@ class Batch(Message, gc=False):
     ask: Ask | None = None  # unless all of the views are stock ones
     wanted_s: float = 0.0  # if it is one query that may be slow: how long its answer is waited for
     mark: Mark | None = None  # of the frame
+    short: bool = False  # its gateway has lately held requests back for want of rate
 
 
 class Answers(Message, gc=False):
@@ -170,6 +173,7 @@ class Answers(Message, gc=False):
     skipped: bytes = b""  # other ranks, which their summaries of the frame rule out
     found: list[str] = []  # the batch's objects that those hold
     slow: bool = False  # the agent gave up, since the batch was too slow for its event loop
+    allowance: Allowance | None = None  # as of that boundary
 
     def is_like(self, other: Answers) -> bool:
         """Whether the two can go up as one, if their ranks differ."""
