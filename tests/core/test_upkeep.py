@@ -8,7 +8,7 @@ import pytest
 import livesteer
 from livesteer.grant.grant import Grant
 from livesteer.rank import boundary
-from livesteer.rank.last_step import Trails
+from livesteer.rank.catalogue import Objects
 from tests.core.test_quiet import run  # noqa: F401
 
 
@@ -31,12 +31,12 @@ def add_points(steering, name):
 
 
 def test_idle_boundaries_are_not_charged_the_checks_of_one_that_looks(run, monkeypatch):  # noqa: F811
-    pass_boundary, looks = Trails.pass_boundary, []
+    pass_boundary, looks = Objects.pass_boundary, []
 
-    def passing(trails, step, readable, steered):
+    def passing(objects, readable):
         looks.append(readable)
         run.cpu_s += 0.002 * readable
-        pass_boundary(trails, step, readable, steered)
+        pass_boundary(objects, readable)
 
     def upkeep():
         for _ in range(5000):
@@ -45,17 +45,17 @@ def test_idle_boundaries_are_not_charged_the_checks_of_one_that_looks(run, monke
 
     monkeypatch.setattr(boundary, "perf_counter", lambda: run.cpu_s)
     before = upkeep()
-    monkeypatch.setattr(Trails, "pass_boundary", passing)
+    monkeypatch.setattr(Objects, "pass_boundary", passing)
     assert upkeep() - before == pytest.approx(np.mean(looks) * 0.002 / 0.004, rel=0.2) and np.mean(looks) > 0
 
 
 def test_arrays_that_no_boundary_may_read_are_soon_left_alone(run):  # noqa: F811
     steering, held = run.steering, add_points(run.steering, "gauges")
-    trails = steering._objects.trails
-    for step in range(20):
-        trails.pass_boundary(step, False, True)
-    assert "_look" not in calls_in(lambda: trails.pass_boundary(20, False, True))
-    assert "_look" in calls_in(lambda: trails.pass_boundary(21, True, True)) and held.size
+    objects = steering._objects
+    for _ in range(20):
+        objects.pass_boundary(False)
+    assert "_look" not in calls_in(lambda: objects.pass_boundary(False))
+    assert "_look" in calls_in(lambda: objects.pass_boundary(True)) and held.size
 
 
 def test_binding_a_list_runs_no_python_for_each_patch():

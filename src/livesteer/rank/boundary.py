@@ -26,7 +26,6 @@ from livesteer.rank.clock import CALL_S_MAX, held_s
 from livesteer.rank.comm import Communicator
 from livesteer.rank.commands import NOTHING, Commands
 from livesteer.rank.costs import Costs
-from livesteer.rank.last_step import MOVED_ON, Findings
 from livesteer.rank.node import Node
 from livesteer.rank.opening import AttemptStart
 from livesteer.rank.publisher import Publisher
@@ -60,7 +59,6 @@ class Boundary:
         *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
         *("_skips", "_unframed_steps", "_voter", "_writer", "costs", "looking"),
         *(
-            "_framed",
             "_met",
             "_plain_s",
             "_returned_at",
@@ -93,7 +91,6 @@ class Boundary:
         self._reopened = False  # since then, one `agree` has found that it is not, and a later one that it is
         self.lazy = False  # it asks, and so is taken to bind its arrays for the sake of whatever is due
         self._ordinal, self._counted = 0, -math.inf  # how many steps have been published, and the last
-        self._framed = (0, -1)  # the step and index of the last frame
         self._kept = 0  # the serial of the last frame for which there was room
         self._commanding = True  # `apply` may have more to do than to note what is due
         self._node: Node | None = None
@@ -173,20 +170,29 @@ class Boundary:
         self._plain_s = (self._returned_at - began_s) * plain
         return effects
 
+    def prepare_last(self) -> None:
+        """After the last `apply`: end the voting, and have the next `publish` keep a frame that lasts. Collective."""
+        self.catch_up()
+        self._voter.finish()
+        self._skips = 0
+        if self._attempt:
+            self._voter.align()
+            self._keeping = _LASTING
+
     def publish(self, step: int, time: float) -> None:
         self._voter.note_publish(step)
         if step != self._counted:
             self._ordinal, self._counted = self._ordinal + 1, step
         if not self._passed:
             self._publish(step, time)
-            trails_s = self._time_trails(step)
+            trails_s = self._time_trails()
             self.costs.calls_s += trails_s * (self._grant.ballots > 1)
             return
         self._passed = step, time
         if self._trails_s is None:  # a boundary with work is no guide to these, at which a solver may bind nothing
-            self._trails_s = self._time_trails(step)
+            self._trails_s = self._time_trails()
         else:
-            self._objects.trails.pass_boundary(step, self._readable, self._attempt > 0)
+            self._objects.pass_boundary(self._readable)
 
     @contextmanager
     def upkeep(self) -> Iterator[None]:
@@ -208,21 +214,15 @@ class Boundary:
             self._unframed_steps += steps
         self._idle, self._passed, self._passed_before, self._trails_s = 0, None, None, None
 
-    def close(self, step: int, time: float, begun: bool) -> None:
-        voter, writer = self._voter, self._writer
+    def close(self, step: int, time: float) -> None:
+        """Keeps no frame, since the solver may have changed its objects since the last `publish`. Collective."""
+        writer = self._writer
         self.catch_up()
-        voter.finish()
-        lost = self.costs.cramped or self._publisher.fleeting or self._objects.changed
-        findings = self._objects.trails.examine(self._comm, step, not lost)
+        self._voter.finish()
         self._commands.close()
         self._objects.check()
-        last = np.array([-voter.published], float)
-        if begun and self._attempt:
-            if not voter.align():
-                self._framed = (0, -1)
-            self._ordinal += bool(step != self._counted)
-            self._keep_last_frame(findings, step, time)
-            last[0] = -self._kept  # the run ends with the newest frame for which any rank had room
+        last = np.array([-self._kept], float)  # the run ends with the newest frame for which any rank had room
+        if self._attempt:
             self._comm.minimum(last)
         if writer:
             self._show_state(step, time)
@@ -234,10 +234,10 @@ class Boundary:
         if self._node:
             self._node.close()
 
-    def _time_trails(self, step: int) -> float:
+    def _time_trails(self) -> float:
         """One clock is too slow to read for so short a time, and the other runs on while the rank is paused."""
         started, began = thread_time(), perf_counter()
-        self._objects.trails.pass_boundary(step, self._readable, self._attempt > 0)
+        self._objects.pass_boundary(self._readable)
         return min(perf_counter() - began, thread_time() - started)
 
     def _take_binding_s(self) -> float:
@@ -438,27 +438,12 @@ class Boundary:
             voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting, self._ordinal
         )
         self._shown, self._frame, self._unframed_steps = self._commands.changes, _NONE, 0
-        self._framed = step, self._ledger.applied
         self._kept = self._kept if self.costs.cramped else voter.published
         if lasting:
             self._grant.note_lasting_frame()
         if not self._node:
             self._join_node()
         return pool.allocating_s - allocating_s if pool else 0.0
-
-    def _keep_last_frame(self, findings: Findings, step: int, time: float) -> None:
-        """If the solver has moved on, clients keep an earlier frame, or get a refusal where that would lack a command.
-
-        A frame can refuse its values but not its tables, so new tables always leave clients with the earlier one.
-        """
-        serves = findings.kept and self._framed[1] == self._ledger.applied
-        if serves and self._framed[0] == step:
-            return
-        if findings.new_cells:
-            self._publisher.refusal = MOVED_ON.format(step)
-            self._publisher.report("last step", self._publisher.refusal)
-        if not findings.new_cells or not (serves or findings.new_tables):
-            self._keep_frame(_LASTING, step, time)
 
     def _charge_frame(self, lasting: bool, spent_s: float, aside_s: float) -> None:
         """`aside_s` of its time doesn't choose the lane. That includes binding, which answers would need as well."""

@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
+from livesteer._native import recounted
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.comm import Communicator
 from livesteer.rank.declare import compare
-from livesteer.rank.last_step import Trails
 from livesteer.rank.live import LiveMesh
 from livesteer.rank.node import Node
 from livesteer.rank.objects import Fielded, Mesh, Steerable
@@ -23,7 +23,8 @@ class Objects:
         self.own: dict[str, Steerable] = {}
         self.by_query_key: dict[str, Steerable] = {}
         self.live_meshes: dict[str, LiveMesh] = {}  # by query key
-        self.trails = Trails()
+        self._fielded: dict[str, Fielded] = {}  # by name
+        self._stirred: dict[Fielded, None] = {}  # the objects that the next boundary must visit
         self.changed = self.unshown = False
         self._rank, self._revision = rank, 0
         self._query_keys: dict[str, str] = {}  # by name
@@ -35,7 +36,9 @@ class Objects:
         key = self._query_keys[made.spec.name] = query_key(made.spec)
         self.own[made.spec.name] = self.by_query_key[key] = made
         if isinstance(made, Fielded):
-            self.trails.add(made)
+            self._fielded[made.spec.name] = made
+            made.stirred = self._stirred
+            self._stirred[made] = None
         if isinstance(made, Mesh):
             self.live_meshes[key] = LiveMesh(made, self._rank)
         self.changed = True
@@ -47,10 +50,20 @@ class Objects:
         if key := self._query_keys.pop(name, None):
             del self.by_query_key[key]
             self.live_meshes.pop(key, None)
-        if isinstance(own := self.own.pop(name, None), Fielded):
-            self.trails.remove(own)
+        if fielded := self._fielded.pop(name, None):
+            fielded.stirred = {}
+            self._stirred.pop(fielded, None)
         self.changed = self.unshown = True
-        return own
+        return self.own.pop(name, None)
+
+    def pass_boundary(self, readable: bool) -> None:
+        """Tell the objects that need to know that a boundary is over."""
+        for owner in self._fielded.values():
+            if owner.rebound or (readable and owner.reads_on) or recounted(owner.watches, owner.arrays):
+                self._stirred[owner] = None
+        for owner in list(self._stirred):
+            if not owner.touched(readable):
+                del self._stirred[owner]
 
     def check(self) -> None:
         """Notice new declarations. An object can be given views and commands at any time."""

@@ -114,6 +114,7 @@ class Commands:
         self._reacted: dict[str, int] = {}  # in this batch
         self._effects = set(resumed.effects) - {STOP}  # that the solver has yet to be given
         self.applying = self._batch_full = self._sealed = self._closing = self._outlived = False
+        self._draining = False  # the log has been sealed, and no batch stops short of its end
         self._published = False  # at this boundary
         self._closed_too_late = False  # another attempt had begun
         self._actions = self._count = 0
@@ -282,16 +283,30 @@ class Commands:
             )
         )
 
+    def apply_rest(self) -> frozenset[str]:
+        """In the last `apply`: seal the log, apply all that it has acked, and return the effects. Collective."""
+        self._closed_too_late = bool(self._attempt) and self._is_so_anywhere(self._is_taken_over())
+        self._draining = True
+        if self._attempt:
+            self._seal()
+        if self._has_next(last := self.ledger.have if self._sealed else 0):
+            self._run_batch(last)
+            self._raise_held()
+        return self.take_effects()
+
     def close(self) -> None:
         """Seal the log, and apply at the last boundary what has been acked. Collective."""
         if self._astray:
             return
         self._closed_too_late = bool(self._attempt) and self._is_so_anywhere(self._is_taken_over())
         self._closing, ledger, steps = True, self.ledger, self._repeats.steps
-        if self._attempt and self._step > self.resumed.step:
+        if self._draining:
+            pass
+        elif self._attempt and self._step > self.resumed.step:
             self._seal()
         elif self._attempt > 1 and self._comm.rank == 0:  # with no boundary, it can only say where it has ended
             self._source.seal(self._attempt, int(self._step), None)
+        self._draining = True
         if self._has_next(last := ledger.have if self._sealed else 0):
             self._run_batch(last)
         self._revise_actions(self._step + 1)
@@ -352,10 +367,10 @@ class Commands:
             return repeats.is_due(self._step, self._closing) and not self._waits_for_publish()
         if ledger.applied >= last:
             return False
-        if self._attempt > 1 and self._step + self._closing > self._held_until:  # the first can't be behind a client
+        if self._attempt > 1 and self._step + self._draining > self._held_until:  # the first can't be behind a client
             after_step = decode_command(ledger.pending[0].body).after_step
             self._held_until = -math.inf if after_step is None else after_step
-        return self._step + self._closing > max(self._held_until, self._repeated_at, repeats.acted_step)
+        return self._step + self._draining > max(self._held_until, self._repeated_at, repeats.acted_step)
 
     def _waits_for_publish(self) -> bool:
         """Whether closing applied the next entry to an object that the solver has yet to declare. Collective.
@@ -410,9 +425,9 @@ class Commands:
             command = self._apply_entry()
             cost_us = command.cost_us if command else 0
             cost_us_max -= self.pace.untimed_us if cost_us == _UNTIMED_US else cost_us
-            if (self._batch_full and not self._closing) or comm.reductions > reductions_max or cost_us_max < 0:
+            if (self._batch_full and not self._draining) or comm.reductions > reductions_max or cost_us_max < 0:
                 last = 0
-            if command and not self._closing and self._outruns_pace(command):
+            if command and not self._draining and self._outruns_pace(command):
                 last = 0
             if watch and command and self.ledger.applied < last and watch.is_up_after(command):
                 last = 0

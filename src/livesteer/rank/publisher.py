@@ -47,7 +47,6 @@ class Publisher:
         self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
         self._revision = 0
         self.may_name_lent = False  # if not, no frame names a lent array, and `writing` has nothing to do
-        self.refusal = ""  # what clients get in place of any values from further frames
         self.fleeting = False  # the last frame names some array in place
         self.binding_s = 0.0  # that the solver has spent on telling objects of its tables and arrays
         self.lending_s = 0.0  # and on borrowing, releasing and announcing writes, apart from copies and checks
@@ -243,12 +242,10 @@ class Publisher:
             if showing := showings.get(it.key):
                 if showing.stretches:
                     self._aside(showing.verify_stretches, None)
-                showing.refuse(serial, self.refusal) if self.refusal else showing.update(serial, lasting)
+                showing.update(serial, lasting)
                 if showing.table is not self._contents.tables[it.key]:
                     self._contents.tables[it.key], self._changed = showing.table, True
                 fleeting |= showing.fleeting
-            elif self.refusal:
-                self._head.shares[it.key].values = Raw(_encode(self.refusal))
             else:
                 self._head.shares[it.key].values = it.encoded or self._values(it)  # type: ignore[arg-type, attr-defined]
         if self._named.due_at <= now and self._named.suits(now, serial, lasting):

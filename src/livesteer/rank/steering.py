@@ -89,6 +89,7 @@ class Steering:
         self._doubted_commands: dict[str, int | None] = {}  # one that waits for each name that was
         self._time = 0.0
         self._begun = self._closed = False
+        self._finished = False  # `apply` has been told that its boundary is the last
         self._unsaved, self._pid, self._upgraded = opening.unsaved, os.getpid(), opening.script.upgraded
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
@@ -234,18 +235,23 @@ class Steering:
 
     def agree(self, value: float) -> float:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
-        if not self._commands.applying and not math.isnan(least := self._boundary.agree(value, self.step)):
+        voting = not (self._commands.applying or self._finished)
+        if voting and not math.isnan(least := self._boundary.agree(value, self.step)):
             return least
-        # No ballot is cast in the middle of a batch, and a ballot can't tell NaN from minus infinity.
+        # No ballot is cast in the middle of a batch or after the last, and a ballot can't tell NaN from minus infinity.
         self._comm.minimum(votes := np.array([value, 1.0] if value == value else [0.0, 0.0], np.float64))
         return float(votes[0]) if votes[1] else math.nan
 
-    def apply(self, step: int, time: float | None = None) -> frozenset[str]:
+    def apply(self, step: int, time: float | None = None, *, last: bool = False) -> frozenset[str]:
         """Apply the commands that all ranks hold, and return their effects. Collective.
 
         Call it once a step, when the step is accepted and can't be rolled back. The answer is the same on all
         ranks, and includes "applied" if any command ran. `time` is the model time that `publish` will be given.
+        Pass `last` on all ranks at the step with which the job ends. The log then takes no more commands, all that it
+        has acked apply here, and `publish` keeps this step for clients. That waits 8 s at most for a gateway.
         """
+        if self._finished and not self._closed:
+            raise UsageError(f"apply({step}) follows apply({self.step}, last=True); pass last only at the final step")
         if self._closed or step <= self.step:
             raise UsageError(
                 "apply was called after close"
@@ -261,7 +267,12 @@ class Steering:
             self._time = time = time if type(time) is float else model_time(time)
             self._commands.untimed_call = None
         self.step, self._begun = step, True
-        return self._boundary.apply(step, time)
+        if not last:
+            return self._boundary.apply(step, time)
+        effects = self._boundary.apply(step, time)
+        self._finished = True
+        self._boundary.prepare_last()
+        return effects | self._commands.apply_rest()
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now: keep a frame or answer queries, if either is due. Call it after `apply`."""
@@ -299,7 +310,7 @@ class Steering:
         if self._closed or self._is_in_a_fork():
             return
         self._closed = True
-        self._boundary.close(self.step, self._time, self._begun)
+        self._boundary.close(self.step, self._time)
         for owner in self._publisher.owners.values():
             owner.keep_copied()
         self._commands.finish()
