@@ -34,7 +34,7 @@ u = steering.share(u) if options.in_place else u  # steering, in place
 fields = {"temperature": livesteer.Field("degC", low=-273.15, high=3000)}  # steering
 plate = steering.mesh("plate", domain=(0, 0, nx * dx, ny * dx), cells=(nx, ny), ghosts=1, fields=fields)  # steering
 plate.set_layout(level=0, lo=(0, first), hi=(nx, end))  # steering
-plate["temperature"] = u  # steering
+plate["temperature"] = lambda: u  # steering
 burner = steering.parameters("burner", power=livesteer.Param(power, "K/s", low=0, high=100))  # steering
 
 
@@ -44,6 +44,7 @@ def move(target, to: livesteer.Point):  # steering
 
 
 for step in range(1, steps + 1):
+    power = burner["power"]  # steering
     comm.Sendrecv(u[1], below, recvbuf=u[-1], source=above)
     comm.Sendrecv(u[-2], above, recvbuf=u[0], source=below)
     around = u[:-2, 1:-1] + u[2:, 1:-1] + u[1:-1, :-2] + u[1:-1, 2:]
@@ -52,7 +53,6 @@ for step in range(1, steps + 1):
     u[1:-1, 1:-1] += change
     steering.apply(step, time=step * dt)  # steering
     steering.publish(step, time=step * dt)  # steering
-    power = burner["power"]  # steering
 
 steering.close()  # steering
 total = comm.reduce(u[1:-1, 1:-1].sum())

@@ -106,7 +106,7 @@ def steer(plate, steps):
         rows = [(lev, lo, hi, array.T) for lev, level in plate.heat.items() for lo, hi, array in patches(level)]
         levels, los, his, arrays = zip(*rows, strict=True)
         mesh.set_layout(levels, los, his)
-        mesh["heat"] = arrays
+        mesh["heat"] = lambda: arrays
 
     @mesh.command(effects=("regrid",))
     def refine(target, region: livesteer.Region):

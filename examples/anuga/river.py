@@ -45,7 +45,7 @@ class Steered(anuga.Operator):
         triangles.set_rows(ids, domain.get_centroid_coordinates(absolute=True), ghost=domain.tri_full_flag == 0)
         triangles["area"] = domain.areas
         for name in QUANTITIES:
-            triangles[name] = domain.quantities[name].centroid_values
+            triangles[name] = lambda name=name: domain.quantities[name].centroid_values
         self.settings = steering.parameters("inlet", effects=("flow",), flow=Param(FLOW_M3_S, "m3/s", low=0, high=500))
 
     def __call__(self):

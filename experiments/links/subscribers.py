@@ -21,7 +21,7 @@ def simulate(step_s):
     steering = livesteer.attach()
     mesh = steering.mesh("m", domain=(0, 0, 1, 1), cells=(64, 64), fields={"a": "m"})
     mesh.set_layout(0, (0, 0), (64, 64))
-    mesh["a"] = np.random.default_rng(0).random((64, 64))
+    mesh["a"] = lambda array=np.random.default_rng(0).random((64, 64)): array
     for step in range(1, 10**9):
         time.sleep(step_s)
         steering.apply(step)

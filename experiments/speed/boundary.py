@@ -34,11 +34,11 @@ def measure(folder: str, other: np.ndarray) -> dict[str, list[float]]:
     lo, shape = np.indices((SIDE, SIDE)).reshape(2, -1).T * CELLS, (SIDE * SIDE, CELLS, CELLS)
     water.set_layout(np.zeros(len(lo)), lo, lo + CELLS)
     for name in fields:
-        water[name] = steering.empty(shape)
+        water[name] = lambda array=steering.empty(shape): array
     gauges = steering.points("gauges", domain=(0, 0, 1, 1), fields=dict.fromkeys("abcde", "m"))
     gauges.set_rows([1], [(0.5, 0.5)])
     for name in "abcde":
-        gauges[name] = np.zeros(1)
+        gauges[name] = lambda array=np.zeros(1): array
     steering.parameters("breach", inflow=livesteer.Param(1.0))
     times, bounds = defaultdict(list), np.zeros(len(lo))
 
@@ -50,7 +50,8 @@ def measure(folder: str, other: np.ndarray) -> dict[str, list[float]]:
 
     def swap() -> None:
         for name in MOVING:
-            old, water[name] = water[name], steering.empty(shape)
+            old = water[name]
+            water[name] = lambda array=steering.empty(shape): array
             steering.release(old)
 
     def boundary() -> None:

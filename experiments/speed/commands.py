@@ -34,7 +34,7 @@ def cost_us(command: Command, count: int) -> float:
     water = steering.mesh("water", domain=(0, 0, 88, 88), cells=(88 * CELLS, 88 * CELLS), fields=fields)
     steering.parameters("knobs", gain=livesteer.Param(0.0))
     lo, spent_s = np.indices((SIDE, SIDE)).reshape(2, -1).T * CELLS, []
-    water["level"] = np.ones((len(lo), CELLS, CELLS))
+    water["level"] = lambda array=np.ones((len(lo), CELLS, CELLS)): array
     for step in range(2 * ROUNDS):
         water.set_layout(np.zeros(len(lo)), lo, lo + CELLS)
         OTHER_WORK[...] += 1

@@ -47,12 +47,12 @@ class Rank:
         self.water.set_layout(self.level, self.lo, self.hi)
         self.arrays = {name: self._array() for name in FIELDS}
         for name, array in self.arrays.items():
-            self.water[name] = array
+            self.water[name] = lambda array=array: array
         spec = ObjectSpec("gauges", "points", domain=(0, 0, 1, 1), fields=dict.fromkeys(GAUGES, Field()))
         gauges, self.columns = Points(spec, rank, publisher), {name: np.zeros(4) for name in GAUGES}
         gauges.set_rows(4 * rank + np.arange(4), np.full((4, 2), 0.5))
         for name, column in self.columns.items():
-            gauges[name] = column
+            gauges[name] = lambda column=column: column
         breach = Parameters(ObjectSpec("breach", "parameters", params={"inflow": typed(Param(1.0))}), rank, publisher)
         self.objects = [self.water, gauges, breach]
 
@@ -78,7 +78,7 @@ class Rank:
             self.rows = self.rows[::-1]
             self.water.set_layout(self.level, self.lo, self.hi, self.rows)
         for name in MOVING:
-            self.water[name] = self.arrays[name]
+            self.water[name] = lambda array=self.arrays[name]: array
         self.water.set_bounds("level", high=self.bounds)
         self.writer.ints[control.PROVED] = serial - 1
         self.publisher.publish(serial, serial, 0.0, 0, self.objects, False)

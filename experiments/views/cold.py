@@ -77,10 +77,10 @@ class Rank:
             water.set_layout(self.level[row], self.lo[row], self.lo[row] + self.size, row)
             self.gauges.set_rows(np.arange(3), np.ones((3, 2)))
             for name in GAUGES:
-                self.gauges[name] = np.zeros(3)
+                self.gauges[name] = lambda array=np.zeros(3): array
         for name in water.stored if regrid else self.arrays:
             old, values = water.arrays.get(name), self.arrays.get(name, self.arrays["u"])
-            water[name] = self.publisher.empty(values.shape, values.dtype)
+            water[name] = lambda array=self.publisher.empty(values.shape, values.dtype): array
             water[name][...] = values
             if old is not None:
                 self.writer.pool.give_back(old)

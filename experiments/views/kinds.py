@@ -48,11 +48,11 @@ def simulate():
         mine = random.permutation(len(lo))[comm.rank :: comm.size]
         mesh.set_layout(level[mine], lo[mine], lo[mine] + size)
         values = random.random((len(mine),) + (size,) * dim)
-        mesh["u"] = [it.copy() for it in values] if name == "listed" else values
+        mesh["u"] = lambda array=([it.copy() for it in values] if name == "listed" else values): array
     for name, count in POINTS.items():
         points = steering.points(name, domain=(0, 0, 1, 1), fields=fields)
         points.set_rows(random.permutation(count) * comm.size + comm.rank, random.random((count, 2)))
-        points["u"] = random.random(count)
+        points["u"] = lambda array=random.random(count): array
     for step in itertools.count(1):
         time.sleep(0.1)
         steering.agree(1.0)

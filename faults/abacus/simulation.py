@@ -79,7 +79,7 @@ class Abacus:
                 ghost, (x, y, _) = owner[numbers] != rank, shapes.cells(name, self.step)
                 target.set_rows(numbers, np.column_stack([x, y])[numbers], ghost)
             for field, values in (("age", shapes.age(self.step, numbers)), ("load", self.loads[name][numbers])):
-                target[field] = self._fill(name, field, np.where(ghost, GHOST_VALUE, values))
+                self._fill(name, field, np.where(ghost, GHOST_VALUE, values))
             self._bound[name] = numbers
 
     def read_back(self) -> None:
@@ -89,7 +89,7 @@ class Abacus:
     def summary(self) -> dict[str, Any]:
         return {name: load.tolist() for name, load in self.loads.items()} | {"dial": [self._dial["value"]]}
 
-    def _fill(self, name: str, field: str, values: np.ndarray) -> np.ndarray:
+    def _fill(self, name: str, field: str, values: np.ndarray) -> None:
         array = old = self._arrays.get((name, field))
         if self._memory == "own":
             array = np.empty(values.shape)
@@ -99,7 +99,6 @@ class Abacus:
                 self._steering.release(old)
         array[...] = values
         self._arrays[name, field] = array
-        return array
 
     def _declare(self, name: str) -> None:
         steering, comm = self._steering, self._comm
@@ -114,6 +113,8 @@ class Abacus:
         else:
             return
         self._objects[name] = target
+        for field in ("age", "load"):
+            target[field] = lambda field=field: self._arrays[name, field]
         if name != "plate":
             return
 

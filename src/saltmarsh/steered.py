@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from itertools import count
 from typing import Annotated, Any
 
@@ -16,7 +17,7 @@ from saltmarsh.comm import Communicator
 from saltmarsh.errors import SaltmarshError
 from saltmarsh.model import Model
 from saltmarsh.options import RING_STEPS, TURN_S_MAX, Options
-from saltmarsh.patches import STATIC, Memory
+from saltmarsh.patches import Memory
 from saltmarsh.quadtree import DOMAIN, FINEST, LEVELS
 from saltmarsh.stencil import VELOCITY_MAX
 from saltmarsh.turns import FOR_EVER, Timetable
@@ -61,8 +62,6 @@ class _Lent(Memory):
         self.take, self.give_back = steering.empty, steering.release  # type: ignore[method-assign]
 
     def writable(self, name: str, array: np.ndarray, rows: np.ndarray | None) -> np.ndarray:
-        if self.water[name] is not array:
-            self.water[name] = array
         return self.water.edit(name, rows)
 
 
@@ -130,10 +129,20 @@ class Steered:
         self._breach = steering.parameters("breach", effects=(), **params)
         if model.options.turn is not None:
             self._declare_turns(float(model.options.turn))
+        for name in model.patches.fields:
+            self._water[name] = partial(self._water_field, name)
+        for name in _GAUGES:
+            self._gauges[name] = partial(self._gauge_column, name)
         self._declare_water_commands(model)
         self._declare_gauge_commands(model)
         steering.react("regrid", self._refine, per_step=REFINES_PER_STEP)
         self._show()
+
+    def _water_field(self, name: str) -> np.ndarray:
+        return self._model.patches.fields[name]
+
+    def _gauge_column(self, name: str) -> np.ndarray:
+        return self._model.gauges.columns[name]
 
     def _declare_turns(self, seconds: float) -> None:
         self._turns = self._steering.parameters(
@@ -244,9 +253,7 @@ class Steered:
             self._show()
 
     def _read_back(self) -> None:
-        """Stock commands may have put new arrays and values in place of the model's."""
-        fields = self._model.patches.fields
-        fields.update({name: self._water[name] for name in fields})
+        """Stock commands may have put new values in place of the model's."""
         self._model.breach = {name: self._breach[name] for name in _BREACH}
         if self._turns:
             self._model.timetable = Timetable(*(self._turns[name] for name in Timetable._fields))
@@ -255,9 +262,6 @@ class Steered:
         """Give Livesteer whatever has changed."""
         model, water = self._model, self._water
         patches, gauges = model.patches, model.gauges
-        for name, array in patches.fields.items():
-            if name not in STATIC or not self._shown_patches or water[name] is not array:
-                water[name] = array
         if self._shown_patches != patches.revision:
             self._shown_patches = patches.revision
             lo = model.grid.first_cells(patches.key, patches.level)
@@ -265,5 +269,3 @@ class Steered:
         if self._shown_gauges != gauges.revision:
             self._shown_gauges = gauges.revision
             self._gauges.set_rows(gauges.ids, gauges.positions)
-            for name, column in gauges.columns.items():
-                self._gauges[name] = column

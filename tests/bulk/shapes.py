@@ -30,18 +30,20 @@ def main():
     solid = steering.mesh("solid", domain=(0, 0, 0, 1, 2, 4), cells=(4, 4, 4), levels=1, ghosts=1, fields=fields)
     plain = steering.mesh("plain", domain=(0, 0, 4, 3), cells=(4, 3), fields={"7": "m"}, regions={"2.10": (0, 0, 2, 3)})
     plain.set_layout(0, (0, 0), (4, 3))
-    plain["7"] = np.ones((3, 4))
+    plain["7"] = lambda array=np.ones((3, 4)): array
     cloud = steering.points("cloud", domain=(0, 0, 1, 1), fields={"h": livesteer.Field("m", high=100)})
     cloud.set_rows(np.arange(POINTS) * 3, np.full((POINTS, 2), 0.5))
-    cloud["h"] = np.zeros(POINTS)
+    cloud["h"] = lambda array=np.zeros(POINTS): array
     for mesh, patches in ((nested, NESTED), (solid, SOLID)):
         mesh.set_layout(*map(np.array, zip(*patches, strict=True)))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     for step in range(10**9):
         steering.agree(1.0)
-        nested["heat"] = [np.pad(cells(*patch, step), 2, constant_values=-1).astype("f4") for patch in NESTED]
+        nested["heat"] = (
+            lambda array=[np.pad(cells(*patch, step), 2, constant_values=-1).astype("f4") for patch in NESTED]: array
+        )
         stack = np.stack([np.pad(cells(*patch, step), 1, constant_values=-1) for patch in SOLID])
-        solid["count"] = np.asfortranarray(stack, "i4")
+        solid["count"] = lambda array=np.asfortranarray(stack, "i4"): array
         steering.apply(step)
         steering.publish(step, step / 2)
         time.sleep(0.02)

@@ -27,7 +27,8 @@ fields = dict(f=Field(static=True), less=Field(derive="numpy:negative", inputs=(
 fields["broken"] = Field(derive="numpy:sum", inputs=("f",))
 plate = steering.mesh("plate", domain=(0, 0, 1, 1), cells={SHAPE[::-1]}, ghosts=1, fields=fields)
 plate.set_layout(0, (0, 0), {SHAPE[::-1]})
-plate["f"] = np.pad(np.arange(np.prod({SHAPE}), dtype=float).reshape({SHAPE}), 1, constant_values=-1)
+f = np.pad(np.arange(np.prod({SHAPE}), dtype=float).reshape({SHAPE}), 1, constant_values=-1)
+plate["f"] = lambda: f
 for step in itertools.count():
     steering.agree(1.0)
     steering.apply(step)

@@ -53,7 +53,8 @@ class Node:
     def advance(self, steps):
         for _ in range(steps):
             self.step += 1
-            array = self._points["a"] = self._publisher.empty(SHAPE, "u1")
+            array = self._publisher.empty(SHAPE, "u1")
+            self._points["a"] = lambda array=array: array
             array[...] = self.step
             self.writer.ints[PROVED] = self.step - 1
             self._publisher.publish(self.step, self.step, 0.0, 0, [self._points], False)
@@ -178,7 +179,7 @@ class HeldBack:
         water = Mesh(spec, 0, publisher)
         water.set_layout([0], [[0, 0]], [[1024, 1024]])
         for field in spec.fields:
-            water[field] = [np.ones((1024, 1024))]
+            water[field] = lambda array=[np.ones((1024, 1024))]: array
         publisher.publish(1, 1, 0.0, 0, [water], True)
         frames, meter = NodeFrames(folder), SimpleNamespace(shared=True)
         frames.scan()

@@ -57,7 +57,7 @@ import itertools, time, livesteer, numpy as np
 steering = livesteer.attach()
 water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"rain": "mm"})
 water.set_layout(0, (0, 0), (4, 4))
-water["rain"] = np.zeros((4, 4))
+water["rain"] = lambda array=np.zeros((4, 4)): array
 for step in itertools.count():
     steering.agree(1.0)
     steering.apply(step)

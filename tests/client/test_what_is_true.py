@@ -20,7 +20,8 @@ steering = livesteer.attach()
 job = steering.parameters("job", inflow=Param(0.0), nests=Param(1), hang=Param(False))
 water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2000, 2000), fields={"level": "m"})
 water.set_layout(0, (0, 0), (2000, 2000))
-water["level"] = level = np.zeros((2000, 2000))  # so large that few steps are kept
+level = np.zeros((2000, 2000))  # so large that few steps are kept
+water["level"] = lambda: level
 
 @job.command
 def take(target, values: np.ndarray): ...
@@ -33,7 +34,7 @@ for step in itertools.count():
         fields, crs = {"n": Field(static=True)}, 32630 + nests // 3
         nest = steering.mesh("nest", domain=(0, 0, 1, 1), cells=(2, 2), crs=crs, fields=fields)
         nest.set_layout(0, (0, 0), (2, 2))
-        nest["n"] = np.full((2, 2), float(nests))
+        nest["n"] = lambda array=np.full((2, 2), float(nests)): array
     level[0, 0] = step
     time.sleep(0.02)
     steering.agree(1.0)

@@ -23,7 +23,7 @@ def declare_air(steering):
     coarse = x + 100 * y + 10000 * z
     coarse[2, 6, 1] = np.nan
     air.set_layout([0, 1], [(0, 0, 0), (24, 0, 0)], [(16, 8, 4), (32, 4, 2)])
-    air["heat"] = [coarse, np.full((2, 4, 8), -1.0)]
+    air["heat"] = lambda array=[coarse, np.full((2, 4, 8), -1.0)]: array
 
     def refuse_rain(target, kind, **_):
         if kind == "rain":
@@ -39,7 +39,7 @@ def declare_twins(steering):
     for name, heat in (("calm", [1.0, 2.0]), ("wild {1}", [-1.5e308, 1.5e308])):
         mesh = steering.mesh(name, domain=(5e6, 5e6, 5e6 + 0.2, 5e6 + 0.1), cells=(2, 1), fields={"heat": "K"})
         mesh.set_layout(0, (0, 0), (2, 1))
-        mesh["heat"] = np.array([heat])
+        mesh["heat"] = lambda array=np.array([heat]): array
 
     @mesh.command
     def mark(target, at: Point, label: str = "new"): ...
@@ -53,8 +53,8 @@ def main():
         declare_air(steering)
     drifters = steering.points("drifters", domain=(0, 0, 16, 8), fields={"mass": Field(MARKUP), "velocity": "m/s"})
     drifters.set_rows([1, 2, LARGE_ID], [(2, 2), (8, 4), (14, 7)])
-    drifters["mass"] = np.array([10.0, 20.0, 30.0])
-    drifters["velocity"] = np.array([(3.0, 4.0), (6.0, 8.0), (0.0, 1.0)])
+    drifters["mass"] = lambda array=np.array([10.0, 20.0, 30.0]): array
+    drifters["velocity"] = lambda array=np.array([(3.0, 4.0), (6.0, 8.0), (0.0, 1.0)]): array
     steering.parameters("physics", gravity=Param(9.8, "m/s2"), damped=Param(True), scheme=Param("upwind"))
     for step in itertools.count():
         steering.agree(0.1)

@@ -44,7 +44,7 @@ def mesh(steering, name, cells, arrays, **options):
     made = steering.mesh(name, cells=cells, fields=dict.fromkeys(arrays, "K"), **options)
     made.set_layout(0, (0,) * len(cells), cells)
     for field, array in arrays.items():
-        made[field] = array
+        made[field] = lambda array=array: array
     return made
 
 
@@ -63,14 +63,17 @@ def main():
     base.view("fixed", "tests.console.ocean:Fixed")
 
     @base.command
-    def weigh(target, weights: np.ndarray = np.array([1.0, 2.0]), cap: float = np.inf):  # noqa: B008
+    def weigh(target, weights: np.ndarray = np.array([1.0, 2.0]), cap: float = np.inf):
         print("weigh", weights.dtype, weights.tolist(), cap, flush=True)
 
     fields = {"mass": "kg", "length": "mm", "area": "ha", "velocity": "m/s", "tag": Field(dtype="int64")}
     floats, ids = steering.points("floats", fields=fields, **DEPTHS), np.arange(1, 4)
     floats.set_rows(ids, [(20, 4, 8), (24, 16, 3), (2, 14, 1)])
-    floats["mass"], floats["length"], floats["area"] = ids * 10.0, ids * 100.0, ids * 2.0
-    floats["velocity"], floats["tag"] = np.outer(ids, [-3.0, -4.0, 0.0]), ids + LARGE
+    floats["mass"] = lambda array=ids * 10.0: array
+    floats["length"] = lambda array=ids * 100.0: array
+    floats["area"] = lambda array=ids * 2.0: array
+    floats["velocity"] = lambda array=np.outer(ids, [-3.0, -4.0, 0.0]): array
+    floats["tag"] = lambda array=ids + LARGE: array
     gauges = steering.points("gauges", domain=(0, 0, 32, 16), fields={"since": "steps"})
     gauges.view("series", "tests.console.ocean:Series")
     plasma = steering.parameters(
@@ -85,11 +88,11 @@ def main():
     for step in itertools.count():
         if gauge != plasma["gauge"]:
             gauges.set_rows([1], [(gauge := plasma["gauge"], 1)])
-            gauges["since"] = np.array([float(step)])
+            gauges["since"] = lambda array=np.array([float(step)]): array
         if drift != plasma["drift"]:
             floats.set_rows(ids, [(20, 4, 8), (24, 16, 3), (2 + (drift := plasma["drift"]), 14, 1)])
             for field, array in held.items():
-                floats[field] = array
+                floats[field] = lambda array=array: array
         steering.agree(0.5)
         steering.apply(step)
         steering.publish(step, 0.5 * step)

@@ -27,12 +27,12 @@ def main():
     steering.react("remove", lambda: steering.delete("sluice"))
     y, x = np.indices((8, 16), float)
     arrays = {"bed": x + 100 * y, "age": 0 * x, "pressure": 1e9 + x, "cell": (x + 2**40).astype(np.int64)}
-    gauges["level"] = np.array([1.5, 2.5])
+    gauges["level"] = lambda array=np.array([1.5, 2.5]): array
     for step in itertools.count():
         arrays["age"][...], split = step, 1 + step % 15
         valley.set_layout([0, 0], [(0, 0), (split, 0)], [(split, 8), (16, 8)])
         for name, array in arrays.items():
-            valley[name] = [array[:, :split], array[:, split:]]
+            valley[name] = lambda array=[array[:, :split], array[:, split:]]: array
         gauges.set_rows([1, 2], [(10 * split, 5), (150, 70)])
         steering.agree(0.5)
         steering.apply(step, 0.5 * step)

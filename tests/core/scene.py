@@ -41,8 +41,9 @@ class Scene:
     def compute(self):
         """A step into a new lent array, and the reduction that ends it."""
         self.step += 1
-        old = self.water.arrays.get("level")
-        self.water["level"] = self.filled(self.step)
+        old = self.water["level"] if "level" in self.water.functions else None
+        level = self.filled(self.step)
+        self.water["level"] = lambda: level
         if old is not None:
             self.publisher.release(old)
         self.prove()

@@ -23,7 +23,7 @@ def make(tmp_path, monkeypatch, cells, listed=False):
     level = np.full(scene.shape, 99.0)
     level[:, 1:-1, 1:-1] = 1
     level[0, 2, 2] = np.nan
-    scene.water["level"] = list(level) if listed else level
+    scene.water["level"] = lambda array=(list(level) if listed else level): array
     return scene, level
 
 

@@ -19,7 +19,8 @@ UNFIT = {
 @pytest.mark.parametrize("problem", UNFIT)
 def test_a_patch_that_could_not_have_been_bound_is_refused_until_it_is_replaced(tmp_path, problem, lane):
     scene = Scene(tmp_path, cells=4)
-    patches = scene.water["level"] = list(np.zeros(scene.shape))
+    patches = list(np.zeros(scene.shape))
+    scene.water["level"] = lambda: patches
     live = LiveMesh(scene.water, 0)
 
     def read():

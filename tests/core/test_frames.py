@@ -98,7 +98,8 @@ def test_buffers_are_reused(tmp_path):
 
 def test_ordinary_arrays_and_lists_are_copied(tmp_path):
     scene = Scene(tmp_path, ghosts=1)
-    level = scene.water["level"] = np.asfortranarray(np.random.default_rng(1).random(scene.shape))
+    level = np.asfortranarray(np.random.default_rng(1).random(scene.shape))
+    scene.water["level"] = lambda: level
     scene.water["bed"] = [np.full(scene.shape[1:], float(row)) for row in range(6)]
     scene.step, before = 1, level.copy()
     frame = scene.publish()
@@ -150,7 +151,8 @@ for _ in range(20):
 @pytest.mark.parametrize("in_place", [False, True])
 def test_a_forked_child_has_arrays_of_its_own(tmp_path, in_place):
     scene, context = Scene(tmp_path), multiprocessing.get_context("fork")
-    level = scene.water["level"] = scene.filled(1.0, in_place)
+    level = scene.filled(1.0, in_place)
+    scene.water["level"] = lambda: level
     bed, overwritten = scene.water["bed"], context.Event()
 
     def save():
@@ -168,7 +170,8 @@ def test_a_forked_child_has_arrays_of_its_own(tmp_path, in_place):
 @pytest.mark.parametrize("lasting", [True, False])
 def test_a_rank_holds_two_copied_frames_and_the_older_lasts_until_the_newer_is_proved(tmp_path, lasting):
     scene = Scene(tmp_path, cells=160)
-    level = scene.water["level"] = np.zeros(scene.shape)
+    level = np.zeros(scene.shape)
+    scene.water["level"] = lambda: level
     for scene.step in range(1, 30):
         level[...] = scene.step
         scene.prove()
@@ -188,7 +191,8 @@ def test_small_frames_stay_whole_until_the_third_after_them_is(tmp_path):
 
 def test_the_last_proved_frame_outlasts_any_number_that_another_rank_missed(tmp_path):
     scene = Scene(tmp_path, cells=160)
-    level = scene.water["level"] = np.zeros(scene.shape)
+    level = np.zeros(scene.shape)
+    scene.water["level"] = lambda: level
     for scene.step in range(1, 40):
         level[...] = scene.step
         scene.writer.ints[control.PROVED] = min(scene.serial, 5)
@@ -212,7 +216,8 @@ def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_one_for_an_edite
 @pytest.mark.parametrize(("levels", "copies"), [(1, 3), (2, 4)])
 def test_a_mesh_that_may_regrid_has_all_its_buffers_after_two_frames(tmp_path, levels, copies):
     scene = Scene(tmp_path, cells=160, levels=levels)
-    scene.water["level"], scene.water["bed"] = np.zeros(scene.shape), np.ones(scene.shape)
+    scene.water["level"] = lambda array=np.zeros(scene.shape): array
+    scene.water["bed"] = np.ones(scene.shape)
     for frames in range(1, 7):
         if frames > 2 and levels > 1:
             scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + 160)
@@ -240,7 +245,8 @@ def test_buffers_that_lie_idle_lose_their_pages(tmp_path, monkeypatch):
 def test_a_write_that_was_not_told_of_is_reported_and_later_frames_are_right(tmp_path, name, lent, cause, cells):
     scene = Scene(tmp_path, ghosts=1, cells=cells)
     scene.compute()
-    array = scene.water[name] = scene.filled(0.0) if lent else np.zeros(scene.shape)
+    array = scene.filled(0.0) if lent else np.zeros(scene.shape)
+    scene.water[name] = lambda array=array: array
     for _ in range(3):
         scene.publish()
         array[:, 0] += 1  # ghosts are the solver's
@@ -256,7 +262,7 @@ def test_a_write_that_was_not_told_of_is_reported_and_later_frames_are_right(tmp
 def test_a_binding_that_goes_wrong_in_mid_run_is_the_clients_error_until_it_is_mended(tmp_path):
     scene = Scene(tmp_path)
     scene.advance()
-    scene.water["level"] = np.zeros((6, 5, 5))
+    scene.water["level"] = lambda array=np.zeros((6, 5, 5)): array
     frame = scene.publish()
     for look in (lambda: field(frame, "level"), lambda: scene.water.live_part().fields["level"]):
         with pytest.raises(livesteer.UsageError, match=r"has patches of shape \(5, 5\)"):
@@ -297,7 +303,7 @@ def test_a_header_that_was_overwritten_before_it_was_needed_is_a_lost_frame(tmp_
 
 def test_an_array_that_does_not_fit_the_layout_is_an_error_in_the_first_frame(tmp_path):
     scene = Scene(tmp_path)
-    scene.water["level"] = np.zeros((6, 5, 5))
+    scene.water["level"] = lambda array=np.zeros((6, 5, 5)): array
     with pytest.raises(livesteer.UsageError, match="shape"):
         scene.publish()
 

@@ -18,7 +18,8 @@ from tests.core.test_frames import full
 
 def shared_scene(folder, **options):
     scene = Scene(folder, **options)
-    level = scene.water["level"] = scene.publisher.share(np.zeros(scene.shape))
+    level = scene.publisher.share(np.zeros(scene.shape))
+    scene.water["level"] = lambda: level
     return scene, level
 
 
@@ -58,7 +59,7 @@ def test_with_two_arrays_a_frame_lasts_through_the_next_step(tmp_path):
     scene, old = shared_scene(tmp_path)
     new, frames = scene.filled(0.0, in_place=True), []
     for step in range(1, 9):
-        scene.water["level"] = new
+        scene.water["level"] = lambda new=new: new
         frames.append(update(scene, new))
         field(frames[-1], "level")
         assert [frame.intact() for frame in frames] == [False] * (step - 2) + [True] * min(step, 2)
@@ -132,7 +133,8 @@ def _solve(folder, stop):
         event = chance.choice(["step", "command", "rollback", "regrid", "new array"])
         if event == "new array":
             scene.publisher.release(level)
-            level = scene.water["level"] = scene.filled(-1.0, in_place=True)
+            level = scene.filled(-1.0, in_place=True)
+            scene.water["level"] = lambda level=level: level
         scene.water.edit("level", rows) if event == "command" else scene.publisher.writing(())
         if event == "rollback":
             level[0, 0, 0] = -1

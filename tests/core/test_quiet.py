@@ -57,7 +57,7 @@ class Run(Alone):
             self.now += step_s / trials
             assert steering.agree(0.5) == 0.5
         if steering.looking:
-            self.water["level"] = self.level
+            self.water["level"] = lambda: self.level
         steering.apply(self.step)
         for _ in range(agrees_after):
             self.now += step_s

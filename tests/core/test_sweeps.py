@@ -33,7 +33,7 @@ def frames(clock, seconds, gap_s=FRAME_S):
 
 def settled(tmp_path, clock, form, cells=CELLS):
     scene = Scene(tmp_path, ghosts=1, cells=cells)
-    scene.water["level"] = np.zeros(scene.shape)
+    scene.water["level"] = lambda array=np.zeros(scene.shape): array
     bed = scene.water["bed"] = scene.filled(0.0) if form == "lent" else FORMS[form](np.zeros(scene.shape))
     for _ in frames(clock, 2.2):
         scene.publish()
@@ -70,7 +70,7 @@ def test_a_small_static_field_is_right_in_the_next_frame(tmp_path, clock, cells)
 def test_a_write_to_a_static_list_of_small_patches_is_found_within_the_stated_time(tmp_path, clock, written):
     scene, lo = Scene(tmp_path, cells=400), np.indices((50, 40)).reshape(2, -1).T * 8
     scene.water.set_layout(np.zeros(2000), lo, lo + 8)
-    scene.water["level"] = np.zeros((2000, 8, 8))
+    scene.water["level"] = lambda array=np.zeros((2000, 8, 8)): array
     bed = scene.water["bed"] = list(np.zeros((2000, 8, 8)))
     for _ in frames(clock, 1.0):
         scene.publish()
@@ -112,7 +112,8 @@ def test_ghosts_spare_rows_nans_and_edits_raise_no_alarm(tmp_path, clock, form):
     scene.water.set_layout(np.zeros(4), scene.lo[:4], scene.lo[:4] + CELLS, [5, 0, 3, 1])
     wells = scene.points("wells", depth=Field(static=True))
     wells.set_rows(range(9), np.zeros((9, 2)), np.arange(9) == 4)
-    wells["depth"] = depth = np.zeros((9, 2))
+    depth = np.zeros((9, 2))
+    wells["depth"] = lambda: depth
     for step, _ in enumerate(frames(clock, 4.0)):
         if not step % 30:
             scene.water.edit("bed", [3])[3][5, 5:7] = np.nan, step
@@ -126,7 +127,8 @@ def test_ghosts_spare_rows_nans_and_edits_raise_no_alarm(tmp_path, clock, form):
 def test_the_same_small_write_at_every_step_is_found_within_the_stated_time(tmp_path, clock, kind):
     scene = Scene(tmp_path, cells=CELLS)
     scene.water["bed"] = np.zeros(scene.shape)
-    level = scene.water["level"] = scene.filled(0.0, in_place=kind != "lent")
+    level = scene.filled(0.0, in_place=kind != "lent")
+    scene.water["level"] = lambda: level
     for _ in frames(clock, 1.0):
         scene.publish()
     for _ in frames(clock, 6 * sweep.STRETCH_BYTES / 1e6 + 0.5):

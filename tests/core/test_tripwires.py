@@ -27,7 +27,7 @@ def clock(monkeypatch):
 
 def settled(tmp_path, form="zeros", ghosts=0):
     scene = Scene(tmp_path, ghosts, CELLS)
-    scene.water["level"] = np.zeros(scene.shape)
+    scene.water["level"] = lambda array=np.zeros(scene.shape): array
     bed = scene.water["bed"] = FORMS[form](np.zeros(scene.shape))
     for _ in range(10):
         scene.publish()

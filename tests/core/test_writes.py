@@ -30,7 +30,8 @@ def scene(folder, *writes, elsewhere=()):
     meshes = {name: steering.mesh(name, **shape) for name in ("water", "mud")}
     for mesh in meshes.values():
         mesh.set_layout(0, (0, 0), (4, 4))
-        mesh["a"], mesh["b"] = np.zeros((2, 1, 4, 4))
+        for field, array in zip("ab", np.zeros((2, 1, 4, 4)), strict=True):
+            mesh[field] = lambda array=array: array
     return steering, meshes
 
 

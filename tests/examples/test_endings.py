@@ -218,7 +218,8 @@ def test_a_logged_scatter_is_written_as_it_was_whatever_the_fields_range_is_now(
     def declare(steering, high):
         grid = steering.mesh("grid", **MESH | {"fields": {"u": Field(low=0, high=high)}})
         grid.set_layout(0, (0, 0), MESH["cells"])
-        grid["u"] = cells = np.zeros(MESH["cells"][::-1])
+        cells = np.zeros(MESH["cells"][::-1])
+        grid["u"] = lambda: cells
         return cells
 
     with attach(cluster) as steering:
@@ -244,7 +245,8 @@ def test_a_replay_leaves_to_closing_what_closing_applied_to_a_solver_that_had_mo
     def declare(steering):
         grid = steering.mesh("grid", **MESH)
         grid.set_layout(0, (0, 0), MESH["cells"])
-        grid["u"] = cells = np.zeros(MESH["cells"][::-1])
+        cells = np.zeros(MESH["cells"][::-1])
+        grid["u"] = lambda: cells
         return cells
 
     with attach(cluster) as steering:

@@ -191,7 +191,7 @@ def test_numpy_values_may_be_declared():
     knobs = steering.parameters("knobs", gain=Param(1.0, high=np.float32(5)), weights=Param(np.ones(3)))
 
     @mesh.command
-    def smooth(target, kernel: np.ndarray = np.ones(3)): ...  # noqa: B008
+    def smooth(target, kernel: np.ndarray = np.ones(3)): ...
 
     keep_stepping(steering, lambda: None, steps=3)
     assert knobs["weights"].sum() == 3 and mesh.spec.commands["smooth"].params["kernel"].default == [1, 1, 1]

@@ -70,4 +70,4 @@ def test_levels_may_have_different_ratios():
 def test_a_masked_array_is_refused(listed):
     mesh, masked = livesteer.attach().mesh("a", **SQUARE, cells=(2, 2)), np.ma.masked_equal(np.eye(2), 0)
     with pytest.raises(UsageError, match="masked array"):
-        mesh["u"] = [masked] if listed else masked
+        mesh["u"] = lambda array=([masked] if listed else masked): array

@@ -218,7 +218,8 @@ def test_bounds_that_are_not_one_for_each_row_give_no_wrong_maximum(steered):
     steering.parameters("knobs", turn=Param(0))
     grid = steering.mesh("grid", **MESH)
     grid.set_layout([0, 0], [(0, 0), (4, 0)], [(4, 4), (8, 4)])
-    grid["u"] = cells = np.arange(32.0).reshape(2, 4, 4)
+    cells = np.arange(32.0).reshape(2, 4, 4)
+    grid["u"] = lambda: cells
 
     def greatest(high):
         def work(run):

@@ -73,7 +73,8 @@ def main(full: Path, stop: Path) -> None:
         # While memory is short the solver asks for more, so that the buffers it already has can't hide the shortage.
         age = steering.empty((20_000 if full.exists() else 1, 4, 4))
         age[...] = step
-        grid["age"], grid["count"] = age, count if len(age) == 1 else np.broadcast_to(count, age.shape)
+        grid["age"] = lambda age=age: age
+        grid["count"] = lambda array=(count if len(age) == 1 else np.broadcast_to(count, age.shape)): array
         going = bool(steering.agree(float(not stop.exists())))
         steering.apply(step)
         steering.publish(step, float(step))

@@ -29,7 +29,7 @@ def main(cells: int, step_s: float, lent: bool) -> None:
             time.sleep(step_s)
             old, level = level, steering.empty(level.shape) if lent else level
             level[:] = step
-            water["level"] = level
+            water["level"] = lambda level=level: level
             if lent and step > 1:
                 steering.release(old)
             going = steering.agree(0.0 if stopping else 1.0) > 0

@@ -28,7 +28,7 @@ def mesh(name, domain, cells, fields, **options):
     made = steering.mesh(name, domain=domain, cells=cells, fields=fields, **options)
     made.set_layout(level=[0], lo=[(0,) * len(cells)], hi=[cells])
     for field, declared in fields.items():
-        made[field] = np.zeros((1, *cells[::-1]), getattr(declared, "dtype", "float64"))
+        made[field] = lambda array=np.zeros((1, *cells[::-1]), getattr(declared, "dtype", "float64")): array
     return made
 
 

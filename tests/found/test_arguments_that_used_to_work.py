@@ -23,7 +23,8 @@ import livesteer
 steering = livesteer.attach()
 soil = steering.mesh("soil", domain=(0, 0, 0, 4, 4, 4), cells=(4, 4, 4), unit="m", fields={"heat": "K"})
 soil.set_layout(level=0, lo=(0, 0, 0), hi=(4, 4, 4))
-soil["heat"] = heat = np.zeros((4, 4, 4))
+heat = np.zeros((4, 4, 4))
+soil["heat"] = lambda: heat
 @soil.command
 def flow(target, velocity: Annotated[livesteer.Point, livesteer.Param(unit="m/s")]):
     pass

@@ -26,7 +26,7 @@ folder, resuming = Path(sys.argv[1]), len(sys.argv) > 2
 steering = livesteer.attach(resume=(folder / "checkpoint").read_bytes() if resuming else None)
 water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2048, 2048), fields={"level": "m"})
 water.set_layout(0, (0, 0), (2048, 2048))
-water["level"] = np.zeros((2048, 2048))  # too large to keep at every step, so the rank answers
+water["level"] = lambda array=np.zeros((2048, 2048)): array  # too large to keep at every step, so the rank answers
 for step in range(max(steering.step, 0) + 1, 10**9):
     time.sleep(0.01)
     steering.agree(1.0)

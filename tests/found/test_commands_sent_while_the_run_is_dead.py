@@ -24,7 +24,7 @@ comm, saved = MPI.COMM_WORLD, pathlib.Path("checkpoint")
 steering = livesteer.attach(comm, resume=saved.read_bytes() if saved.exists() else None)
 water = steering.mesh("water", domain=(0, 0, 4, 1), cells=(256, 64), fields={"level": "m"})
 water.set_layout(level=0, lo=(64 * comm.rank, 0), hi=(64 * comm.rank + 64, 64))
-water["level"] = np.zeros((64, 64))
+water["level"] = lambda array=np.zeros((64, 64)): array
 
 
 @water.command

@@ -9,7 +9,8 @@ from tests.support import wait_until
 
 SOLVER = """
 water = steering.mesh("water", domain=(0, 0, 8, 8), cells=(8, 8), fields={{"level": Field("m", dtype="float32")}})
-patches = water["level"] = [np.ones((8, 4), "float32"), np.ones((8, 4), "float32")]
+patches = [np.ones((8, 4), "float32"), np.ones((8, 4), "float32")]
+water["level"] = lambda: patches
 water.set_layout([0, 0], [(0, 0), (4, 0)], [(4, 8), (8, 8)])
 job = steering.parameters("job", merge=Param(False))
 

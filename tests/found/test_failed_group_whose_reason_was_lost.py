@@ -22,7 +22,8 @@ steering = livesteer.attach(comm, replay=replay[0] if replay else None)
 width = 8 // comm.size
 water = steering.mesh("water", domain=(0, 0, 8, 8), cells=(8, 8), ghosts=1, fields={"level": "m"})
 water.set_layout([0], [(width * comm.rank, 0)], [(width * comm.rank + width, 8)])
-level = water["level"] = np.zeros((10, width + 2))
+level = np.zeros((10, width + 2))
+water["level"] = lambda: level
 
 
 def exchange():

@@ -103,7 +103,7 @@ OPTIONAL = """
         water = steering.mesh("water", domain=(0, 0, 8, 8), cells=(8, 8), fields=dict.fromkeys(arrays, ""))
         water.set_layout(0, (0, 0), (8, 8))
         for name in arrays:
-            water[name] = arrays[name]
+            water[name] = lambda array=arrays[name]: array
         if lacking != "flood":
             water.command(lambda target: target.edit("level").fill(2), name="flood")
     *_, step = steps(steering, last)

@@ -24,7 +24,8 @@ last, replay = int(sys.argv[1]), sys.argv[2:]
 steering = livesteer.attach(replay=replay[0] if replay else None)
 dust = steering.points("dust", domain=(0, 0, 1, 1), fields={"charge": "C"})
 dust.set_rows(ids=[1, 2, 1], positions=[(0.05, 0.5), (0.9, 0.5), (1.05, 0.5)], ghost=np.array([False, False, True]))
-dust["charge"] = charge = np.zeros(3)
+charge = np.zeros(3)
+dust["charge"] = lambda: charge
 step = 0
 while step < last if last else not pathlib.Path("stop").exists():
     time.sleep(0 if last else 0.01)
@@ -70,7 +71,8 @@ def test_an_entry_of_format_2_misses_the_ghosts_that_it_missed(count, ids, after
     steering = livesteer.Steering(Alone(), AttemptStart(script), LogSource(None, None), "node")
     dots, ghosts = steering.points("dots", domain=(0, 0, 1, 1), fields={"u": "m"}, ids=ids), np.arange(2 * count) % 2
     dots.set_rows(np.arange(2 * count) // 2 if ids else None, np.c_[0.1 + 0.8 * ghosts * ids, ghosts * 0 + 0.5], ghosts)
-    dots["u"] = u = np.zeros(2 * count)
+    u = np.zeros(2 * count)
+    dots["u"] = lambda: u
     steering.apply(0)
     assert u.tolist() == [1, ghost] * count
 
@@ -79,6 +81,7 @@ def test_a_periodic_image_is_written_when_the_ids_are_so_many_that_they_are_uplo
     steering, step_during = steered
     dots = steering.points("dots", domain=(0, 0, 1, 1), fields={"u": "m"})
     dots.set_rows([7, 7], [(0.1, 0.5), (1.1, 0.5)], [False, True])
-    dots["u"] = u = np.zeros(2)
+    u = np.zeros(2)
+    dots["u"] = lambda: u
     step_during(lambda run: run["dots"].set("u", 1, region=(0, 0, 0.5, 1), ids=np.arange(20000)).wait())
     assert u.tolist() == [1, 1]

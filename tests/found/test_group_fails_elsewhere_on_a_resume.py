@@ -20,7 +20,8 @@ file = Path("checkpoint")
 steering = livesteer.attach(resume=file.read_bytes() if file.exists() else None)
 water = steering.mesh("water", domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": "m"})
 water.set_layout(0, (0, 0), (4, 4))
-water["level"] = level = np.zeros((4, 4))
+level = np.zeros((4, 4))
+water["level"] = lambda: level
 
 def declare(name):
     def handler(target):

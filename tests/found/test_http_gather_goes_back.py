@@ -16,7 +16,7 @@ PATCHES = """
 water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(256, 32768), fields={"h": "m"})
 lo = np.array([(0, y) for y in range(0, 32768, 64)])
 water.set_layout(level=[0] * len(lo), lo=lo, hi=lo + (256, 64))
-water["h"] = np.zeros((len(lo), 64, 256))
+water["h"] = lambda array=np.zeros((len(lo), 64, 256)): array
 """
 
 

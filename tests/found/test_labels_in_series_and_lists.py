@@ -18,7 +18,7 @@ def test_a_series_gives_each_id_its_own_value(start_cluster, tmp_path, name):
     declarations = """
         gauges = steering.points("gauges", domain=(0, 0, 4, 4), fields={"level": "m"})
         gauges.set_rows(ids=np.array([101, 102]), positions=np.array([[1.0, 1.0], [2.0, 2.0]]))
-        gauges["level"] = np.zeros(2)
+        gauges["level"] = lambda array=np.zeros(2): array
     """
     levels = pandas.Series({102: 2.0, 101: 1.0}).rename_axis(name)
     with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:

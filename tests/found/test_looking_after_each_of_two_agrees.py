@@ -22,7 +22,7 @@ parts = [steering.mesh(name, domain=(0, 0, 4, 4), cells=(4, 4), fields={"level":
 levels = [np.zeros((4, 4)), np.zeros((4, 4))]
 for part, level in zip(parts, levels):
     part.set_layout([0], [(0, 0)], [(4, 4)])
-    part["level"] = level
+    part["level"] = lambda: level
 
 for step in range(1, 10**6):
     for at, part in enumerate(parts):
@@ -32,7 +32,7 @@ for step in range(1, 10**6):
         if (at == 0 and sys.argv[1] == "once") or sys.argv[1] == "each":
             looking = steering.looking
         if looking:
-            part["level"] = levels[at]
+            part["level"] = lambda array=levels[at]: array
     steering.apply(step, float(step))
     steering.publish(step, float(step))
 """

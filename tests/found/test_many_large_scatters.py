@@ -28,7 +28,8 @@ breach = steering.parameters("breach", inflow=livesteer.Param(1.0))
 water = steering.mesh("water", domain=(0, 0, 64, 32), cells=(64, 32), fields={"bed": "m"})
 low = np.array([[32 * comm.rank, 0]])
 water.set_layout(level=np.zeros(1, int), lo=low, hi=low + 32)
-water["bed"] = bed = np.zeros((1, 32, 32))
+bed = np.zeros((1, 32, 32))
+water["bed"] = lambda: bed
 for step in itertools.count(1):
     time.sleep(0.25)
     steering.agree(1.0)

@@ -13,7 +13,8 @@ from tests.found.still_solver_support import start_solver
 BOUNDS = """
 water = steering.mesh("water", domain=(0, 0, 64, 8), cells=(64, 8), fields={{"level": "m"}})
 water.set_layout([0] * 8, [(8 * it, 0) for it in range(8)], [(8 * it + 8, 8) for it in range(8)])
-level = water["level"] = np.ones((8, 8, 8)) * np.arange(8)[:, None, None]
+level = np.ones((8, 8, 8)) * np.arange(8)[:, None, None]
+water["level"] = lambda: level
 level[0, 3, 3] = float("{cell}")
 
 

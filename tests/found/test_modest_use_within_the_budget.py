@@ -31,7 +31,7 @@ for name, count in {"gauges": 10, "particles": 3_000_000}.items() if case == "po
     points = steering.points(name, domain=(0, 0, 1, 1), fields={"depth": "m"})
     points.set_rows(np.arange(count) * comm.size + comm.rank, random.random((count, 2)))
     kept.append(random.random(count))
-    points["depth"] = kept[-1]
+    points["depth"] = lambda array=kept[-1]: array
 
 
 def compute(seconds):

@@ -24,7 +24,8 @@ def declare():
     steering.delete("drifters")
     points = steering.points("drifters", domain=(0, 0, 1, 1), fields={"mass": "kg"})
     points.set_rows([1], [(0.5, 0.5)])
-    points["mass"] = mass = np.zeros(1)
+    mass = np.zeros(1)
+    points["mass"] = lambda: mass
     return mass
 
 

@@ -48,7 +48,7 @@ cells, nested = (4 * size * (size + 1), 8), "nested" in sys.argv
 water = steering.mesh("water", domain=(0, 0, 8, 8), cells=cells, levels=2, nested=nested, fields={"h": "m"})
 xs = [4 * rank * (rank + 1) + 8 * it for it in range(rank + 1)]  # each rank has one patch more than the last
 water.set_layout(level=[0] * len(xs), lo=[(x, 0) for x in xs], hi=[(x + 8, 8) for x in xs])
-water["h"] = np.zeros((len(xs), 8, 8))
+water["h"] = lambda array=np.zeros((len(xs), 8, 8)): array
 water.view("fit", "uneven_views:Fit")
 water.view("count", "uneven_views:Count")
 for step in itertools.count(1):

@@ -25,7 +25,8 @@ steering = livesteer.attach(resume=resume, replay=options.get("replay"))
 water = steering.mesh("water", domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": "m"})
 water.set_layout(0, (0, 0), (4, 4))
 level = state["level"]
-water["level"] = host = level.copy() if options.get("device") else level  # `level` stands for an accelerator's memory
+host = level.copy() if options.get("device") else level  # `level` stands for an accelerator's memory
+water["level"] = lambda: host
 breach = steering.parameters("breach", inflow=livesteer.Param(1.0))
 breach.command(lambda target: None, name="checkpoint", effects=("checkpoint",))
 inflow = breach["inflow"]

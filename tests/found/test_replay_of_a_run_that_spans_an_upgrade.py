@@ -20,7 +20,8 @@ steering = livesteer.attach(resume=resume, replay=replay[0] if replay else None)
 leap = int(pathlib.Path("leap").read_text()) if pathlib.Path("leap").exists() else 10**9
 water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(50, 50), fields={"bed": "m"})
 water.set_layout(0, (0, 0), (50, 50))
-bed = water["bed"] = np.zeros((50, 50))
+bed = np.zeros((50, 50))
+water["bed"] = lambda: bed
 tide = steering.parameters("tide", table=livesteer.Param(type="array"))
 if tide["table"] is None:
     tide["table"] = np.zeros(2, np.float32)

@@ -33,7 +33,7 @@ for step in range(1, 10**9):
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
     side = 1024 if last else 64
     water.set_layout(0, (0, 0), (side, side))
-    water["level"] = np.full((side, side), float(step))
+    water["level"] = lambda array=np.full((side, side), float(step)): array
     steering.agree(1.0)
     steering.apply(step, step)
     steering.publish(step, step)
@@ -71,7 +71,8 @@ def test_a_websocket_subscription_ends_if_no_step_as_new_as_its_last_was_kept(st
         import os
         water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2000, 2000), fields={{"level": "m"}})
         water.set_layout(0, (0, 0), (2000, 2000))
-        water["level"] = level = np.zeros((2000, 2000))
+        level = np.zeros((2000, 2000))
+        water["level"] = lambda: level
 
         def advance(step, effects):
             level[...] = step

@@ -9,7 +9,8 @@ from tests.found.still_solver_support import start_solver
 LEVELLING = """
 water = mesh("water", (0, 0, 8, 8), (8, 8), {{"level": Field("m", effects=("settle",))}})
 water.set_layout([0, 0], [(0, 0), (4, 0)], [(4, 8), (8, 8)])
-level = water["level"] = np.zeros((2, 8, 4))
+level = np.zeros((2, 8, 4))
+water["level"] = lambda: level
 steering.react("settle", lambda: {reaction})
 water.command(lambda target: 1 / 0, name="divide")
 """

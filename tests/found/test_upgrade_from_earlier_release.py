@@ -120,7 +120,8 @@ image_x, replay = float(sys.argv[1]), sys.argv[2:]
 steering = livesteer.attach(replay=replay[0] if replay else None)
 dust = steering.points("dust", domain=(0, 0, 1, 1), fields={"charge": "C"})
 dust.set_rows(ids=[1, 2, 1], positions=[(0.05, 0.5), (0.9, 0.5), (image_x, 0.5)], ghost=np.array([False, False, True]))
-dust["charge"] = charge = np.zeros(3)
+charge = np.zeros(3)
+dust["charge"] = lambda: charge
 step, pushed = 0, 0.0
 while step < int(replay[1]) if replay else not pathlib.Path("stop").exists():
     time.sleep(0 if replay else 0.01)

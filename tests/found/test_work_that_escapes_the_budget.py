@@ -45,7 +45,7 @@ def smooth(target, sweeps: int):
 
 def bind():
     sea.set_layout(np.zeros(len(lo), int), lo, lo + side)
-    sea["level"] = list(patches)
+    sea["level"] = lambda array=list(patches): array
 
 
 bind()

@@ -22,7 +22,8 @@ resumed, side = sys.argv[1] == "resume", int(sys.argv[2])
 steering = livesteer.attach(resume=Path("checkpoint").read_bytes() if resumed else None)
 water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(side, side), fields={"level": "m"})
 water.set_layout(0, (0, 0), (side, side))
-level = water["level"] = np.ones((side, side))
+level = np.ones((side, side))
+water["level"] = lambda: level
 water.command(lambda target: None, name="drain", effects=("drain",))
 last = 10**6
 for step in range(max(steering.step, 0) + 1, 10**6):

@@ -31,9 +31,9 @@ def main() -> None:
     steering = livesteer.attach()
     sea = steering.mesh("sea", domain=(0, 0, 1, 1), cells=(CELLS, CELLS), fields=fields)
     sea.set_layout(level=0, lo=(0, 0), hi=(CELLS, CELLS))
-    sea["v"] = np.zeros((CELLS, CELLS))
+    sea["v"] = lambda array=np.zeros((CELLS, CELLS)): array
     for name, value in SPEEDS.items():
-        sea[f"{name}_u"] = np.full((CELLS, CELLS), value)
+        sea[f"{name}_u"] = lambda array=np.full((CELLS, CELLS), value): array
     for step in itertools.count(1):
         time.sleep(0.5)
         steering.apply(step)

@@ -29,13 +29,16 @@ class Dusty(Gauged):
         super().declare()
         self.dust = self.steering.points("dust", domain=BOX, fields={"mass": "kg", "charge": "C"})
         self.dust.set_rows([2 * self.rank, 2 * self.rank + 1], [(self.rank, 0.5)] * 2)
-        self.dust["mass"] = self.mass = np.zeros(2)
-        self.dust["charge"] = self.charge = np.zeros(2)
+        self.mass = np.zeros(2)
+        self.dust["mass"] = lambda: self.mass
+        self.charge = np.zeros(2)
+        self.dust["charge"] = lambda: self.charge
         self.dust.command(lambda target: self.lengthen(), name="lengthen")
 
     def lengthen(self):
         if self.rank == 1:
-            self.dust["charge"] = self.charge = np.zeros(3)
+            self.charge = np.zeros(3)
+            self.dust["charge"] = lambda: self.charge
 
     def lock(self):
         self.charge.flags.writeable = self.rank != 1
@@ -46,7 +49,8 @@ class Dusty(Gauged):
 
     def widen(self):
         if self.rank != 1:
-            self.dust["charge"] = self.charge = np.zeros((2, 3))
+            self.charge = np.zeros((2, 3))
+            self.dust["charge"] = lambda: self.charge
 
 
 def spoilt(boot, spoil):
@@ -92,7 +96,8 @@ def haunted(count, ids=True):
                 dots, xs = self.steering.points("dots", domain=BOX, fields={"u": "m"}, ids=ids), np.full(count, 5.0)
                 xs[0] = 9.9 if self.rank and ids else -0.1
                 dots.set_rows(np.arange(count) if ids else None, np.c_[xs, xs * 0 + 0.5], np.full(count, self.rank))
-                dots["u"] = self.u = np.zeros(count)
+                self.u = np.zeros(count)
+                dots["u"] = lambda: self.u
 
     return Haunted
 
@@ -327,7 +332,7 @@ class Unready(Toy):
         self.dike = self.steering.parameters("dike", inflow=Param(0.0))
         dust = self.steering.points("dust", domain=BOX, fields={"mass": "kg"})
         dust.set_rows([self.rank], [(self.rank, 0.5)])
-        dust["mass"] = np.zeros(1)
+        dust["mass"] = lambda array=np.zeros(1): array
         if self.rank == 1:
             dust.on_edit = lambda field, rows: 1 / 0
 

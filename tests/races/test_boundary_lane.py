@@ -205,11 +205,13 @@ class Nested(Toy):
         x = self.step // self.shape.move_every % 4
         if self.rank == 0:
             self.nest.set_layout(0, (0, 0), (4, 4))
-            self.nest["heat"] = self.heat = np.ones((4, 4))
+            self.heat = np.ones((4, 4))
+            self.nest["heat"] = lambda: self.heat
             self.heat[0, x] = 1e30
         elif self.rank == 1:
             self.nest.set_layout(1, (2 * x, 0), (2 * x + 2, 2))
-            self.nest["heat"] = self.heat = np.full((2, 2), 2.0 + self.step)
+            self.heat = np.full((2, 2), 2.0 + self.step)
+            self.nest["heat"] = lambda: self.heat
 
 
 @pytest.mark.parametrize("move_every", [1, 3, 1000])
@@ -265,7 +267,7 @@ class Deriving(Toy):
         self.level = np.full((2, 2), 5.0)
         if self.rank == 0:
             self.cell.set_layout(0, (0, 0), (2, 2))
-            self.cell["level"] = self.level
+            self.cell["level"] = lambda: self.level
 
 
 @pytest.mark.parametrize("view", ["max", "sum", "window"])

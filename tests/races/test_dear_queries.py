@@ -27,7 +27,8 @@ class Dotted(Toy):
         for name in ("gauges", "particles"):
             points = self.steering.points(name, domain=(0, 0, 1, 1), fields={"depth": "m"})
             points.set_rows([self.rank], [(0.5, 0.5)])
-            points["depth"] = self.__dict__[name] = np.ones(1)
+            self.__dict__[name] = np.ones(1)
+            points["depth"] = lambda array=self.__dict__[name]: array
 
 
 @pytest.fixture

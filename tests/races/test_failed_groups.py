@@ -26,11 +26,12 @@ class Site(Toy):
         self.dike = steering.parameters("dike", effects=("flow",), inflow=Param(5.0), **others)
         dust = steering.points("dust", domain=BOX, fields={"mass": "kg"})
         dust.set_rows([self.rank], [(self.rank, 0.5)])
-        dust["mass"] = self.mass = np.ones(1)
+        self.mass = np.ones(1)
+        dust["mass"] = lambda: self.mass
         mud = steering.mesh("mud", domain=(0, 0, 8, 2), cells=(8, 2), fields={"depth": Field(static=True)})
         mud.set_layout(0, (2 * self.rank, 0), (2 * self.rank + 2, 2))
         self.depth = np.ones((2, 2))
-        mud["depth"] = [self.depth] if self.rank % 2 else self.depth
+        mud["depth"] = lambda array=([self.depth] if self.rank % 2 else self.depth): array
 
         @self.dike.command
         def heighten(target, failing: int, first: str = "", why: str = "no stone here"):
@@ -99,7 +100,8 @@ class Guarded(Site):
         super().declare()
         silt = self.steering.points("silt", domain=BOX, fields={"mass": "kg"})
         silt.set_rows([self.rank], [(self.rank, 0.5)])
-        silt["mass"] = self.silt = np.ones(1)
+        self.silt = np.ones(1)
+        silt["mass"] = lambda: self.silt
         if self.rank == 2:
             silt.on_edit = lambda field, rows: 1 / 0
 

@@ -37,7 +37,7 @@ class Gauged(Toy):
             return
         gauges = self.steering.points("gauges", domain=(0, 0, 9, 9), fields={"level": self.unit()})
         gauges.set_rows([self.rank], [(self.rank, 1)])
-        gauges["level"] = np.array([10.0 * self.rank])
+        gauges["level"] = lambda array=np.array([10.0 * self.rank]): array
 
         @gauges.command
         def poke(target, fails_on: int = -1) -> int:
@@ -182,7 +182,7 @@ class Periodic(Toy):
             self.dots = self.steering.points("dots", domain=(0, 0, 1, 1), fields={"u": "m"})
             xs = [0.0, 0.3] if self.rank == 0 else [1.0, 1.3, 0.3]
             self.dots.set_rows([-(2**62), 5, 5][: len(xs)], [(x, 0.5) for x in xs], ghost=[self.rank == 1] * len(xs))
-            self.dots["u"] = np.zeros(len(xs))
+            self.dots["u"] = lambda array=np.zeros(len(xs)): array
 
 
 @pytest.mark.parametrize("portion", [1, 4096])

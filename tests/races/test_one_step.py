@@ -70,7 +70,8 @@ def test_declarations_that_are_equal_name_one_object_on_every_node(boot, differe
             names = "ba" if odd and difference == "order" else "ab"
             gauges = self.steering.points("gauges", domain=(low, 0, 9, 9), fields={"level": "m"})
             gauges.set_rows([self.rank], [(1, 1)])
-            gauges["level"] = self.levels = np.ones(1)
+            self.levels = np.ones(1)
+            gauges["level"] = lambda: self.levels
             self.steering.parameters("knobs", **{name: livesteer.Param(1.0) for name in names})
 
     world = boot(toy=Signed, nodes=4)
@@ -148,7 +149,8 @@ class Copied(Toy):
     def between_steps(self):
         if self.step == {0: 0, 1: self.copies_at}.get(self.rank):
             self.plate.set_layout(0, (0, 0), (2, 2))
-            self.plate["level"] = self.level = np.full((2, 2), 1.0 + self.rank)
+            self.level = np.full((2, 2), 1.0 + self.rank)
+            self.plate["level"] = lambda: self.level
 
 
 @pytest.mark.parametrize(
@@ -178,7 +180,8 @@ class Holed(Toy):
     def between_steps(self):
         if self.step == 0 and self.rank < 2:
             self.plate.set_layout(0, (x := self.rank * self.second_at, 0), (x + 2, 2))
-            self.plate["level"] = self.level = np.full((2, 2), 1.0 + self.rank)
+            self.level = np.full((2, 2), 1.0 + self.rank)
+            self.plate["level"] = lambda: self.level
 
 
 @pytest.mark.parametrize(

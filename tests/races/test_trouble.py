@@ -51,7 +51,7 @@ def test_a_hung_or_dead_run_shows_every_field_of_a_recent_step_though_nobody_had
             self.wide.set_layout(0, (64 * self.rank, 0), (64 * self.rank + 64, 64))
             self.values = np.zeros((6, 64, 64))
             for name, array in zip(fields, self.values, strict=True):
-                self.wide[name] = array
+                self.wide[name] = lambda array=array: array
 
         def between_steps(self):
             self.values.T[...] = 10 * self.step + np.arange(6)
@@ -201,7 +201,8 @@ def test_a_mesh_that_outgrows_shared_memory_is_still_answered_fresh_and_status_s
             if self.rank == 0:
                 level = 5 * (self.step > 60)
                 self.grown.set_layout(level, (0, 0), (8 << level, 8 << level))
-                self.grown["f"] = self.values = np.full((8 << level, 8 << level), float(self.step))
+                self.values = np.full((8 << level, 8 << level), float(self.step))
+                self.grown["f"] = lambda: self.values
 
     def allocate(fd, offset, size, allocate=os.posix_fallocate):
         if size > 400_000 and offset:

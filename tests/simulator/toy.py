@@ -135,6 +135,8 @@ class Toy:
     def declare(self) -> None:
         box, cells = (0, 0, PATCHES, 1), (PATCHES * SIDE, SIDE)
         self.mesh = self.steering.mesh("row", domain=box, cells=cells, fields={"level": "m"})
+        self._level: Any = None
+        self.mesh["level"] = lambda: self._level
         self.mesh.view("census", f"{__name__}:Census")
         self.mesh.command(self._stir, name="stir")
         self.mesh.command(self._stir, name="stir_checked", check=self._check)
@@ -208,8 +210,8 @@ class Toy:
             self._laid_out = patches
             corners = np.array([(patch * SIDE, 0) for patch in patches], int)
             mesh.set_layout([0] * len(patches), corners, corners + SIDE)
-        old = mesh.arrays.get("level")
-        mesh["level"] = level = (self.steering.empty if self.shape.lends else np.empty)((len(patches), SIDE, SIDE))
+        old = self._level
+        self._level = level = (self.steering.empty if self.shape.lends else np.empty)((len(patches), SIDE, SIDE))
         level.T[...] = [shown(state, self.step) for state in self.states.values()]
         if self.shape.lends and old is not None:
             self.steering.release(old)
@@ -245,7 +247,7 @@ class InPlace(Toy):
 
     def declare(self) -> None:
         super().declare()
-        self._level = self.mesh["level"] = self.steering.share(np.zeros((PATCHES, SIDE, SIDE)))
+        self._level = self.steering.share(np.zeros((PATCHES, SIDE, SIDE)))
 
     def _advance(self) -> None:
         self.process.sleep(self.shape.step_s * self._random.uniform(0, 0.3))
@@ -264,7 +266,7 @@ class InPlace(Toy):
 
 
 class Lazy(Toy):
-    """It binds its arrays only if the library is `looking`."""
+    """It lays out and fills its arrays only if the library is `looking`."""
 
     def between_steps(self) -> None:
         self.looking = self.steering.looking

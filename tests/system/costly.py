@@ -31,7 +31,8 @@ if __name__ == "__main__":
     steering, random = livesteer.attach(), np.random.default_rng(1)
     cells = steering.points("cells", domain=(0, 0, 1, 1), fields={"h": "m"})
     cells.view("slow", "costly:Slow")
-    cells["h"] = heights = np.zeros(POINTS)
+    heights = np.zeros(POINTS)
+    cells["h"] = lambda: heights
     for step in range(10**6):
         if not step % 10:
             cells.set_rows(random.permutation(POINTS), random.random((POINTS, 2)))

@@ -32,7 +32,7 @@ os.environ["LIVESTEER_NODE"] = os.environ["LIVESTEER_NODE"].upper() + ".cluster.
 steering = livesteer.attach(MPI.COMM_WORLD, resume=saved.read_bytes() if saved.exists() else None)
 mesh = steering.mesh("m", domain=(0, 0, 4, 4), cells=(4, 4), fields={"f": "m"})
 mesh.set_layout(0, (0, 2 * rank), (4, 4 if rank == MPI.COMM_WORLD.size - 1 else 2))
-mesh["f"] = np.ones((4 // MPI.COMM_WORLD.size, 4))
+mesh["f"] = lambda array=np.ones((4 // MPI.COMM_WORLD.size, 4)): array
 step = max(steering.step, 0)
 while steering.agree(signal.SIGTERM not in caught) and not (step > steering.attempt * 5 and "brief" in sys.argv):
     time.sleep(0.02)

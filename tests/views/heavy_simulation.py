@@ -40,13 +40,14 @@ if __name__ == "__main__":
     fields = {"h": livesteer.Field(static=True), "p": livesteer.Field(derive="heavy_simulation:held", inputs=("h",))}
     water = steering.mesh("water", domain=(0, 0, size, 1), cells=(size * SIDE, SIDE), fields=fields)
     water.set_layout(0, (rank * SIDE, 0), (rank * SIDE + SIDE, SIDE))
-    water["h"] = level = np.ones((SIDE, SIDE))
+    level = np.ones((SIDE, SIDE))
+    water["h"] = lambda: level
     water.view("odd", "heavy_simulation:Odd")
     drops = steering.points("drops", domain=(0, 0, 1, 1), fields=dict.fromkeys("abcd", livesteer.Field(static=True)))
     drops.set_rows(np.arange(POINTS) * size + rank, np.full((POINTS, 2), 0.5))
     ones = np.ones(POINTS)
     for name in "abcd":
-        drops[name] = ones
+        drops[name] = lambda ones=ones: ones
     for step in range(1, 20_000):
         time.sleep(0.05)
         steering.agree(1.0)

@@ -47,7 +47,7 @@ def run(rank, pipe):
     heat[1:-1, 1:-1, 1:-1] = 1 + rank
     if rank == 0:
         heat[2:4, 2:4, 2:4] = 1e30  # under the finer patch
-    box["heat"] = [heat]
+    box["heat"] = lambda array=[heat]: array
     for step in range(10**6):
         steering.agree(1.0)
         steering.apply(step)

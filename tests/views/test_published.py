@@ -34,7 +34,7 @@ class Node:
             water = objects.Mesh(self.spec, part.rank, publisher)
             water.set_layout(part.layout.level, part.layout.lo, part.layout.hi, part.layout.row)
             for name, storage in part.fields.items():
-                water[name] = self.bindable(publisher, part, storage)
+                water[name] = lambda array=self.bindable(publisher, part, storage): array
             for name, (low, high) in part.bounds.items():
                 water.set_bounds(name, high=high, low=low.astype("f4") - 1 if name == "u" else low)
             publisher.publish(self.serial, self.serial, 0.0, 0, [water], False)

@@ -32,7 +32,8 @@ def main(options):
         fields = {"age": "steps", "count": "1"}
         grid = steering.mesh("grid", domain=(0, 0, comm.size, 1), cells=(side * comm.size, side), fields=fields)
         grid.set_layout(0, (side * comm.rank, 0), (side * (comm.rank + 1), side))
-        grid["age"], grid["count"] = age, count
+        grid["age"] = lambda: age
+        grid["count"] = lambda: count
         control = steering.parameters("control", stop=livesteer.Param(False))
 
         @grid.command

@@ -39,7 +39,7 @@ own = steering.parameters(
 )
 grid = steering.mesh("grid", domain=(0, 0, 1, 1), cells=(4 * world.size, 4), fields={"u": "m"})
 grid.set_layout(0, (4 * world.rank, 0), (4 * world.rank + 4, 4))
-grid["u"] = np.zeros((4, 4))
+grid["u"] = lambda array=np.zeros((4, 4)): array
 
 
 def note(*values):

@@ -70,7 +70,7 @@ def main(dim):
         mine = list(itertools.compress(patches, owners(dim, step, comm.size) == comm.rank))
         mesh.set_layout(*([patch[k] for patch in mine] for k in range(3)))
         for name, whole in (("wave", waves), ("paint", paint)):
-            mesh[name] = [with_ghosts(whole[level][span(lo, hi)]) for level, lo, hi in mine]
+            mesh[name] = lambda array=[with_ghosts(whole[level][span(lo, hi)]) for level, lo, hi in mine]: array
         steering.agree(1.0)
         if steering.apply(step):
             painted = [array.T[(slice(GHOSTS, -GHOSTS),) * dim] for array in mesh["paint"]]

@@ -12,7 +12,8 @@ steering = livesteer.attach(comm)
 state = np.zeros((2, 4, 4))
 grid = steering.mesh("grid", domain=(0, 0, comm.size, 1), cells=(4 * comm.size, 4), fields={"age": "", "count": ""})
 grid.set_layout(0, (4 * comm.rank, 0), (4 * comm.rank + 4, 4))
-grid["age"], grid["count"] = state
+grid["age"] = lambda: state[0]
+grid["count"] = lambda: state[1]
 control = steering.parameters("control", stop=livesteer.Param(False))
 
 random, step, rejected = np.random.default_rng(comm.rank), 0, []
