@@ -15,7 +15,7 @@ from livesteer.model.entries import SCHEDULE, Command, Script
 from livesteer.rank import places
 from livesteer.rank.boundary import Boundary
 from livesteer.rank.comm import Alone
-from livesteer.rank.commands import Commands
+from livesteer.rank.ending import Sealer
 from livesteer.rank.opening import AttemptStart, LogSource
 from tests.core.test_ledger import chained
 
@@ -26,12 +26,12 @@ class Run:
     """One rank, whose frames are all in its first steps. `first` arrives at once, and `last` at closing."""
 
     def __init__(self, folder, monkeypatch, last=(), first=(), cells=4):
-        def seal(commands):
-            commands._sealed = commands.ledger.take(chained(last))
+        def seal(sealer, *_):
+            sealer.sealed = sealer.sealed or sealer._ledger.take(chained(last))
 
         monkeypatch.setenv("LIVESTEER_LANE", "boundary")
-        monkeypatch.setattr(Commands, "_seal", seal)
-        monkeypatch.setattr(Commands, "finish", lambda _: None)
+        monkeypatch.setattr(Sealer, "seal", seal)
+        monkeypatch.setattr(Sealer, "finish", lambda *_: None)
         monkeypatch.setattr(Boundary, "_is_due", lambda _: self.steering.step < 4)
         cluster = Cluster("run", "", [GatewayPlace("", "")], [], [], shm_dir=str(folder))
         self.steering = livesteer.Steering(

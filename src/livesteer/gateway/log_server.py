@@ -68,6 +68,7 @@ class LogServer:
                 if known and request.actions_from is not None:
                     script.of_format_1 = await log.saved_in_format_1()
                 script.unsure, script.upgraded = log.unsure, log.upgraded
+                script.old_closings = log.old_closings
                 started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
                 return tree.Page(script, saved, log.attempt, started)
             case tree.Finish():

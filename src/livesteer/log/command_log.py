@@ -212,6 +212,10 @@ class CommandLog:
         return self._state.acted_step
 
     @property
+    def old_closings(self) -> int:
+        return self._state.last_closing
+
+    @property
     def unsure(self) -> tuple[int, int]:
         return self._state.unsure
 

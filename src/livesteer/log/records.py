@@ -17,8 +17,9 @@ from msgspec.structs import replace
 from livesteer.model.entries import Entry, Outcome, chain, genesis
 from livesteer.model.errors import Unavailable
 
-FORMAT = 3  # 1 had no groups or schedules, and 2 no revisions or marks of closing
+FORMAT = 4  # 1 had no groups or schedules, 2 no revisions or marks of closing, and 3 let attempts pass a closing
 MARKED_FORMAT = 3  # the first with those marks
+FIRM_CLOSINGS_FORMAT = 4  # the first whose closings only `close()` repeats
 TAG_BYTES = 8
 
 

@@ -160,10 +160,10 @@ def _compare_outcomes(draft: Draft, past: Past, progress: Progress) -> list[Outc
 
 
 def _last_to_move(draft: Draft, past: Past, progress: Progress, skipped: frozenset[int]) -> int:
-    """The last entry that the checkpoint lacks because closing applied it afterwards, at the same step. Otherwise 0.
+    """The last entry that the checkpoint lacks because an old closing applied it afterwards. Otherwise 0.
 
-    The resumed run can't apply those before its next boundary, so the fork moves them there, and a replay does as the
-    resumed run did.
+    Before format 4, the fork moved those to the resumed run's first boundary, and such logs keep that meaning. A later
+    closing stays where it is, for the resumed run's `close()` to repeat.
     """
     last = 0
     for outcome in past.outcomes:
@@ -176,7 +176,8 @@ def _last_to_move(draft: Draft, past: Past, progress: Progress, skipped: frozens
             raise _contradiction(
                 f"it is from step {progress.step} and lacks command {outcome.index}, applied at step {outcome.step}"
             )
-        last = outcome.index
+        if outcome.index <= max(draft.state.last_closing, draft.state.unmarked):
+            last = outcome.index
     return last
 
 

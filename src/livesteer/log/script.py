@@ -81,6 +81,7 @@ class WholeLog:
         script.actions = {index: it for index, it in self._actions.items() if it.step is not None}
         script.attempt, script.earlier, script.last_step = self._control.attempt, self._earlier, self._control.last_step
         script.of_format_1, script.unsure, script.upgraded = self._of_format_1, state.unsure, state.upgraded
+        script.old_closings = state.last_closing
         script.last_actions = sorted(script.actions.keys() - self._earlier_actions)
         return script
 

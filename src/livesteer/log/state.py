@@ -88,7 +88,7 @@ class State(Struct):
     revised: dict[int, Outcome] = {}  # by entry: what replaces the outcome that was first saved
     unmarked: int = 0  # outcomes that were saved before format 3, and so don't say whether closing gave them
     first_old_skip: int = 0  # of the skips that were made before format 3
-    last_closing: int = 0  # the last entry that a `close()` applied
+    last_closing: int = 0  # the last entry that a `close()` applied before format 4
     upgraded: bool = False  # the log began before format 3
 
     def __post_init__(self) -> None:
@@ -121,7 +121,8 @@ class State(Struct):
         if entries:
             self.hash = entries[-1].hash
         self.saved += len(record.outcomes)
-        self.last_closing = max([it.index for it in record.outcomes if it.closing], default=self.last_closing)
+        if stored[0] < records.FIRM_CLOSINGS_FORMAT:
+            self.last_closing = max([it.index for it in record.outcomes if it.closing], default=self.last_closing)
         self.revised.update({it.index: it for it in record.revisions})
         ran_again = any(it.index in self.actions for it in record.actions)
         for action in record.actions:

@@ -91,6 +91,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     time: float | None = None  # the model time of `step`
     action: bool = False
     closing: bool = False  # `close()` applied it
+    # Only closings from before format 4 can be `early` or `moved`.
     early: bool = False  # and a run that resumed from an earlier step repeats it before the solver's last work there
     moved: bool = False  # a resume lacked it at that step, so it applies at the first boundary from `step` on
     revised: bool = False  # a later attempt decided otherwise than the first, and this is its version
@@ -151,6 +152,7 @@ class Script(Struct):
     times: list[float | None] = []  # with each of `steps`, if there are skips, which may have changed them
     unsure: tuple[int, int] = (0, -1)  # the entries that an earlier release may have decided again, after a skip
     upgraded: bool = False  # an earlier release began the run
+    old_closings: int = 0  # the last entry that `close()` applied in format 3, whose closings may be passed
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:

@@ -44,12 +44,12 @@ from livesteer.rank.applier import PRESENT_RULES, Applier, Arrays, Result, is_li
 from livesteer.rank.clock import held_s
 from livesteer.rank.comm import Communicator, Counting
 from livesteer.rank.doubts import Doubts, with_keys
-from livesteer.rank.ending import hold_alike
+from livesteer.rank.ending import Sealer, cannot_pass
 from livesteer.rank.failures import Failures, describe
 from livesteer.rank.fates import Fates
 from livesteer.rank.ledger import Ledger, decode_command
 from livesteer.rank.model_times import ModelTimes
-from livesteer.rank.opening import AttemptStart, Ending, LogSource
+from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.rank.overruns import Stopwatch, runs_handler
 from livesteer.rank.payloads import Payloads
 from livesteer.rank.places import leads_straight_to_publish
@@ -83,10 +83,12 @@ class Commands:
         self.untimed_call: tuple[CodeType, int] | None = None  # where the last `apply` was, if it was given no time
         self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
         self.changes = 0  # grows whenever a command has run, so that a frame is no longer up to date
-        self._comm, self._source, self._attempt = Counting(comm), source, opening.attempt
-        self._forks_seen, self._mailbox = script.attempt, writer.mailbox if writer else None
+        self._comm, self._attempt = Counting(comm), opening.attempt
+        self._forks_seen = script.attempt
         self._payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
         self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold)
+        mailbox = writer.mailbox if writer else None
+        self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self._payloads, mailbox)
         self.failures = Failures(self._comm)
         self._applier = Applier(self._comm, self._react, self.incarnations, self.failures, not self._attempt)
         self.targets, self.values_elsewhere = self._applier.targets, self._applier.values_elsewhere
@@ -113,10 +115,9 @@ class Commands:
         self._reactions: dict[str, tuple[Callable[[], UsageError | None], int]] = {}
         self._reacted: dict[str, int] = {}  # in this batch
         self._effects = set(resumed.effects) - {STOP}  # that the solver has yet to be given
-        self.applying = self._batch_full = self._sealed = self._closing = self._outlived = False
+        self.applying = self._batch_full = self._closing = self._outlived = False
         self._draining = False  # the log has been sealed, and no batch stops short of its end
         self._published = False  # at this boundary
-        self._closed_too_late = False  # another attempt had begun
         self._actions = self._count = 0
         self._cpu_s = self._held_s = self._lapped_at = 0.0
         self.pace, self._waits = Pace(), ((-1, -1), False)
@@ -124,6 +125,8 @@ class Commands:
         self._payloads.expect_script(resumed.index + len(script.entries))
         if not self.ledger.take(script.entries):
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
+        if self._attempt and comm.rank == 0 and (closings := self._repeats.next_closing()):
+            logger.warning("%s", cannot_pass(closings))
 
     @property
     def expecting(self) -> bool:
@@ -186,6 +189,9 @@ class Commands:
         It stops short of `last` once checks have taken more than `reductions_max`, the entries' prices have come to
         `cost_us_max`, handlers have taken far longer than that, or a reaction has had its turns.
         """
+        if self._step > self._repeats.closing_step:
+            self._astray = cannot_pass(self._repeats.next_closing())
+            raise UsageError(self._astray)
         fates = self._fates
         if fates.unwritten:
             fates.write(None)
@@ -260,7 +266,7 @@ class Commands:
         if self._astray:
             raise UsageError(self._astray)
         ledger = self.ledger
-        if self._is_taken_over():
+        if self._sealer.is_taken_over():
             raise UsageError(
                 "another job has taken the run over, and their commands may differ, so this one's checkpoint "
                 "must not replace the other's; end this job"
@@ -285,35 +291,29 @@ class Commands:
 
     def apply_rest(self) -> frozenset[str]:
         """In the last `apply`: seal the log, apply all that it has acked, and return the effects. Collective."""
-        self._closed_too_late = bool(self._attempt) and self._is_so_anywhere(self._is_taken_over())
-        self._draining = True
-        if self._attempt:
-            self._seal()
-        if self._has_next(last := self.ledger.have if self._sealed else 0):
-            self._run_batch(last)
+        if not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
+            self._drain()
             self._raise_held()
         return self.take_effects()
 
     def close(self) -> None:
-        """Seal the log, and apply at the last boundary what has been acked. Collective."""
+        """Repeat what an earlier `close` applied here, and apply what the last `apply` has not. Collective."""
         if self._astray:
             return
-        self._closed_too_late = bool(self._attempt) and self._is_so_anywhere(self._is_taken_over())
-        self._closing, ledger, steps = True, self.ledger, self._repeats.steps
-        if self._draining:
-            pass
-        elif self._attempt and self._step > self.resumed.step:
-            self._seal()
-        elif self._attempt > 1 and self._comm.rank == 0:  # with no boundary, it can only say where it has ended
-            self._source.seal(self._attempt, int(self._step), None)
-        self._draining = True
-        if self._has_next(last := ledger.have if self._sealed else 0):
-            self._run_batch(last)
+        self._closing = True
+        self._sealer.share_takeover()
+        if self._has_next(0):
+            self._run_batch(0)
+        if self._step > self.resumed.step:
+            self._drain()
+        else:
+            self._sealer.seal_without_boundary(self.step)
+        ledger, steps = self.ledger, self._repeats.steps
         self._revise_actions(self._step + 1)
         self._times.finish()
         self._fates.settle(ledger.batches)
         self._fates.write(self._time)
-        if (steps or (self._sealed and ledger.pending)) and self._comm.rank == 0:
+        if (steps or (self._sealer.sealed and ledger.pending)) and self._comm.rank == 0:
             logger.warning(
                 "the run ends before step %d, so its state lacks command %d and those after; resume it to apply them",
                 steps[0] if steps else max(self._held_until, self._repeats.acted_step),
@@ -321,31 +321,15 @@ class Commands:
             )
 
     def finish(self) -> None:
-        """After `close`, once the agents have been told: wait until the log has the outcomes, even if they are dead."""
-        if self._sealed:
-            self._source.finish(self._attempt, self._fates.outcomes())
+        """After `close`, once the agents have been told: wait until the log has the outcomes."""
+        self._sealer.finish(self._fates.outcomes())
 
-    def _is_taken_over(self) -> bool:
-        """Whether another attempt is known to have begun. Ranks may differ in this."""
-        box, folder = self._mailbox, self._source.lookout
-        return bool(self._closed_too_late or (box and box.superseded) or (folder and folder.is_taken_over()))
-
-    def _seal(self) -> None:
-        """Afterwards all ranks hold the same entries. An attempt that has not caught up takes no more."""
-        ledger, comm, saved, data = self.ledger, self._comm, len(self._repeats.steps), None
-        if comm.rank == 0:
-            after = None if saved else ledger.applied
-            data = codec.encode(self._source.seal(self._attempt, int(self._step), after, ledger.applied_hash))
-        ending: Ending = codec.decoder(Ending).decode(comm.broadcast(data, 0))
-        self._sealed = True
-        if ending.cut_short and not saved:
-            hold_alike(comm, ledger, self._mailbox)
-            if ledger.have >= ledger.applied + len(ending.entries):
-                return
-        ledger.forget_after(ledger.applied + saved)
-        self._payloads.expect_script(ledger.have + len(ending.entries))
-        if not ledger.take(ending.entries):
-            raise UsageError("the log does not continue from the commands that this attempt has applied")
+    def _drain(self) -> None:
+        self._draining = True
+        self._sealer.share_takeover()
+        self._sealer.seal(self.step, len(self._repeats.steps))
+        if self._sealer.sealed and self._has_next(self.ledger.have):
+            self._run_batch(self.ledger.have)
 
     def _raise_held(self) -> None:
         if self.failures.held:  # no `publish` may follow
@@ -443,7 +427,7 @@ class Commands:
     def _apply_entry(self, overdue: bool = False) -> Command | None:
         """Returns it, unless it is repeated at its saved step."""
         saved = self._repeats.take()
-        if saved and saved.closing and saved.status != "skipped":
+        if saved and self._repeats.is_old_closing(saved) and saved.status != "skipped":
             self._warn_of_closing(saved, overdue)
             if not overdue and self._time is None:
                 self._time = saved.time  # closing came after `publish`
@@ -467,6 +451,8 @@ class Commands:
         self._count += 1
         self._repeated_at = self._step if saved else self._repeated_at
         receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *result)
+        if saved and saved.closing and saved.status in FINAL and not self._repeats.is_old_closing(saved):
+            receipt.step, receipt.time = saved.step or 0, saved.time  # It changes nothing, so it may be passed later.
         receipt.closing = saved.closing if saved else self._closing
         self._note(receipt, saved, command)
         if not command.key:

@@ -1,8 +1,10 @@
 """What earlier attempts made of the commands that this one has yet to apply. It is the same on all ranks.
 
-What `close()` applied came after all the solver's work at that step, and before the next step's. Only another `close()`
-falls between those, and `apply` can't know whether one will follow. So an attempt goes by what the run did there: if
-the run ended, the commands wait for `close()`, and if it went on, they are the last that `apply` runs.
+What `close()` applied came after all the solver's work at that step, so only `close()` repeats it (ending.py).
+
+Logs of formats 1 to 3 let attempts pass a closing, and such *old closings* keep their meaning. If the run ended there,
+the commands wait for `close()`, and if it went on, they are the last that `apply` runs. If it resumed from just before
+`close()`, they have moved to the next boundary.
 """
 
 from __future__ import annotations
@@ -42,6 +44,20 @@ class Repeats:
         self._earlier, self._last_actions = script.earlier, frozenset(script.last_actions)
         self._last_step = script.last_step
         self._reached: int | None = None  # the last boundary that was some entry's saved step
+        self._old_closings = script.old_closings
+        closings = [it for it in script.outcomes.values() if it.closing and not self.is_old_closing(it)]
+        self._closings = deque(sorted([it for it in closings if it.status in RAN], key=lambda it: it.index))
+
+    @property
+    def closing_step(self) -> float:
+        """The step that this attempt can't pass, since `close()` must repeat commands there."""
+        return (self._closings[0].step or 0) if self._closings else math.inf
+
+    def next_closing(self) -> list[Outcome]:
+        return [it for it in self._closings if it.step == self.closing_step]
+
+    def is_old_closing(self, saved: Outcome) -> bool:
+        return saved.closing and (saved.moved or saved.index <= self._old_closings)
 
     @property
     def acted_step(self) -> float:
@@ -62,6 +78,8 @@ class Repeats:
 
     def take(self) -> Outcome | None:
         if saved := self.peek():
+            if self._closings and self._closings[0].index == self._index:
+                self._closings.popleft()
             self._index += 1
             self.steps.popleft()
             if self._times:
@@ -85,6 +103,8 @@ class Repeats:
         assert saved
         if saved.status == "skipped" or self.is_overdue(step):
             return True
+        if saved.closing and not self.is_old_closing(saved):
+            return saved_step <= step and (closing or saved.status in FINAL)
         if saved_step < step and not saved.moved:
             raise UsageError(
                 f"command {saved.index} was applied at step {saved_step}, which this attempt has passed; "
@@ -95,16 +115,16 @@ class Repeats:
         return saved_step <= step and (closing or not self._ended_the_run(saved))
 
     def is_overdue(self, step: int) -> bool:
-        """Whether the next entry belongs to a `close()` that came before this boundary, and so goes first."""
+        """Whether the next entry belongs to an old closing that came before this boundary, and so goes first."""
         saved = self.peek()
-        if saved is None or not saved.closing:
+        if saved is None or not self.is_old_closing(saved):
             return False
         return self.steps[0] <= step if saved.moved else self._reached == self.steps[0] < step
 
     def follows_solver(self, step: int) -> bool:
-        """Whether closing applied the next entry at this step, and so after the solver's own work there."""
+        """Whether an old closing applied the next entry at this step, and so after the solver's own work there."""
         saved = self.peek()
-        return saved is not None and saved.closing and not saved.moved and saved.step == step
+        return saved is not None and self.is_old_closing(saved) and not saved.moved and saved.step == step
 
     def was_outlived(self, saved: Outcome) -> bool:
         """Whether the run went on, in a later attempt, after the one that gave this outcome."""
