@@ -37,7 +37,7 @@ class LastBoundary(NamedTuple):
     @property
     def allowance(self) -> Allowance:
         budget = round(self.funds.income / 0.85, 6)
-        return Allowance(self.funds.ballot, budget, 2 * budget, self.shares)
+        return Allowance(self.funds.ballot, budget, 2 * budget, self.shares, budget / 2, budget / 4, self.counted_at)
 
 
 class NodeRanks:

@@ -8,16 +8,24 @@ KINDS = ("upkeep", "commands", "frames", "answers", "agents")
 
 
 class Allowance(Struct, frozen=True, array_like=True, gc=False):
-    """The rate is for each gateway: the ranks measure what all of them cause together, and set it by that."""
+    """Shares and totals are of the step time that steering adds, on the ranks' clock."""
 
     # Counts the periods of an attempt, so that the newest can be told. It is 0 before the first.
     period: int = 0
     # The share of step time that steering may add.
     budget: float = 0.0
-    # Seconds of work a second that a gateway may admit, in the unit of an answer's or a receipt's `cost_s`.
+    # Seconds of work a second that each gateway may admit for quick queries, in the unit of an answer's `cost_s`.
+    # The ranks measure what all gateways cause together, and move the rate by that.
     rate: float = 0.0
     # The share of step time that each of KINDS has lately added.
     shares: tuple[float, ...] = ()
+    # The share of step time that commands may take, over all gateways.
+    command_rate: float = 0.0
+    # The share that agents' threads may take for slow views and gathers, with the copies that those need.
+    background_rate: float = 0.0
+    # Running totals for the attempt: the time that has passed, and what commands have added to it.
+    clock_s: float = 0.0
+    commands_s: float = 0.0
 
     @property
     def share(self) -> float:
