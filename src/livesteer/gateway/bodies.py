@@ -16,8 +16,9 @@ from livesteer.gateway.command_prices import CommandPrices
 from livesteer.gateway.placing import with_regions_placed
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
-from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Blob, Command
+from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, FORMAT, GROUP, SCHEDULE, Blob, Command
 from livesteer.model.errors import BadRequest
+from livesteer.model.units import units_of
 from livesteer.wire import api, blobs, codec
 
 if TYPE_CHECKING:
@@ -36,7 +37,7 @@ class BodyEncoder:
         call = api.Call(request.object, request.command, request.args, request.incarnation)
         blobs.check_together(list(map(blobs.size_of, request.uploads)))
         command = self._command(call, request.uploads)
-        command = replace(command, cost_us=self._prices.stamp_us(command))
+        command = replace(command, cost_us=self._prices.stamp_us(command), format=FORMAT)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
         body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen, request.age_s)))
         if len(body) > ENTRY_BYTES_MAX:
@@ -67,7 +68,8 @@ class BodyEncoder:
         declared = spec.commands[call.command]
         traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "stock": declared.stock}
         traits |= {"blob": uploads[0], "more_blobs": tuple(uploads[1:])} if uploads else {}
-        return Command(spec.key, call.command, args, **traits)
+        command = Command(spec.key, call.command, args, **traits)
+        return replace(command, units=units_of(spec, command))
 
     def _group(self, calls: list[api.Call], uploads: list[Blob]) -> Command:
         """An upload's `param` is its command's place from 0, a dot, and the name."""

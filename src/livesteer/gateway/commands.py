@@ -65,10 +65,12 @@ class Commands:
             raise BadRequest(f"a command needs a client id of up to {CLIENT_ID_MAX} characters, and a number from 1")
         self._check_log(request)
         body, refusal, load, quote, action = None, None, 0, FREE, None
+        kinds: frozenset[str] = frozenset()
         try:
             if request.void:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
             command, body = self._bodies.make(caller.user, request)
+            kinds = command.kinds
             quote, load = self._prices.quote(command), blobs.load_of(command.uploads)
             action = self._prices.quote(command.parts[0]) if quote.kind == SCHEDULE else None
         except (BadRequest, Overloaded) as error:
@@ -77,7 +79,7 @@ class Commands:
         size += len(body or b"")
         client = f"{len(caller.user)}:{caller.user}:{request.client}"
         submission = Submission(
-            client, request.born, request.seq, digest, body, refusal, partial(_older_digests, request)
+            client, request.born, request.seq, digest, body, refusal, partial(_older_digests, request), kinds
         )
 
         def refuse(error: SteeringError) -> None:

@@ -2,7 +2,7 @@
 
 A record holds decisions, never requests. Reading a log back therefore depends on no limit or rule, and a later
 release that changes one still gets the same history. The structs here are the stored format: add fields at the
-end, with defaults, and raise FORMAT for anything that an older release would misread.
+end, with defaults, and name a new kind in `Record.kinds` for anything that an older release would misread.
 """
 
 from __future__ import annotations
@@ -14,11 +14,10 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.model.entries import Entry, Outcome, chain, genesis
+from livesteer.model.entries import FORMAT, Entry, Outcome, chain, genesis, unknown_kind
 from livesteer.model.errors import Unavailable
 
-FORMAT = 4  # 1 had no groups or schedules, 2 no revisions or marks of closing, and 3 let attempts pass a closing
-MARKED_FORMAT = 3  # the first with those marks
+MARKED_FORMAT = 3  # the first with revisions and marks of closing
 FIRM_CLOSINGS_FORMAT = 4  # the first whose closings only `close()` repeats
 TAG_BYTES = 8
 
@@ -93,6 +92,7 @@ class Record(Struct, frozen=True, array_like=True):
     control: Control | None = None
     actions: list[Outcome] = []  # each replaces what was known of the action that its entry scheduled
     revisions: list[Outcome] = []  # each replaces an entry's saved outcome
+    kinds: tuple[str, ...] = ()  # that a reader must know, and no earlier record has named
 
     def entries(self) -> Iterator[Entry]:
         index, hash = self.head, self.hash
@@ -134,7 +134,12 @@ def tag_of(stored: bytes) -> bytes:
 
 
 def decode_record(stored: bytes, position: int, link: bytes | None = None) -> Record:
-    record = _DECODER.decode(unseal_bytes(stored, f"record {position}"))
+    try:
+        record = _DECODER.decode(unseal_bytes(stored, f"record {position}"))
+    except msgspec.ValidationError as error:  # Its checksum holds, so it was written that way.
+        raise Damaged(f"record {position} of the command log is from a later release ({error}); upgrade") from error
+    if refusal := unknown_kind(record.kinds):
+        raise Damaged(f"record {position} of the command log {refusal}")
     if link is not None and record.link != link:
         raise Damaged(
             f"record {position} of the command log doesn't follow the one before: the log belongs to another run, "

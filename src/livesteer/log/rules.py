@@ -60,6 +60,7 @@ class Submission(Struct, frozen=True):
     body: bytes | None = None
     refusal: RefusalLike | None = None
     older_digests: Callable[[], list[bytes]] = list  # what `digest` would be in logs of earlier formats
+    kinds: frozenset[str] = frozenset()  # of `body`
 
 
 def clip(text: str) -> str:
@@ -92,6 +93,7 @@ class Draft:
         self._outcomes: list[Outcome] = []
         self.actions: dict[int, Outcome] = {}
         self._revisions: dict[int, Outcome] = {}
+        self.kinds: set[str] = set()  # that a reader of this record must know
         self._seqs: dict[str, int] = {}
         self._receipts: dict[tuple[str, int], StoredAnswer] = {}
 
@@ -102,7 +104,8 @@ class Draft:
             return None
         hash = state.hash if self._decisions else b""
         news = self._decisions, self._outcomes, control, list(self.actions.values()), list(self._revisions.values())
-        return records.seal_bytes(Record(state.link, writer, state.head, state.saved, hash, *news))
+        kinds = tuple(sorted(self.kinds - state.kinds))
+        return records.seal_bytes(Record(state.link, writer, state.head, state.saved, hash, *news, kinds))
 
     def submit(self, submission: Submission) -> int:
         client, seq, digest = submission.client, submission.seq, records.tag(submission.digest)
@@ -116,7 +119,9 @@ class Draft:
         if seq == last + 1:
             result = self._judge(submission)
             self._decisions.append(Decision(client, seq, digest, result))
-            self.head += isinstance(result, bytes)
+            if isinstance(result, bytes):
+                self.head += 1
+                self.kinds |= submission.kinds
             self._seqs[client] = seq
             self._receipts[client, seq] = digest, self.head if isinstance(result, bytes) else result
         receipt = self._receipts.get((client, seq)) or self.state.clients[client].receipt(seq)

@@ -15,8 +15,8 @@ import msgspec
 from msgspec import Struct
 
 from livesteer.log import records
-from livesteer.log.records import TAG_BYTES, Control, Decision, Record, Refusal
-from livesteer.model.entries import Entry, Outcome, genesis
+from livesteer.log.records import TAG_BYTES, Control, Damaged, Decision, Record, Refusal
+from livesteer.model.entries import Entry, Outcome, genesis, unknown_kind
 from livesteer.wire.api import PIPELINE_MAX
 
 CLIENTS_MAX = 16_384
@@ -90,6 +90,7 @@ class State(Struct):
     first_old_skip: int = 0  # of the skips that were made before format 3
     last_closing: int = 0  # the last entry that a `close()` applied before format 4
     upgraded: bool = False  # the log began before format 3
+    kinds: set[str] = set()  # that its records have named
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # finding a plain dict's first key slows down as keys are dropped
@@ -101,6 +102,8 @@ class State(Struct):
     @classmethod
     def restore(cls, snapshot: bytes) -> State:
         state = msgspec.msgpack.decode(records.unseal_bytes(snapshot, "the snapshot"), type=cls)
+        if refusal := unknown_kind(state.kinds):
+            raise Damaged(f"the command log {refusal}")
         if snapshot[0] < records.MARKED_FORMAT:
             state._note_older_format()
         return state
@@ -131,6 +134,7 @@ class State(Struct):
         if record.control or ran_again:  # a fork may have undone some, or moved them
             self.acted_step = _latest(self.actions.values())
         self.acted_step = max(self.acted_step, _latest(record.actions))
+        self.kinds.update(record.kinds)
         if stored[0] < records.MARKED_FORMAT:
             self._note_older_format()
         self.unsnapped_bytes += len(stored) + RECORD_WEIGHT

@@ -3,21 +3,27 @@
 Entries have dense indices from 1. Each hash covers the one before it, starting from the run's id, so two
 holders that agree on (index, hash) agree on every entry up to there. Bodies are stored and sent as the bytes
 that were hashed, and never encoded again.
+
+The format grows without a new number in two ways. A struct may gain a field whose default keeps the old meaning, if a
+reader that ignores it does no harm. Anything else is a new kind: records and checkpoints name the kinds that they
+hold, and a reader refuses one that is not in its `KINDS`.
 """
 
 from __future__ import annotations
 
 from collections.abc import Iterable
+from enum import StrEnum
 from hashlib import blake2b
 from typing import Any, Literal, get_args
 
 from msgspec import Struct
 
-CHECKPOINT_FORMAT = 3
+FORMAT = 4  # of logs and checkpoints: 2 added groups and schedules, 3 marks of closing, and 4 causes, units and kinds
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
 SCHEDULES_MAX = 1000  # whose actions have yet to run
 GROUP, SCHEDULE, CANCEL = "all", "schedule", "cancel"  # the commands of the run itself, whose key is empty
+KINDS = frozenset({GROUP, SCHEDULE, CANCEL})  # what this release can read, besides the commands of objects
 STOP = "stop"  # the effect that ends a job, and so is not given again to a later attempt
 WAIT_FOR_TURN_S = 0.25  # the longest that a gateway keeps a command out of the log before it refuses it
 
@@ -37,6 +43,7 @@ class Command(Struct, frozen=True, omit_defaults=True):
     `parts` are the commands of a group, or the action of a schedule, whose `args` give `at_step` or `at_time`.
     A cancellation's `args` give the `index` of its schedule. `after_step` is as far as the run had got when the command
     was logged, so an attempt that resumes from before then holds it back. Formats 1 and 2 have none.
+    `units` are those that its numbers were declared in when it was logged, by `model.units`.
     """
 
     key: str
@@ -54,6 +61,13 @@ class Command(Struct, frozen=True, omit_defaults=True):
     more_blobs: tuple[Blob, ...] = ()  # after `blob`
     after_step: int | None = None
     cost_us: int = 0  # what its gateway expected it to take
+    format: int = 0  # in which it was logged, and whose rules it keeps; formats 1 to 3 don't say
+    units: dict[str, str] = {}
+
+    @property
+    def kinds(self) -> frozenset[str]:
+        """What a reader must know, to understand it and its parts."""
+        return frozenset([] if self.key else [self.name]).union(*[it.kinds for it in self.parts])
 
     @property
     def uploads(self) -> list[Blob]:
@@ -69,17 +83,34 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
 
 
 # Where ranks differ, a command's fate is the earliest of theirs in this list.
-Fate = Literal["skipped", "cancelled", "rejected", "failed", "applied", "missed", "deleted", "scheduled", "not_applied"]
+Fate = Literal[
+    "skipped", "cancelled", "rejected", "failed", "partial", "applied", "missed", "deleted", "scheduled", "not_applied"
+]
 FATES: tuple[Fate, ...] = get_args(Fate)
+RAN = ("applied", "partial", "missed", "failed")
+
+
+class Cause(StrEnum):
+    """Why a command was rejected, or failed."""
+
+    CHECK = "check"  # the solver's check raised
+    HANDLER = "handler"  # the solver's handler or `on_edit` raised
+    REACTION = "reaction"  # the solver's reaction to one of its effects raised
+    BINDING = "binding"  # the field's array can't take the write
+    DECLARATION = "declaration"  # the object, command, field, parameter or unit is not declared as it was
+    INPUT = "input"  # its values, ids or region don't fit what the ranks hold
+    SCHEDULE = "schedule"  # the schedule can't be kept, or there is none to cancel
 
 
 class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     """What became of an entry or, if `action` is true, of the action that the entry scheduled.
 
-    missed: it ran, and touched no cell or point. deleted: no rank had its target. rejected: its check failed, so no
-    rank applied it. failed: its handler raised on `ranks`. skipped: a resume left it behind. not_applied: the run ended
-    first; this one is never saved. An action may also be scheduled, which means still to run, or cancelled.
-    `pieces` is None when some node could not be heard.
+    partial: it ran, and some of its input did not arrive. missed: it ran, and touched no cell or point. deleted: no
+    rank had its target. rejected: a check failed, so no rank applied it. failed: the solver's code raised on `ranks`.
+    skipped: a resume left it behind. not_applied: the run ended first; this one is never saved. An action may also be
+    scheduled, which means still to run, or cancelled. `pieces` is None when some node could not be heard.
+
+    `error` is for people, and nothing is decided by its words.
     """
 
     index: int
@@ -95,6 +126,11 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     early: bool = False  # and a run that resumed from an earlier step repeats it before the solver's last work there
     moved: bool = False  # a resume lacked it at that step, so it applies at the first boundary from `step` on
     revised: bool = False  # a later attempt decided otherwise than the first, and this is its version
+    cause: Cause | None = None  # if it was rejected or failed; formats 1 to 3 don't say
+    part: int = 0  # the place, from 1, of the command at which a group ended, or of its first that missed
+    undone: bool = False  # the stock commands before that one were taken back
+    everywhere: bool = False  # it failed on every rank that has its object
+    changed: tuple[str, ...] | None = None  # if it failed: each "object.field" that it has left edited, on any rank
 
     @property
     def is_provisional(self) -> bool:
@@ -115,12 +151,14 @@ class Progress(Struct, frozen=True):
     values: dict[str, dict[str, Any]] = {}  # of parameters objects, by key
     rejected: list[int] = []  # format 1: those of the recent entries whose checks failed
     failed: list[int] = []  # format 1: those whose handlers raised
-    format: int = CHECKPOINT_FORMAT
+    format: int = FORMAT
     outcomes: list[Outcome] = []  # all that may be unsaved: of actions, then of entries, each in order
     schedules: dict[int, Command] = {}  # whose actions have yet to run, by index
     time: float | None = None
     attempt: int = 0  # the newest whose forks it has seen
     effects: list[str] = []  # of commands that it holds, which the solver has yet to hear of
+    units: dict[str, dict[str, str]] = {}  # of `values`
+    kinds: list[str] = []  # that a reader must know
 
     def known_outcomes(self) -> list[Outcome]:
         """`outcomes`, from a checkpoint of any format."""
@@ -160,6 +198,12 @@ class Script(Struct):
         script = cls(run_id, entries, [it.step or 0 for it in outcomes], sorted(skipped), unusual)
         script.times = [it.time for it in outcomes] if script.skipped else []
         return script
+
+
+def unknown_kind(kinds: Iterable[str]) -> str:
+    """The end of a message that refuses what holds these kinds, or nothing if this release knows them all."""
+    unknown = sorted(set(kinds) - KINDS)
+    return f"holds an entry of the kind {unknown[0]!r}, from a later release; upgrade Livesteer" if unknown else ""
 
 
 def times_differ(one: float | None, other: float | None) -> bool:

@@ -28,6 +28,7 @@ from livesteer.grant.constants import UNTIMED_S
 from livesteer.model.entries import (
     CANCEL,
     GROUP,
+    RAN,
     SCHEDULE,
     STOP,
     Command,
@@ -53,7 +54,7 @@ from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.rank.overruns import Stopwatch, runs_handler
 from livesteer.rank.payloads import Payloads
 from livesteer.rank.places import leads_straight_to_publish
-from livesteer.rank.repeats import FINAL, RAN, Repeats, is_declared
+from livesteer.rank.repeats import FINAL, Repeats, is_declared
 from livesteer.rank.schedules import Moment, Pace, Schedules
 from livesteer.wire import codec
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt, may_have_raised

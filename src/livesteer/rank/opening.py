@@ -18,7 +18,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.model.cluster import Cluster, LogPlace, load_cluster
-from livesteer.model.entries import CHECKPOINT_FORMAT, Blob, Command, Entry, Outcome, Progress, Script, genesis
+from livesteer.model.entries import FORMAT, Blob, Command, Entry, Outcome, Progress, Script, genesis, unknown_kind
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.comm import Communicator, from_first
 from livesteer.rank.doubts import Clues, gather_clues
@@ -279,8 +279,10 @@ def _read_progress(data: bytes) -> Progress:
         progress: Progress = codec.decoder(Progress).decode(data)
     except (TypeError, *codec.DECODE_ERRORS) as error:
         raise UsageError(f"resume must be the bytes that checkpoint() returned: {error}") from error
-    if progress.format > CHECKPOINT_FORMAT:
+    if progress.format > FORMAT:
         raise UsageError(f"the checkpoint has format {progress.format}, from a later release; upgrade livesteer")
+    if refusal := unknown_kind(progress.kinds):
+        raise UsageError(f"the checkpoint {refusal}")
     return progress
 
 

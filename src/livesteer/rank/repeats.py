@@ -12,12 +12,11 @@ from __future__ import annotations
 import math
 from collections import deque
 
-from livesteer.model.entries import Command, Outcome, Script
+from livesteer.model.entries import RAN, Command, Outcome, Script
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import ObjectSpec
 
 FINAL = ("rejected", "deleted", "cancelled")  # a client has been told that it never applies
-RAN = ("applied", "missed", "failed")
 
 
 def is_declared(spec: ObjectSpec, command: Command) -> bool:
