@@ -20,7 +20,7 @@ from bench.check import check as check_record
 from bench.desk import Trial, fresh_seed
 from bench.load import run_load
 from bench.options import COUNT, FILE, FOLDER, POSITIVE, SECONDS, options, size_options, solver_options, take
-from bench.phases import LOADS, load_named
+from bench.phases import CONTROLS, LOADS, load_named
 from bench.record import read_record
 from bench.setting import Setting
 from bench.waits import Steps, Waits
@@ -30,6 +30,7 @@ from livesteer import SteeringError
 ROOT = Path(__file__).parents[1]
 # Imported when they are run, so that `versus` can use `table` with an older Livesteer.
 ELSEWHERE = {
+    "apart": "apart",
     "crowd": "crowd",
     "crowd-plot": "crowd_plot",
     "flood": "flood",
@@ -137,14 +138,17 @@ CASE = click.Choice([*desk_table.CASES, *desk_table.ALIASES, *desk_table.PEERS])
 
 
 @main.command(epilog=f"Loads: {', '.join(LOADS)}. NAME:RATE changes the queries a second, as in standard:4000.")
-@click.option("--case", "cases", type=CASE, multiple=True, default=["in-band", *desk_table.CASES])
+@click.option("--case", "cases", type=CASE, multiple=True, default=["in-band", "tuned", "ordinary", "lockstep"])
 @click.option("--step-ms", "steps_ms", type=POSITIVE, multiple=True, default=[25, 100, 800], help="Bare step times.")
 @click.option("--load", "loads", multiple=True, default=["standard"], help="Each is sent to the same run, in order.")
-@click.option("--steady", "steady_s", type=SECONDS, help="Seconds with steering on, for waits: 15. 0 for none.")
-@click.option("--turns", "turns_s", type=SECONDS, help="Seconds of turns, for added time: 45. 0 for none.")
-@click.option("--quick", is_flag=True, help="For tuning: 4 s steady, 9 s of turns, and no replay.")
+@click.option(
+    "--steady", "steady_s", type=SECONDS, help="Seconds with steering on, for CPU and memory: 10. 0 for none."
+)
+@click.option("--turns", "turns_s", type=SECONDS, help="Seconds of turns, for service and added time: 60. 0 for none.")
+@click.option("--quick", is_flag=True, help="For tuning: no steady phase, 15 s of turns, and no replay.")
 @click.option("--replay/--no-replay", default=None, help="Check every answer against a replay, or only foreseen ones.")
 @click.option("--whole-runs", "rounds", type=click.IntRange(0), default=0, help="Also time so many pairs of runs.")
+@click.option("--lockstep", is_flag=True, help="Pad the ranks to equal work in every case, peers included.")
 @click.option("--stencil", is_flag=True, help="Run examples/stencil.py in place of Saltmarsh, at its own step time.")
 @click.option("--plate-size", type=click.FloatRange(0.1, 100), help="That example's --size, which sets its step time.")
 @click.option("--awake", is_flag=True, help="Keep idle cores from halting: on a VM, wake-ups slow other cores.")
@@ -161,15 +165,15 @@ def table(cases: list[str], steps_ms: list[float], loads: list[str], quick: bool
     """
     for name in loads:
         load_named(name, Load(0))
-    usual = {"steady_s": 4.0, "turns_s": 9.0, "replay": False} if quick else {"steady_s": 15.0, "turns_s": 45.0}
+    usual = {"steady_s": 0.0, "turns_s": 15.0, "replay": False} if quick else {"steady_s": 10.0, "turns_s": 60.0}
     trial = Trial(loads, **usual | take(Trial, given), solver="stencil" if given["stencil"] else "saltmarsh")
-    if not (trial.steady_s and set(loads) - {"control"}) and not trial.turns_s:
+    if not (trial.steady_s and set(loads) - set(CONTROLS)) and not trial.turns_s:
         raise click.UsageError("with no turns and no steady load there is nothing to measure")
     setting, wrong = Setting(**take(Setting, given)), 0
     if setting.in_place or given["stencil"]:
         cases = [case for case in cases if not desk_table.ALIASES.get(case, case).startswith("lent")]
     if given["stencil"]:
-        cases, steps_ms = [case for case in cases if case not in desk_table.PEERS], [1.0]
+        cases, steps_ms = [case for case in cases if case not in (*desk_table.PEERS, "lockstep")], [1.0]
     cores = setting.cores()
     if len({core for some in cores.values() for core in some}) < sum(len(set(some)) for some in cores.values()):
         click.echo("There are too few cores for each role to have its own, so waits will be longer.", err=True)
@@ -177,7 +181,7 @@ def table(cases: list[str], steps_ms: list[float], loads: list[str], quick: bool
         click.get_current_context().with_resource(kept_awake(os.sched_getaffinity(0) - set(cores["ranks"])))
     if given["heading"]:
         print(report.HEADING, flush=True)
-    for row in desk_table.measure(setting, trial, cases, steps_ms, given["work"], given["rounds"]):
+    for row in desk_table.measure(setting, trial, cases, steps_ms, given["work"], given["rounds"], given["lockstep"]):
         report.print_row(row)
         wrong += row["check"]["wrong"]
         if out:
@@ -193,8 +197,8 @@ def table(cases: list[str], steps_ms: list[float], loads: list[str], quick: bool
 def versus(sources: list[str], rounds: int, table_options: tuple[str, ...]) -> None:
     """Run `table` with the Livesteer and Saltmarsh of each source in turn, and this checkout's load and checks.
 
-    Give --work, so that all do the same work, and name the cases: peers fit only this checkout. Commits before
-    73cc22b take no turns, so they need --turns 0, and --whole-runs for their added time.
+    Give --work, so that all do the same work, and name the cases: peers fit only this checkout. Up to 8e48277 the
+    budget earns in bare turns too, so take those commits' share served from the steady phase.
     """
     with tempfile.TemporaryDirectory(prefix="versus-") as scratch:
         folders = [Path(it) if Path(it, "src").is_dir() else _check_out(it, Path(scratch)) for it in sources]

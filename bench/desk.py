@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,20 +18,23 @@ import psutil
 import saltmarsh
 from bench import oracle
 from bench.check import Verdict, check
-from bench.overhead import interval
-from bench.phases import Driver, Phase
+from bench.overhead import Span, interval
+from bench.phases import CONTROLS, Driver, Phase
 from bench.promises import describe
-from bench.record import Header, Record
-from bench.setting import Served, Setting, flags, run_bare
+from bench.record import Record
+from bench.setting import Served, Setting, run_bare, solver_command
+from bench.turns import following
 from bench.usage import Usage, folder_mb, private_mb, unlink_mpi_memory
 from bench.waits import Steps
 from bench.workload import Load
-from livesteer.launch import LocalCluster, Pins
+from livesteer.launch import LocalCluster, Pins, process_list
+from livesteer.launch.system import ONE_THREAD
 
 # Given a setting, Saltmarsh's options and an empty folder, runs until it is left.
 System = Callable[[Setting, dict[str, Any], Path], AbstractContextManager[Served]]
 
 MEMORY_EVERY_S = 0.5
+_STEADY = ("served", "p50", "p99", "ack_p99", "confirm_p99", "status")  # that are kept beside those of turns
 
 
 def local_cluster(setting: Setting, folder: Path, **simulation: Any) -> LocalCluster:
@@ -56,8 +60,9 @@ def serving(cluster: LocalCluster) -> Iterator[Served]:
 
 
 def livesteer_system(setting: Setting, solver: dict[str, Any], folder: Path) -> AbstractContextManager[Served]:
-    options = flags({name: value for name, value in solver.items() if name not in ("ranks", "pin")})
-    return serving(local_cluster(setting, folder, saltmarsh=options))
+    place = {"nodes": setting.nodes, "steps": 0, "pid_file": folder / process_list.FOLDER / process_list.RANKS}
+    command = ["env", *(f"{name}={value}" for name, value in ONE_THREAD.items()), *solver_command(place | solver)]
+    return serving(local_cluster(setting, folder, command=command))
 
 
 def fresh_seed() -> int:
@@ -94,8 +99,8 @@ class Watch:
     cpu_s: dict[str, float] = field(default_factory=dict)
     memory_mb: dict[str, float] = field(default_factory=dict)
 
-    def __call__(self, header: Header) -> None:
-        begin, end = header.measured
+    def __call__(self, span: Span) -> None:
+        begin, end = span
         time.sleep(max(begin - time.time(), 0))
         before = self._cpu_s()
         while (left_s := end - time.time()) > 0:
@@ -138,23 +143,23 @@ class Trial:
 
 
 def run_case(system: System, setting: Setting, trial: Trial, step_ms: float, seed: int) -> list[dict[str, Any]]:
-    """One run, and a row for each load. The steady phases come first, since turns make the solver hold more memory."""
+    """One run, and a row for each load."""
     cores, phases = setting.cores()["load"], []
     rows: list[dict[str, Any]] = [{"load": name} for name in trial.loads]
     base = Load(seed, warm_up_s=max(1.0, 0.003 * step_ms), processes=len(cores), solver=trial.solver)
     cycle = setting.regrid_every if trial.solver == "saltmarsh" else 1
     began, stolen_s = time.monotonic(), psutil.cpu_times().steal
-    with scratch(trial.keep) as folder:
-        solver = setting.solver(seed, step_log=folder / "steps", **({"turn": 0} if trial.turns_s else {}))
+    with scratch(trial.keep) as folder, following() as follower:
+        solver = setting.solver(seed, step_log=folder / "steps", follower=follower.address, pad_ms=setting.pad_ms)
         with system(setting, solver, folder / "run") as served, confined(cores):
-            driver = Driver(served.connection, lambda: Steps.read(folder / "steps"), folder, base, cycle, cores)
-            for row in (row for row in rows if trial.steady_s and row["load"] != "control"):
+            read_steps = partial(Steps.read, folder / "steps")
+            driver = Driver(served.connection, read_steps, folder, base, cycle, cores, follower, setting.ranks_per_core)
+            for row in (row for row in rows if trial.steady_s and row["load"] not in CONTROLS):
                 phases.append((row, phase := driver.steady(row["load"], trial.steady_s, watch := Watch(served))))
                 row |= phase.row | watch.figures(phase.row, trial.steady_s)
             for row in rows if trial.turns_s else ():
-                step_s = min(it.get("step_ms", step_ms) for it in rows) / 1e3
-                phases.append((row, phase := driver.by_turns(row["load"], trial.turns_s, step_s)))
-                row |= phase.row
+                phases.append((row, phase := driver.by_turns(row["load"], trial.turns_s)))
+                row.update(phase.row, steady={name: row[name] for name in _STEADY if name in row})
         stolen = round((psutil.cpu_times().steal - stolen_s) / (time.monotonic() - began), 2)
         _check(phases, _replayed(setting, served, seed, [phase for _, phase in phases]) if trial.replay else None)
     return [row | {"cores_stolen": stolen} for row in rows]
@@ -198,7 +203,7 @@ def whole_runs(system: System, setting: Setting, seconds: float, rounds: int) ->
             with system(setting, setting.solver(seed, step_log=log), Path(name, "run")) as served, confined(cores):
                 driver = Driver(served.connection, lambda log=log: Steps.read(log), Path(name), base, 1, cores)
                 phase = driver.steady("standard", seconds)
-            span = Steps.read(log).between(*phase.spans[0])
+            span = Steps.read(log).between(*phase.span)
         times.append((phase.row["step_ms"], run_bare(setting, seed, steps=span[1])[0].mean_ms(*span)))
     figure = interval([(steered / bare - 1) * 100 for steered, bare in times])
     rounded = [[round(ms, 2) for ms in pair] for pair in times]

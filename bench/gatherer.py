@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 import livesteer
+from bench.turns import LoadClock
 
 RETRY_S = 0.1
 
@@ -22,6 +23,7 @@ class Gatherer:
 
     witness: bool
     streams: int | None = None
+    clock: LoadClock = field(default_factory=LoadClock)
     begun: int = 0
     chunks: list[tuple[float, int]] = field(default_factory=list)  # when each came, and its bytes
     whole: list[dict[str, float]] = field(default_factory=list)
@@ -34,7 +36,8 @@ class Gatherer:
         field = "age" if self.witness else "level"
         async with aclosing(water.stream(field, streams=self.streams, progress=False)) as chunks:
             async for chunk in chunks:
-                self.chunks.append((time.time(), chunk.value.nbytes))
+                await self.clock.running()
+                self.chunks.append((self.clock.now(), chunk.value.nbytes))
                 size += chunk.value.nbytes
                 tables.append(chunk.patches)
                 if chunk.step != chunks.step or (self.witness and (chunk.value != chunk.step).any()):
@@ -52,11 +55,17 @@ class Gatherer:
             await asyncio.sleep(RETRY_S)
 
     async def until(self, water: Any, end: float) -> None:
-        """Back to back. The one that is under way at this Unix time is given up."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(end - time.time()):
-                while True:
-                    await self.attempt(water)
+        """Back to back. The one that is under way when the clock reads `end` is given up."""
+
+        async def repeat() -> None:
+            while True:
+                await self.attempt(water)
+
+        gathering = asyncio.create_task(repeat())
+        await self.clock.until(end)
+        gathering.cancel()
+        with suppress(asyncio.CancelledError):
+            await gathering
 
 
 def tiles(spec: Any, patches: np.ndarray) -> bool:

@@ -22,13 +22,13 @@ import livesteer
 import livesteer.aio
 from bench.answers import compact, digest
 from bench.record import Asked, Header, Logged, Ordered, Planned, Record, Writer, read_record
+from bench.turns import LoadClock
 from bench.workload import Grid, Load, Order, Question, Schedule
 
 SAVE_EVERY_S = 0.25
 CONNECT_S = 120.0
 CONFIRM_S = 30.0
 HOLD_STEPS = 20
-TICK_S = 0.001
 # A runaway client goes on sending when nothing comes back, so the generator needs a bound of its own.
 IN_FLIGHT_MAX = 20_000
 
@@ -61,24 +61,17 @@ def send(run: Any, order: Order, timeout_s: float, solver: str = "saltmarsh") ->
     return getattr(run["water"], order.kind)("inflow", order.mark, region=order.box, timeout=timeout_s)
 
 
-async def sleep_until(due: float, exact: bool = True) -> None:
-    """The loop's timers are good only to a millisecond, so an exact wait ends by spinning."""
-    while (early_s := due - time.time()) > 0:
-        await asyncio.sleep(early_s + TICK_S if not exact else early_s - TICK_S if early_s > 2 * TICK_S else 0)
-
-
 class Sender:
     """One process's clients."""
 
-    def __init__(self, load: Load, grid: Grid, clients: Sequence[int], writer: Writer) -> None:
-        self.load, self.grid, self.writer = load, grid, writer
+    def __init__(self, load: Load, grid: Grid, clients: Sequence[int], writer: Writer, clock: LoadClock) -> None:
+        self.load, self.grid, self.writer, self.clock = load, grid, writer, clock
         self.runs: dict[int, Any] = {}
         self.numbers = dict.fromkeys(clients, 0)
         self.in_flight: set[asyncio.Task[None]] = set()
         timed = [(at, client, what) for client in clients for at, what in Schedule(load, grid, client).requests()]
         self.timed = sorted(timed, key=lambda item: item[0])
-        begin = load.clock(load.warm_up_s)
-        measured = [type(what) for at, client, what in timed if at >= begin and client != load.runaway]
+        measured = [type(what) for at, client, what in timed if at >= load.warm_up_s and client != load.runaway]
         writer.add(Planned(measured.count(Question), measured.count(Order)))
         writer.flush()
 
@@ -92,11 +85,10 @@ class Sender:
         start = await asyncio.to_thread(parent.recv)
         saver = asyncio.create_task(self._save())
         if self.load.mix == "subscriptions":
-            await sleep_until(start)
+            await self.clock.until(start)
             self.in_flight |= {asyncio.create_task(self._follow(client, start)) for client in self.runs}
         for at, client, what in self.timed:
-            # Turns time the solver, and on a virtual machine a core that spins can slow another.
-            await sleep_until(due := start + at, exact=not self.load.turn_s)
+            due = await self.clock.until(start + at, self.load.exact)
             if len(self.in_flight) >= IN_FLIGHT_MAX:
                 await asyncio.wait(self.in_flight, return_when=asyncio.FIRST_COMPLETED)
             job = self._ask(client, what, due) if isinstance(what, Question) else self._order(client, what, due)
@@ -131,7 +123,7 @@ class Sender:
             asked = Asked(client, question, asked_at, asked_at, time.time(), "ok", "", reply.attempt, reply.step)
             asked.index, asked.answer, asked_at = reply.index, compact("window", reply), asked.done
             self.writer.add(asked)
-            if asked.done > end:
+            if self.clock.now() > end:
                 break
 
     async def _order(self, client: int, order: Order, due: float) -> None:
@@ -149,12 +141,14 @@ class Sender:
         self.writer.add(ordered)
 
 
-def _work(connection: Path, path: Path, header: Header, clients: list[int], core: int | None, parent: Any) -> None:
+def _work(
+    connection: Path, path: Path, header: Header, clients: list[int], core: int | None, clock: LoadClock, parent: Any
+) -> None:
     if core is not None:
         os.sched_setaffinity(0, {core})
     writer = Writer(path)
     try:
-        uvloop.run(Sender(header.load, header.grid, clients, writer).run(connection, parent))
+        uvloop.run(Sender(header.load, header.grid, clients, writer, clock).run(connection, parent))
     finally:
         writer.close()
 
@@ -190,17 +184,17 @@ def run_load(
     folder: Path,
     cores: Sequence[int] = (),
     meanwhile: Callable[[Header], None] | None = None,
-    connected: Callable[[], float | None] | None = None,
-    lead_s: float = 0.0,
+    connected: Callable[[], None] | None = None,
+    clock: LoadClock | None = None,
 ) -> Record:
     """Send the load, record it in a new folder, and return the record.
 
-    `connected` is called once all clients are ready, and holds up the start. `meanwhile` is then called, and the load
-    starts `lead_s` later, or that long after the Unix time that `connected` returns.
+    `connected` is called once all clients are ready, and holds up the start. `meanwhile` is then called.
     """
     if any(folder.glob("*.record")):
         raise ValueError(f"{folder} already holds a record; name another folder")
     folder.mkdir(parents=True, exist_ok=True)
+    clock = clock or LoadClock()
     header = Header(load, uvloop.run(_read_grid(connection, load)), 0.0)
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__])
@@ -209,14 +203,16 @@ def run_load(
         for number, clients in enumerate(_groups(load)):
             ours, theirs = context.Pipe()
             core = cores[number % len(cores)] if cores else None
-            arguments = (connection, folder / f"clients{number}.record", header, clients, core, theirs)
+            arguments = (connection, folder / f"clients{number}.record", header, clients, core, clock, theirs)
             workers.append(context.Process(target=_work, args=arguments, daemon=True))
             workers[-1].start()
             theirs.close()
             pipes.append(ours)
         for pipe in pipes:
             pipe.recv()
-        header.start = ((connected and connected()) or time.time() + 0.05) + lead_s
+        if connected:
+            connected()
+        header.start = clock.now() + 0.05
         writer.add(header)
         writer.flush()
         for pipe in pipes:

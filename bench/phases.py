@@ -1,7 +1,7 @@
 """The two ways to run a load against a simulation that is under way, on one machine or many.
 
-A **steady** phase keeps steering on, and gives the waits and the share that was served. A phase **by turns** gives the
-added step time. Its waits would flatter the system, since a budget can save up while a turn is bare.
+A phase **by turns** gives the share that was served, the waits and the added step time, all under the whole load and
+the real budget. A **steady** phase keeps steering on. It gives CPU time and memory, and shows if turns flatter the run.
 """
 
 from __future__ import annotations
@@ -22,17 +22,23 @@ import livesteer
 import livesteer.aio
 from bench.gatherer import Gatherer
 from bench.load import CONNECT_S, run_load
-from bench.overhead import Span, Turns, added_time, turn_means
+from bench.overhead import Span, added_time
 from bench.record import Header, Record
+from bench.turns import TURN_S, Follower, LoadClock, Plan
 from bench.waits import Steps, Waits, percentile
 from bench.workload import STORM_RATE, Load
 
 BACKLOG_S = 300.0
+GATHER_TURN_S = 1.0  # a gather's buffers take a while to fill once its reader has stopped
+PLANTED_SHARE = 0.02
+CONTROLS = ("control", "planted")
 GATHERING = ("gather", "gathers", "whole-gather")
 # How each differs from the standard load. NAME:RATE gives any of them another rate of queries.
 LOADS: dict[str, dict[str, Any]] = {
     "standard": {},
     "control": {"clients": 1, "rate": 0, "command_rate": 0},  # both kinds of turn are bare, so it should add 0
+    "planted": {"clients": 1, "rate": 0, "command_rate": 0},  # the same, but every other turn wastes 2%
+    "unwatched": {"clients": 1, "rate": 0, "command_rate": 0},
     "idle": {"clients": 1, "rate": 1, "command_rate": 0},
     "queries": {"command_rate": 0},
     "commands": {"mix": "commands", "command_rate": 20},
@@ -68,13 +74,12 @@ class Phase:
     row: dict[str, Any]
     record: Record
     faults: list[str]
-    spans: list[Span]  # that were measured with steering on
-    bare_spans: list[Span] = field(default_factory=list)
+    span: Span  # that was measured, in Unix time
 
 
 @dataclass
 class Driver:
-    """Sends loads to one run, which was started with `--turn 0`. Each has its own seed."""
+    """Sends loads to one run. Each has its own seed. Turns need a solver that tells `follower` of them."""
 
     connection: Path
     read_steps: Callable[[], Steps]
@@ -82,75 +87,55 @@ class Driver:
     base: Load
     cycle: int  # steps from one regrid to the next
     cores: Sequence[int] = ()
-    slack_s: float = 0.0
+    follower: Follower = field(default_factory=Follower)
+    ranks_per_core: float = 1.0
     sent: int = 0
 
     def steady(
-        self, name: str, seconds: float, watch: Callable[[Header], None] | None = None, seed: int | None = None
+        self, name: str, seconds: float, watch: Callable[[Span], None] | None = None, seed: int | None = None
     ) -> Phase:
-        """`watch` runs in a thread while the load is sent."""
-        load = msgspec.structs.replace(self._load(name, seed), duration_s=seconds)
-        gatherer, status = Gatherer(load.witness), {}
+        """`watch` runs in a thread while the load is sent, and is given the span that is measured."""
+        phase, steps = self._send(name, msgspec.structs.replace(self._load(name, seed), duration_s=seconds), watch)
+        phase.row["step_ms"] = round(steps.mean_ms(*steps.between(*phase.span)), 3)
+        return phase
 
-        async def beside(header: Header) -> None:
-            watching = asyncio.create_task(asyncio.to_thread(watch or (lambda _: None), header))
-            async with livesteer.aio.connect(self.connection, timeout=CONNECT_S) as run:
-                await _stir(name.partition(":")[0], run, gatherer, *header.measured)
-                await asyncio.sleep(header.measured[1] - time.time())
-                with suppress(livesteer.SteeringError):
-                    status.update(msgspec.to_builtins(await run.status(timeout=2), enc_hook=repr))
-            await watching
+    def by_turns(self, name: str, seconds: float) -> Phase:
+        """Half of the `seconds` are steered."""
+        kind, step_s = name.partition(":")[0], self.step_s()
+        # Turns time the solver, and on a virtual machine a core that spins can slow another.
+        load = msgspec.structs.replace(self._load(name), duration_s=seconds / 2, exact=False)
+        turn_s = GATHER_TURN_S if kind in GATHERING else TURN_S
+        plan = Plan.fitted(load.seed, load.warm_up_s + load.duration_s, step_s, turn_s)
+        planted_s = (kind == "planted") * PLANTED_SHARE * step_s / self.ranks_per_core
+        plan = plan._replace(control=kind in CONTROLS, planted_s=planted_s)
+        last_step = 0
 
-        record = self._send(load, beside)
-        steps, (begin, end) = self.read_steps(), record.header.measured
-        if name.startswith("whole-gather") and gatherer.whole:
-            end = min(end, begin + gatherer.whole[0]["seconds"])
-        status.pop("nodes", None)
-        row = service(record, steps, [(begin, end)], gatherer) | {"seed": load.seed, "status": status}
-        row["step_ms"] = round(steps.mean_ms(*steps.between(*record.header.measured)), 3)
-        return Phase(row, record, gatherer.faults, [(begin, end)])
-
-    def by_turns(self, name: str, seconds: float, step_s: float) -> Phase:
-        kind = name.partition(":")[0]
-        turns = Turns.fitted(step_s, seconds, kind in OVERLOADS, self.slack_s)
-        timing = {"turn_s": turns.turn_s, "rest_s": turns.lead_s + turns.rest_s, "warm_up_s": turns.sending_s}
-        # A refined region is more work for the solver, in both kinds of turn, and would only add noise.
-        load = msgspec.structs.replace(
-            self._load(name), duration_s=turns.count * turns.sending_s, refine=False, **timing
-        )
-        gatherer = Gatherer(load.witness)
-
-        def set_turns() -> float:
-            """Returns when they begin. The command that sets them may wait for the budget, like any other."""
+        def begin() -> None:
+            nonlocal last_step
             with livesteer.connect(self.connection, timeout=BACKLOG_S) as run:
-                notice_s = 0.5 + 2 * step_s + self.slack_s
-                while True:
-                    origin = time.time() + notice_s
-                    timetable = {"seconds": turns.seconds_from(origin), "until": origin + turns.length_s}
-                    run["turns"].set(**timetable, control=kind == "control").wait()
-                    if time.time() < origin - 0.05:
-                        return origin
-                    notice_s *= 2
+                last_step = run["turns"].set(**plan._asdict()).wait().step + plan.steps
 
-        async def beside(header: Header) -> None:
-            origin = header.start - turns.lead_s
-            until = origin + turns.length_s
-            async with livesteer.aio.connect(self.connection, timeout=CONNECT_S) as run:
-                for turn in range(turns.count + 1 if kind in GATHERING else 0):
-                    begin = header.start + 2 * turn * turns.turn_s
-                    await asyncio.sleep(begin - time.time())
-                    await gatherer.until(run["water"], begin + turns.sending_s)
-                await asyncio.sleep(until + turns.settle_s - time.time())
+        phase, steps = self._send(name, load, connected=begin)
+        phase.row |= added_time(steps, self.follower.switches, self.cycle, *steps.between(*phase.span))
+        if planted_s:
+            phase.row["planted"] = round(1e5 * planted_s * self.ranks_per_core / phase.row["bare_ms"], 2)
+        deadline = time.monotonic() + BACKLOG_S
+        while self.read_steps().step[-1] <= last_step and time.monotonic() < deadline:
+            time.sleep(0.2)
+        return phase
 
-        record = self._send(load, beside, turns.lead_s, set_turns)
-        steps, spans = self.read_steps(), turns.spans(record.header.start - turns.lead_s)
-        steered = kind != "control" and bool(steps.steered is not None and steps.steered.any())  # a peer logs none
-        row = added_time(turn_means(steps, self.cycle, spans, steered)) | {"turn_s": turns.turn_s}
-        if steps.stencil_ms is not None:
-            direct = added_time(turn_means(steps, self.cycle, spans, steered, less_stencil=True))
-            row |= {"direct": direct["added"], "direct_within": direct["within"]}
-        row["in_turns"] = service(record, steps, spans[1::2], gatherer)
-        return Phase(row, record, gatherer.faults, spans[1::2], spans[::2])
+    def step_s(self) -> float:
+        """Over whole regrid cycles from now, which last a second or more."""
+        first = last = int(self.read_steps().step[-1]) + self.cycle
+        deadline, seconds = time.monotonic() + BACKLOG_S, 0.0
+        while seconds < 1:
+            if time.monotonic() > deadline:
+                raise ValueError(f"the solver has finished no regrid cycle in {BACKLOG_S:g} s")
+            time.sleep(0.25)
+            steps = self.read_steps()
+            last = first + (int(steps.step[-1]) - first) // self.cycle * self.cycle
+            seconds = steps.mean_ms(first, last) * (last - first) / 1e3 if last > first else 0.0
+        return seconds / (last - first)
 
     def _load(self, name: str, seed: int | None = None) -> Load:
         seed = self.base.seed + self.sent + 1 if seed is None else seed
@@ -158,20 +143,59 @@ class Driver:
 
     def _send(
         self,
+        name: str,
         load: Load,
-        beside: Callable[[Header], Any],
-        lead_s: float = 0.0,
-        connected: Callable[[], float] | None = None,
-    ) -> Record:
+        watch: Callable[[Span], None] | None = None,
+        connected: Callable[[], None] | None = None,
+    ) -> tuple[Phase, Steps]:
         if self.sent and load.solver == "saltmarsh":
             # This waits out any backlog too. Checks can foresee `inflow` only if it starts from zero.
             with livesteer.connect(self.connection, timeout=BACKLOG_S) as run:
                 run["water"].set("inflow", 0.0, region=run["water"].spec.domain).wait()
         self.sent += 1
+        clock, kind = self.follower.clock, name.partition(":")[0]
+        gatherer, status, span = Gatherer(load.witness, clock=clock), {}, []
+
+        async def beside(header: Header) -> None:
+            async with livesteer.aio.connect(self.connection, timeout=CONNECT_S) as run:
+                span.append(await clock.until(header.measured[0]))
+                watched = (span[0], span[0] + load.duration_s)
+                watching = asyncio.create_task(asyncio.to_thread(watch or (lambda _: None), watched))
+                await _stir(kind, run, gatherer, clock, *header.measured)
+                span.append(await clock.until(header.measured[1]))
+                with suppress(livesteer.SteeringError):
+                    status.update(msgspec.to_builtins(await run.status(timeout=2), enc_hook=repr))
+                await watching
+
         folder = self.folder / f"load{self.sent}"
-        return run_load(
-            self.connection, load, folder, self.cores, lambda at: asyncio.run(beside(at)), connected, lead_s
+        record = run_load(
+            self.connection, load, folder, self.cores, lambda at: asyncio.run(beside(at)), connected, clock
         )
+        steps, (begin, end) = self.read_steps(), record.header.measured
+        if kind == "whole-gather" and gatherer.whole and not connected:
+            end = min(end, begin + gatherer.whole[0]["seconds"])
+        status.pop("nodes", None)
+        row = service(*without_bare_turns(record, steps, self.follower), (begin, end), gatherer)
+        return Phase(row | {"seed": load.seed, "status": status}, record, gatherer.faults, (span[0], span[1])), steps
+
+
+def without_bare_turns(record: Record, steps: Steps, follower: Follower) -> tuple[Record, Steps]:
+    """The same by the load's clock, with the steered steps numbered as if there had been no others."""
+    starts, steered, bare_s = np.array(follower.switches, float).T
+    turn = np.searchsorted(starts, steps.step, "right") - 1
+    kept = steered[turn] > 0
+    numbers = steps.step[kept]
+
+    def cut(item: Any, *names: str) -> Any:
+        times = {name: follower.cut(at) for name in names if (at := getattr(item, name))}
+        return msgspec.structs.replace(item, **times)
+
+    asked = [cut(it, "due", "sent", "done") for it in record.asked]
+    for it in asked:
+        it.step = int(numbers.searchsorted(it.step))
+    ordered = [cut(it, "due", "acked", "confirmed") for it in record.ordered]
+    unbroken = Steps(np.arange(len(numbers)), (steps.time - bare_s[turn])[kept], steps.moved[kept])
+    return Record(record.header, record.planned, asked, ordered), unbroken
 
 
 def is_whole(connection: Path) -> bool:
@@ -190,15 +214,14 @@ def wait_until_whole(connection: Path) -> None:
         time.sleep(0.1)
 
 
-async def _stir(kind: str, run: Any, gatherer: Gatherer, begin: float, end: float) -> None:
-    await asyncio.sleep(begin - time.time())
+async def _stir(kind: str, run: Any, gatherer: Gatherer, clock: LoadClock, begin: float, end: float) -> None:
     if kind == "whole-gather":
         await gatherer.attempt(run["water"])
     elif kind in GATHERING:
         await gatherer.until(run["water"], end)
     elif kind == "upheavals":
         for moment in np.linspace(begin, end, 4, endpoint=False)[1:]:
-            await asyncio.sleep(moment - time.time())
+            await clock.until(moment)
             await run["water"].upheaval(fraction=0.15, regrids=3)
 
 
@@ -206,15 +229,15 @@ def in_ms(waits: list[float], share: float) -> float | None:
     return round(percentile(waits, share) * 1e3, 2) if waits else None
 
 
-def service(record: Record, steps: Steps, spans: list[Span], gatherer: Gatherer) -> dict[str, Any]:
-    """Of what was due in the spans. Served means whole and fresh. A runaway client counts only in `runaway_per_s`."""
-    edges, seconds = np.ravel(spans), sum(end - begin for begin, end in spans)
+def service(record: Record, steps: Steps, span: Span, gatherer: Gatherer) -> dict[str, Any]:
+    """Of what was due in the span. Served means whole and fresh. A runaway client counts only in `runaway_per_s`."""
+    seconds = span[1] - span[0]
 
     def inside(at: float) -> bool:
-        return bool(edges.searchsorted(at, "right") % 2)
+        return span[0] <= at < span[1]
 
     asked, ordered = ([it for it in some if inside(it.due)] for some in (record.asked, record.ordered))
-    whole = spans == [record.header.measured]
+    whole = span == record.header.measured
     waits = Waits().add(Record(record.header, record.planned if whole else [], asked, ordered), steps)
     by_kind = waits.by_kind
     served = [wait for wait in by_kind["queries"] if wait < math.inf]
@@ -236,14 +259,13 @@ def service(record: Record, steps: Steps, spans: list[Span], gatherer: Gatherer)
         row["gather_gb_s"] = round(sum(size for at, size in gatherer.chunks if inside(at)) / seconds / 1e9, 3)
         row["gathers"] = gatherer.whole[:4]
     if record.header.load.mix == "subscriptions":
-        row |= _followed(record, steps, spans)
+        row |= _followed(record, steps, span)
     return row
 
 
-def _followed(record: Record, steps: Steps, spans: list[Span]) -> dict[str, Any]:
+def _followed(record: Record, steps: Steps, span: Span) -> dict[str, Any]:
     """The share of steps that subscribers got, and how long after each step's end."""
-    inside = np.ravel(spans).searchsorted(steps.time, "right") % 2 == 1
-    inside &= steps.time < record.header.measured[1] - 2 * np.median(np.diff(steps.time))
+    inside = (steps.time >= span[0]) & (steps.time < span[1] - 2 * np.median(np.diff(steps.time)))
     ended = dict(zip(steps.step[inside].tolist(), steps.time[inside].tolist(), strict=True))
     lags = [max(it.done - ended[it.step], 0) for it in record.answered if it.step in ended]
     served = round(100 * len(lags) / max(len(ended) * record.header.load.clients, 1), 2)

@@ -23,12 +23,12 @@ _LENGTH = struct.Struct("<I")
 class Header(Struct, array_like=True, tag=0):
     load: Load
     grid: Grid
-    start: float  # all times are Unix times
+    start: float  # by the load's clock, which stops in bare turns; all other times are Unix times
 
     @property
     def measured(self) -> tuple[float, float]:
         load = self.load
-        return self.start + load.clock(load.warm_up_s), self.start + load.clock(load.warm_up_s + load.duration_s)
+        return self.start + load.warm_up_s, self.start + load.warm_up_s + load.duration_s
 
 
 class Planned(Struct, array_like=True, tag=1):

@@ -13,7 +13,7 @@ from rich.text import Text
 
 WAIT_COLUMNS = ("count", "failed", "p50_ms", "p90_ms", "p99_ms", "max_ms")
 STOLEN_CORES_MAX = 0.15  # on average, from a virtual machine. A step waits for any rank that is held up
-_ROW = "{:<11} {:<13} {:>5} {:>6} {:>11} {:>9} {:>9} {:>7} {:>7} {:>13} {:>11} {:>5}"
+_ROW = "{:<11} {:<13} {:>5} {:>6} {:>11} {:>9} {:>6} {:>7} {:>7} {:>13} {:>11} {:>5}"
 HEADING = _ROW.format(
     "case",
     "load",
@@ -21,7 +21,7 @@ HEADING = _ROW.format(
     "served",
     "p50/p99",
     "added",
-    "direct",
+    "status",
     "ack",
     "confirm",
     "CPU us g/s/a",
@@ -29,6 +29,7 @@ HEADING = _ROW.format(
     "wrong",
 )
 _EXTRAS = {
+    "planted": "planted {}%",
     "gather_gb_s": "gathered {} GB/s",
     "runaway_per_s": "the runaway got {}/s",
     "field_copies": "{} fields of memory over bare",
@@ -58,6 +59,12 @@ def brief(figure: float | None) -> str:
     return "-" if figure is None else f"{figure:.{(figure < 20) + (figure < 0.3)}f}"
 
 
+def _charged(row: dict[str, Any]) -> str:
+    """The percentage of step time that the run's status says steering takes."""
+    shares = row.get("status", {}).get("shares")
+    return f"{100 * sum(shares.values()):.1f}" if shares else "-"
+
+
 def row_line(row: dict[str, Any]) -> str:
     """Times are the median and the p99, in ms. CPU a query and memory are by gateway, station and agent."""
 
@@ -74,7 +81,7 @@ def row_line(row: dict[str, Any]) -> str:
         "-" if row.get("served") is None else f"{row['served']:g}",
         pair(""),
         f"{row['added']:+.1f}±{row['within']:.1f}" if "added" in row else "-",
-        f"{row['direct']:+.1f}±{row['direct_within']:.1f}" if "direct" in row else "-",
+        _charged(row),
         pair("ack_"),
         pair("confirm_"),
         roles(row.get("cpu_us", {})),
@@ -96,8 +103,9 @@ def row_notes(row: dict[str, Any]) -> list[str]:
     if row.get("failures"):
         notes.append(f"served {row['served_per_s']:g}/s at a p99 of {brief(row['served_p99'])}")
         notes += [f"{count} x {cause[:50]}" for cause, count in list(row["failures"].items())[:2]]
-    if (served := row.get("in_turns", {}).get("served")) not in (None, 100):
-        notes.append(f"{served:g}% served in turns")
+    if (steady := row.get("steady", {})).get("served") is not None:
+        waits = f"{brief(steady['p50'])}/{brief(steady['p99'])}"
+        notes.append(f"steady: served {steady['served']:g}, waits {waits}, status {_charged(steady)}")
     if (late_ms := row.get("p99_by_kind", {}).get("late send") or 0) > max(2, (row.get("served_p99") or 0) / 2):
         notes.append(f"the load was sent up to {late_ms:.0f} ms late")
     return notes + [f"MISS: {miss}" for miss in row.get("misses", ())] + [f"WRONG: {it}" for it in row["faults"][:2]]

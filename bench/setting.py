@@ -19,6 +19,7 @@ from bench.usage import private_mb
 from bench.waits import Steps
 from livesteer.launch.mpi import under_mpi
 
+ROOT = Path(__file__).parents[1]
 WARM_UP_STEPS = 4
 UPHEAVAL_REGRIDS = 2
 
@@ -42,6 +43,7 @@ class Setting:
     regrid_every: int = 4
     upheaval_every: int = 0
     work: float = 1.0
+    pad_ms: float = 0.0  # the CPU time to which each rank's stencil is padded, for lockstep
 
     @property
     def ranks(self) -> int:
@@ -51,6 +53,10 @@ class Setting:
     def mpi(self) -> bool:
         """MPI spins while it waits, so ranks that share cores use Saltmarsh's sockets."""
         return len(set(self.cores()["ranks"])) == self.ranks
+
+    @property
+    def ranks_per_core(self) -> float:
+        return self.ranks / len(set(self.cores()["ranks"]))
 
     @property
     def field_mb(self) -> float:
@@ -113,6 +119,13 @@ def flags(options: dict[str, Any]) -> list[str]:
         else:
             words += [flag, ",".join(map(str, value)) if isinstance(value, tuple) else str(value)]
     return words
+
+
+def solver_command(options: dict[str, Any]) -> list[str]:
+    """Runs bench.solver. Beside Saltmarsh's options there may be its own two, `follower` and `pad_ms`."""
+    options = dict(options)
+    own = [options.pop("follower", ""), str(options.pop("pad_ms", 0))]
+    return ["env", "-C", str(ROOT), sys.executable, "-m", "bench.solver", *own, *flags(options)]
 
 
 def run_bare(setting: Setting, seed: int, **changes: Any) -> tuple[Steps, float]:

@@ -1,8 +1,7 @@
 """examples/stencil.py under the benchmark's loads. Its source is run as it is, with a few lines put into its loop.
 
-In a bare turn the loop's lines that are marked `steering` are passed over. The example has no reduction, so every few
-steps rank 0 broadcasts whose turn it is, in both kinds of turn. Answers are checked against a replay of the log, in
-which rank 0 gathers the plate and reads it with plain NumPy.
+In a bare turn the loop's lines that are marked `steering` are passed over. Answers are checked against a replay
+of the log, in which rank 0 gathers the plate and reads it with plain NumPy.
 """
 
 from __future__ import annotations
@@ -26,13 +25,11 @@ from bench.answers import Extreme, Patches, Samples, digest, patch_keys
 from bench.desk import local_cluster, serving
 from bench.record import Asked, Record
 from bench.setting import Served, Setting
+from bench.turns import TurnTaker, plan_params
 from bench.workload import sample_points
-from livesteer import Param
 from livesteer.launch.mpi import under_mpi
-from saltmarsh.turns import FOR_EVER, Timetable, Turn
 
 EXAMPLE = Path(__file__).parents[1] / "examples" / "stencil.py"
-STEPS_PER_RANK = 4  # between broadcasts, for each rank, on the smallest plate: a few ms at any count of ranks
 
 Names = dict[str, Any]  # the example's globals
 
@@ -51,8 +48,7 @@ def rewritten(source: str, share: bool) -> str:
 def _run(told: dict[str, Any], steps: int, first: int, visit: Callable[[Names], tuple[bool, int]]) -> Names:
     def begin() -> int:
         os.sched_setaffinity(0, {told["pin"][names["comm"].rank]})
-        timetable = {"seconds": Param(0.0), "until": Param(FOR_EVER), "control": Param(False)}
-        names["turns"] = names["steering"].parameters("turns", **timetable)
+        names["turns"] = names["steering"].parameters("turns", **plan_params())
         return first
 
     names: Names = {"__name__": "__main__", "begin": begin, "visit": lambda: visit(names)}
@@ -64,17 +60,18 @@ def _run(told: dict[str, Any], steps: int, first: int, visit: Callable[[Names], 
 
 
 def _take_turns(told: dict[str, Any]) -> None:
-    steered = np.ones(1, np.int64)
+    from mpi4py import MPI
+
+    rank = MPI.COMM_WORLD.rank
+    taker = TurnTaker(told["follower"], rank)
     with open(told["step_log"], "a", buffering=1) as log:
 
         def visit(names: Names) -> tuple[bool, int]:
-            comm, step, now = names["comm"], names["step"], time.time()
-            if comm.rank == 0:
-                log.write(f"{step} {now:.6f} 0 {steered[0]} 0\n")
-                timetable = Timetable(*(names["turns"][name] for name in Timetable._fields))
-                steered[0] = timetable.turn_at(now) is Turn.STEERED
-            comm.Bcast(steered)
-            return bool(steered[0]), step + max(round(STEPS_PER_RANK * comm.size / told["size"] ** 2), 2)
+            step = names["step"]
+            taker.passed(step, names["turns"], names["steering"])
+            if rank == 0:
+                log.write(f"{step} {time.time():.6f} 0 1 0\n")
+            return taker.steers, step + 1
 
         _run(told, 10**12, 1, visit)
 
@@ -121,7 +118,7 @@ def _is_right(asked: Asked, plate: np.ndarray, edges: np.ndarray, dx: float) -> 
 @contextmanager
 def stencil_system(setting: Setting, solver: dict[str, Any], folder: Path) -> Iterator[Served]:
     told = {"pin": solver["pin"], "share": setting.frames == "shared", "step_log": str(solver["step_log"])}
-    told["size"] = setting.plate_size
+    told |= {"size": setting.plate_size, "follower": solver.get("follower", "")}
     start = ["env", "-C", str(EXAMPLE.parents[1]), sys.executable, "-m", "bench.stencil"]
 
     def judge(record: Record) -> list[tuple[Asked, str]]:

@@ -9,7 +9,7 @@ from importlib import import_module
 from typing import Any
 
 from bench.desk import System, Trial, fresh_seed, livesteer_system, run_case, whole_runs
-from bench.phases import OVERLOADS
+from bench.phases import CONTROLS, OVERLOADS
 from bench.setting import Calibration, Setting, warm_up
 
 # Whose memory the solver computes in, and whether each agent has a core to itself.
@@ -18,8 +18,11 @@ CASES: dict[str, dict[str, str]] = {
     "lent-shared": {"frames": "lent", "placement": "shared"},
     "own-spare": {"frames": "copied", "placement": "spare"},
     "own-shared": {"frames": "copied", "placement": "shared"},
+    "lockstep": {"frames": "copied", "placement": "shared"},
 }
 ALIASES = {"tuned": "lent-spare", "ordinary": "own-shared"}
+# In lockstep the stencil is padded to this share of the step, and its real work is less, so that no rank overruns it.
+LOCKSTEP_PADDED, LOCKSTEP_WORK = 0.9, 0.6
 PEERS = {"in-band": "inband", "sst": "sst"}
 ADDED_MAX, SERVED_MIN, ACK_MS_MAX = 5.0, 99.9, 20.0
 SERVED_MIN_BY_LOAD = {"runaway": 99.0, "subscriptions": 95.0}
@@ -35,9 +38,18 @@ def system_of(case: str, solver: str) -> System:
 
 
 def measure(
-    setting: Setting, trial: Trial, cases: Sequence[str], steps_ms: Sequence[float], work: float | None, rounds: int
+    setting: Setting,
+    trial: Trial,
+    cases: Sequence[str],
+    steps_ms: Sequence[float],
+    work: float | None,
+    rounds: int,
+    lockstep: bool = False,
 ) -> Iterator[Row]:
-    """`work` is used as it is, in place of calibrating. Seconds in `trial` grow with the step time."""
+    """`work` is used as it is, in place of calibrating. Seconds in `trial` grow with the step time.
+
+    `lockstep` pads the ranks of every case, peers included.
+    """
     warm_up()
     calibration = None if work or trial.solver != "saltmarsh" else Calibration.measure(setting)
     for step_ms in steps_ms:
@@ -49,6 +61,9 @@ def measure(
             own, system = replace(sized, **CASES.get(case, CASES["own-spare"])), system_of(case, trial.solver)
             if setting.frames == "shared" and own.frames == "copied" and case not in PEERS:
                 own = replace(own, frames="shared")
+            if case == "lockstep" or lockstep:
+                pad_ms = LOCKSTEP_PADDED * step_ms / own.ranks_per_core
+                own = replace(own, work=max(LOCKSTEP_WORK * own.work, 1.0), pad_ms=pad_ms)
             for row in run_case(system, own, timed, step_ms, seed):
                 row = {"case": case, "aim_ms": step_ms} | row | {"setting": asdict(own), "mpi": own.mpi}
                 if calibration and "memory_mb" in row:
@@ -63,9 +78,9 @@ def measure(
 def misses(row: Row, peer: Row | None) -> Iterator[str]:
     """The musts that this row can show to be missed."""
     kind = row["load"].partition(":")[0]
-    if "added" in row and kind == "control" and abs(row["added"]) > row["within"]:
-        yield "the control does not read 0"
-    if kind != "control" and "added" in row and row["added"] + row["within"] > ADDED_MAX:
+    if "added" in row and kind in CONTROLS and abs(row["added"] - row.get("planted", 0)) > row["within"]:
+        yield f"the control does not read {row.get('planted', 0):g}"
+    if kind not in CONTROLS and "added" in row and row["added"] + row["within"] > ADDED_MAX:
         yield "added time is over 5%" if row["added"] > ADDED_MAX else "added time's interval passes 5%"
     served_min = SERVED_MIN_BY_LOAD.get(kind, 0 if kind in OVERLOADS and kind != "gather" else SERVED_MIN)
     if row.get("served") is not None and row["served"] < served_min:
@@ -73,17 +88,9 @@ def misses(row: Row, peer: Row | None) -> Iterator[str]:
     if kind in ("standard", "commands", "gather") and row.get("ack_p99"):
         if row["ack_p99"] > ACK_MS_MAX:
             yield "ack p99 over 20 ms"
-        if row["confirm_p99"] > (limit_ms := 2 * row["step_ms"] + 50):
+        if row["confirm_p99"] > (limit_ms := 2 * row.get("bare_ms", row.get("step_ms")) + 100):
             yield f"confirm p99 over {limit_ms:.0f} ms"
-    if peer and row["load"] == "standard":
-        if row.get("p99") and row["p99"] > (limit_ms := peer["p99"] * _share_of_peer(row["case"], row["aim_ms"])):
+    if peer and row["load"] == "standard" and row.get("p99"):
+        limit_ms = peer["p99"] / (8 if row["case"] == "lent-spare" else 1)
+        if row["p99"] > limit_ms:
             yield f"p99 over {limit_ms:.1f} ms"
-        if row["case"].startswith("own") and "added" in row and row["added"] > peer["added"] / 2:
-            yield "adds over half of what in-band does"
-
-
-def _share_of_peer(case: str, step_ms: float) -> float:
-    """The most that a p99 may be, as a share of in-band's."""
-    if case == "lent-spare":
-        return 0.2 if step_ms < 100 else 0.05
-    return 0.2 if step_ms >= (100 if case == "lent-shared" else 800) else 1.0

@@ -22,22 +22,16 @@ class Steps:
     step: np.ndarray
     time: np.ndarray
     moved: np.ndarray  # the fraction of patches that changed rank
-    steered: np.ndarray | None = None  # 1 or 0, where it is known
-    stencil_ms: np.ndarray | None = None  # the slowest rank's CPU time in the stencil, in a run that takes turns
 
     @classmethod
     def read(cls, path: Path) -> Steps:
         """From Saltmarsh's --step-log. Where a resumed run repeats steps, its own times are kept."""
         rows = [line.split() for line in path.read_text("utf-8-sig").splitlines()]
-        by_step = {int(row[0]): (float(row[1]), float(row[4]), float(row[3])) for row in rows if len(row) >= 5}
+        by_step = {int(row[0]): (float(row[1]), float(row[4])) for row in rows if len(row) >= 5}
         if not by_step:
             raise ValueError(f"{path} lists no steps; it should be what Saltmarsh wrote with --step-log")
         step = sorted(by_step)
-        steps = cls(np.array(step), *np.array([by_step[one] for one in step]).T)
-        if (beside := Path(f"{path}.stencil")).exists():
-            known = dict(line.split() for line in beside.read_text().split("\n")[:-1])
-            steps.stencil_ms = np.array([float(known.get(str(one), "nan")) for one in step])
-        return steps
+        return cls(np.array(step), *np.array([by_step[one] for one in step]).T)
 
     @classmethod
     def seen(cls, record: Record) -> Steps:

@@ -44,16 +44,9 @@ class Load(Struct, frozen=True):
     witness: bool = False  # sample only fields whose values can be foreseen with no replay
     timeout_s: float = 5.0
     processes: int = 4
-    turn_s: float = 0.0  # if set, it is sent only in Saltmarsh's steered turns, and its seconds count only those
-    rest_s: float = 0.0  # the end of each such turn, in which nothing is sent
+    exact: bool = True  # senders spin until a request is due, since timers are good only to a millisecond
     refine: bool = True  # whether some commands refine, which causes work in the solver
     solver: str = "saltmarsh"  # or "stencil": examples/stencil.py, which has one field
-
-    def clock(self, sending_s: float) -> float:
-        """The seconds from the start at which the load has been sending for this long."""
-        if not self.turn_s:
-            return sending_s
-        return sending_s + sending_s // (self.turn_s - self.rest_s) * (self.turn_s + self.rest_s)
 
     @property
     def mesh(self) -> str:
@@ -132,7 +125,7 @@ class Schedule:
         timed: list[tuple[float, Question | Order]] = [(at, self._question()) for at in self._bursts(rate)]
         if not self.floods:  # in pairs on average, so that one client has several commands in flight
             timed += [(at, self._order()) for at in self._bursts(load.command_rate / load.clients, mean=2)]
-        return sorted(((load.clock(at), what) for at, what in timed), key=lambda pair: pair[0])
+        return sorted(timed, key=lambda pair: pair[0])
 
     def followed(self) -> Question:
         """The small window that this client subscribes to, in the mix "subscriptions"."""

@@ -24,6 +24,7 @@ from typing import Any
 from bench.peers.marsh import Marsh, declare, repeat_commands
 from bench.peers.server import Job, Server, Steer, running
 from bench.setting import Served, Setting
+from bench.turns import TurnTaker
 from bench.usage import unlink_mpi_memory
 from livesteer.launch.mpi import under_mpi
 from livesteer.model.pieces import make_pieces
@@ -80,8 +81,8 @@ def messages(data: bytes) -> Iterator[memoryview]:
 class Rank:
     """The hook that runs in every rank."""
 
-    def __init__(self, folder: Path) -> None:
-        self.folder, self.index = folder, 0
+    def __init__(self, folder: Path, follower: str) -> None:
+        self.folder, self.index, self._follower = folder, 0, follower
         self.marsh: Any = None
         self._channel: Channel | None = None
         self._pieces: Any = None
@@ -89,8 +90,11 @@ class Rank:
     def __call__(self, boundary: Any) -> None:
         if self.marsh is None:
             self.begin(boundary)
-        if boundary.bare_turn:
-            return
+        if self._taker.steers:
+            self._serve(boundary)
+        self._taker.passed(boundary.step, self.marsh.turns)
+
+    def _serve(self, boundary: Any) -> None:
         comm, channel = boundary.comm, self._channel
         work = [_WORK.decode(body) for body in messages(comm.broadcast(channel and channel.poll(), 0))]
         self.marsh.update(boundary)
@@ -106,6 +110,7 @@ class Rank:
 
     def begin(self, boundary: Any) -> None:
         self.marsh = Marsh(boundary)
+        self._taker = TurnTaker(self._follower, boundary.comm.rank)
         if boundary.comm.rank == 0:
             self._channel = Channel(self.folder)
             self._channel.send([codec.encode([list(boundary.domain), list(boundary.cells), boundary.comm.size])])

@@ -10,12 +10,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from bench.record import Record
+from bench.turns import Plan
 from livesteer import commands, views
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 from saltmarsh import Boundary
-from saltmarsh.turns import Timetable
 
 FIELDS = ("level", "u", "v", "inflow")
 
@@ -25,7 +25,7 @@ def declare(domain: Any, cells: Any) -> list[ObjectSpec]:
     fields = {name: Field() for name in FIELDS} | {"speed": Field(derive="saltmarsh.views:speed", inputs=("u", "v"))}
     water = ObjectSpec("water", "mesh", domain=tuple(domain), cells=tuple(cells), levels=5, fields=fields)
     breach = ObjectSpec("breach", "parameters", params={"inflow": Param(0.0, type="float")})
-    timetable = {"seconds": Param(type="float"), "until": Param(type="float"), "control": Param(type="bool")}
+    timetable = {name: Param(type=type(value).__name__) for name, value in Plan()._asdict().items()}
     refine = CommandSpec({"region": Param(type="region"), "hold_steps": Param(type="int")})
     reset = CommandSpec({"region": Param(type="region")})
 
@@ -47,6 +47,7 @@ class Marsh:
         self.spec = declare(boundary.domain, boundary.cells)[0]
         self._handlers = {name: handler for name, (_, handler) in commands.stock_commands(self.spec).items()}
         self._revision = None
+        self.turns = Plan()._asdict()
         self.update(boundary)
 
     def update(self, boundary: Any) -> None:
@@ -68,7 +69,7 @@ class Marsh:
         if target == "breach":
             self._boundary.breach["inflow"] = args["inflow"]
         elif target == "turns":
-            self._boundary.model.timetable = Timetable(**args)
+            self.turns = args
         elif name == "reset":
             self._boundary.model.reset(Region.parse(args["region"]))
             self._boundary.model.refresh_dt(noted=True)

@@ -60,7 +60,7 @@ class Comparison:
         for _ in range(rounds):
             phase = self.driver.steady(f"queries:{rate}", turn_s, seed=self.driver.base.seed)
             ours.waits.append(np.array(Waits().add(phase.record, self.driver.read_steps()).by_kind["queries"]))
-            ours.spans += phase.spans
+            ours.spans.append(phase.span)
             self.verdict.add(check(phase.record))
             with self.paused():
                 span, waits = self.bare_turn(self.demand, rate, turn_s)

@@ -16,12 +16,13 @@ import click
 
 from bench import report
 from bench.desk import fresh_seed
-from bench.options import COUNT, FOLDER
+from bench.options import COUNT, FOLDER, SECONDS, take
 from bench.setting import Setting
 from bench.stage.client import Client
 from bench.stage.machine import Machine
 from bench.stage.reports import Reports
 from bench.stage.script import USUAL_FAULTS, Run, Script
+from bench.turns import following
 from bench.workload import Load
 from livesteer.launch.hosts import expand_hosts
 from livesteer.model.cluster import load_cluster
@@ -42,6 +43,7 @@ WARM_UP_S = 2.0
 @click.option("--patches-per-rank", type=COUNT, default=488)
 @click.option("--patch-size", type=COUNT, default=36)
 @click.option("--work", type=click.FloatRange(1, 1e4), default=1.0, help="Saltmarsh's, to set the step time.")
+@click.option("--pad-ms", type=SECONDS, default=0.0, help="The CPU time of each rank's stencil in the case lockstep.")
 @click.option("--port", type=click.IntRange(1, 65_000), default=7100, help="It takes this port, and some after it.")
 def stage(folder: Path, hosts: str, index: int, out: Path, data: Path, runs: list[str], **given: Any) -> None:
     """Run on separate machines. Start this on each, with the same options but for --index, within ten minutes.
@@ -51,7 +53,7 @@ def stage(folder: Path, hosts: str, index: int, out: Path, data: Path, runs: lis
     about 50 ms.
 
     A case is one of `table`'s, and a variant is scattered, no-bounds, in-place or share. A phase is a load of `table`'s
-    with steering on throughout; turns-LOAD for the added step time; faults-LOAD; or roofline. Alone, those three
+    with steering on throughout; turns-LOAD for the added step time too; faults-LOAD; or roofline. Alone, those three
     have the standard load. End a phase with /SECONDS to set its length. For example:
 
     --run tuned=standard,turns/90,upheavals,whole-gather/60 --run ordinary+scattered=standard:800,faults
@@ -60,7 +62,7 @@ def stage(folder: Path, hosts: str, index: int, out: Path, data: Path, runs: lis
     if index >= len(machines):
         raise click.UsageError(f"--index must be under {len(machines)}, the number of --hosts")
     ranks = given["ranks"] or given["ranks_per_node"] * len(cluster.nodes)
-    setting = Setting(patches=ranks * given["patches_per_rank"], patch_size=given["patch_size"], work=given["work"])
+    setting = Setting(patches=ranks * given["patches_per_rank"], **take(Setting, given))
     script = Script(cluster, machines, ranks, given["port"], [Run.parse(it, setting) for it in runs], given["faults"])
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that what it has started ends too
     files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -85,10 +87,14 @@ def _play(script: Script, number: int, index: int, folder: Path, data: Path, out
     processes = max(1, min(8, len(os.sched_getaffinity(0)) - 2))
     base = Load(fresh_seed(), warm_up_s=WARM_UP_S, witness=True, processes=processes)
     reports = Reports(script.hosts, out / f"steps{number}")
-    with ThreadPoolExecutor(1) as pool, reports.listening(script.client, script.token(number)):
+    with (
+        ThreadPoolExecutor(1) as pool,
+        reports.listening(script.client, script.token(number)),
+        following(*script.follower) as follower,
+    ):
         served = pool.submit(machine.serve)
         try:
-            sound = Client(script, run, reports, base, data, out).play()
+            sound = Client(script, run, reports, base, data, out, follower).play()
         except ValueError as error:
             print(f"{run.name} failed: {error}", flush=True)
             sound = False

@@ -10,17 +10,16 @@ from typing import Any
 import livesteer
 from bench import report
 from bench.check import check
-from bench.phases import Driver, Phase, is_whole, load_named
-from bench.record import Header
+from bench.overhead import Span
+from bench.phases import Driver, Phase, is_whole, load_named, without_bare_turns
 from bench.roofline import compare
 from bench.stage.episodes import episodes
 from bench.stage.reports import MEET_S, Reports
 from bench.stage.script import FAULT_GAP_S, FAULT_LEAD_S, STEADY_S, TURNS_S, Run, Script, Step
+from bench.turns import Follower
 from bench.workload import Load
 from saltmarsh import Options
 
-WARM_UP_CYCLES = 2
-CLOCK_SLACK_S = 0.08
 ROOFLINE_S, ROOFLINE_TURN_S = 32.0, 4.0  # for each side
 
 
@@ -32,18 +31,20 @@ class Client:
     base: Load
     data: Path
     out: Path
+    follower: Follower
 
     def play(self) -> bool:
         """Returns whether every phase ended, with no wrong answer. One that fails doesn't stop the rest."""
         began, connection = time.time(), self.data / "run" / "connection.json"
         self.reports.wait_for(lambda: is_whole(connection), "every rank to be reachable", MEET_S)
-        step_s, sound = self._step_s(), True
-        print(f"{self.run.name}: up after {time.time() - began:.0f} s, with {step_s * 1e3:.0f} ms steps", flush=True)
         cycle = self.run.setting.regrid_every
-        driver = Driver(connection, self.reports.steps, self.data, self.base, cycle, slack_s=CLOCK_SLACK_S)
+        driver = Driver(connection, self.reports.steps, self.data, self.base, cycle, follower=self.follower)
+        step_s, sound = driver.step_s(), True
+        driver.ranks_per_core = self.reports.ranks_per_core()
+        print(f"{self.run.name}: up after {time.time() - began:.0f} s, with {step_s * 1e3:.0f} ms steps", flush=True)
         for step in self.run.steps:
             try:
-                row = self._roofline(driver, step) if step.kind == "roofline" else self._row(driver, step, step_s)
+                row = self._roofline(driver, step) if step.kind == "roofline" else self._row(driver, step)
             except (ValueError, livesteer.SteeringError) as error:
                 print(f"{self.run.name}: {step.kind} {step.load} failed: {error}", flush=True)
                 sound = False
@@ -57,18 +58,10 @@ class Client:
             sound &= not row["faults"]
         return sound
 
-    def _step_s(self) -> float:
-        """After the first cycle, which is slow."""
-        cycle = self.run.setting.regrid_every
-        first = int(self.reports.steps().step[-1]) + cycle
-        last = first + WARM_UP_CYCLES * cycle
-        self.reports.wait_for(lambda: self.reports.steps().step[-1] >= last, "the first steps", MEET_S)
-        return self.reports.steps().mean_ms(first, last) / 1e3
-
-    def _row(self, driver: Driver, step: Step, step_s: float) -> dict[str, Any]:
+    def _row(self, driver: Driver, step: Step) -> dict[str, Any]:
         began = time.time()
         if step.kind == "turns":
-            phase = driver.by_turns(step.load, step.seconds or TURNS_S, step_s)
+            phase = driver.by_turns(step.load, step.seconds or TURNS_S)
         elif step.kind == "faults":
             phase = self._faults(driver, step)
         else:
@@ -76,11 +69,9 @@ class Client:
         verdict = check(phase.record)
         verdict.faults += phase.faults
         row = {"case": self.run.name, "load": step.load if step.kind != "faults" else "faults"} | phase.row
-        row["cpu_percent"] = self.reports.cpu_percent(phase.spans)
-        if phase.bare_spans:
-            row["bare_cpu_percent"] = self.reports.cpu_percent(phase.bare_spans)
-        elif row["queries"]:
-            seconds = sum(end - begin for begin, end in phase.spans)
+        row["cpu_percent"] = self.reports.cpu_percent([phase.span])
+        if row["queries"]:
+            seconds = phase.span[1] - phase.span[0]
             totals = {role: figures["all"] for role, figures in row["cpu_percent"].items()}
             row["cpu_us"] = {role: round(it * seconds * 1e4 / row["queries"]) for role, it in totals.items()}
         sizes = {"ranks": self.script.ranks, "nodes": len(self.script.cluster.nodes), "began": began}
@@ -108,15 +99,16 @@ class Client:
     def _faults(self, driver: Driver, step: Step) -> Phase:
         """Faults that come from outside, such as a cut link, show in the same way."""
 
-        def begin(header: Header) -> None:
-            time.sleep(max(header.measured[0] - time.time(), 0))
+        def begin(span: Span) -> None:
             print(f"the load for faults began at {time.time():.1f}", flush=True)
             self.reports.begin_faults()
 
         seconds = step.seconds or FAULT_LEAD_S + FAULT_GAP_S * len(self.script.faults()) + 3
         phase = driver.steady(step.load, seconds, begin)
-        caused = [fault for fault in self.reports.faults() if fault[0] > phase.spans[0][0]]
-        phase.row["episodes"] = episodes(phase.record, self.reports.steps(), caused, FAULT_LEAD_S - 1)
+        caused = [(self.follower.cut(at), what) for at, what in self.reports.faults() if at > phase.span[0]]
+        phase.row["episodes"] = episodes(
+            *without_bare_turns(phase.record, self.reports.steps(), self.follower), caused, FAULT_LEAD_S - 1
+        )
         return phase
 
 

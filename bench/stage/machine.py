@@ -37,6 +37,7 @@ class Machine:
         self._families: dict[str, list[psutil.Process]] = {}
         self._families_at = 0.0
         self._steps_sent = 0
+        self._ranks_per_core = 0.0
         self._due: list[tuple[float, Fault, bool]] = []  # when, and whether to undo it
         self._caused: list[tuple[float, str]] = []
 
@@ -70,11 +71,13 @@ class Machine:
         pin = cores[: len(cores) - (setting.placement == "spare")][: end - first]
         if not pin:
             raise ValueError(f"{self.host} has one core, so none to spare; use the cases that share cores")
+        self._ranks_per_core = (end - first) / len(pin)
         port = script.port + FIRST_RANK_PORT
         place = {"ranks": script.ranks, "first_rank": first, "local_ranks": end - first, "pin": tuple(pin)}
         links = {"coordinator": f"{nodes[0]}:{port - 1}", "listen": self.host, "base_port": port}
-        run = {"steps": 0, "turn": 0, "witness": True, "step_log": self._data / "steps"}
-        self._spawn("ranks", cores, "saltmarsh", *flags(setting.solver(0) | place | links | run))
+        run = {"steps": 0, "witness": True, "step_log": self._data / "steps"}
+        own = "{}:{}".format(*script.follower), str(setting.pad_ms)
+        self._spawn("ranks", cores, "bench.solver", *own, *flags(setting.solver(0) | place | links | run))
         return cores[len(pin) :] if setting.placement == "spare" else pin
 
     def _spawn(self, role: str, cores: list[int], *words: str) -> None:
@@ -121,6 +124,7 @@ class Machine:
         times = psutil.cpu_times()
         busy_s = times.user + times.nice + times.system + times.irq + times.softirq
         report, self._caused = Report(time.time(), {"machine": busy_s}, {}, "", [], self._caused), []
+        report.ranks_per_core = self._ranks_per_core
         for role, process in self._started.items():
             report.cpu_s[role] = report.memory_mb[role] = 0.0
             # Reading every rank each second would itself take a share of a small machine.

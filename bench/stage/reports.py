@@ -36,6 +36,7 @@ class Report(Struct, array_like=True):
     steps: str = ""  # the step log's new lines
     ended: list[str] = []  # roles that should still be running
     faults: list[tuple[float, str]] = []  # that it has caused since its last report
+    ranks_per_core: float = 0.0
 
 
 def join(client: Address, token: bytes, index: int) -> socket.socket:
@@ -147,6 +148,9 @@ class Reports:
             name: {"median": round(statistics.median(some), 2), "most": round(max(some), 2), "all": round(sum(some), 2)}
             for name, some in sorted(shares.items())
         }
+
+    def ranks_per_core(self) -> float:
+        return max(some[-1].ranks_per_core for some in list(self.by_host.values()) if some)
 
     def memory_mb(self, since: float) -> dict[str, int]:
         peaks: dict[str, int] = defaultdict(int)

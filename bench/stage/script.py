@@ -63,6 +63,10 @@ class Run:
             raise ValueError(f"{name!r} is not a run; name one of {cases}, with any of +{known}")
         for changes in (CASES[case], *(VARIANTS[variant] for variant in variants)):
             setting = replace(setting, **changes)
+        if case != "lockstep":
+            setting = replace(setting, pad_ms=0.0)
+        elif not setting.pad_ms:
+            raise ValueError("the case lockstep needs --pad-ms, a little over the slowest rank's time in the stencil")
         return cls(name, setting, [Step.parse(phase) for phase in (phases or "standard").split(",")])
 
 
@@ -107,6 +111,11 @@ class Script:
     @property
     def client(self) -> tuple[str, int]:
         return self.hosts[-1], self.port
+
+    @property
+    def follower(self) -> tuple[str, int]:
+        """Where the client hears of rank 0's turns."""
+        return self.hosts[-1], self.port + 3
 
     @property
     def bare_token(self) -> str:

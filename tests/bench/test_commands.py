@@ -29,10 +29,10 @@ def table(folder, *words):
 
 
 def test_the_table_checks_every_answer_of_the_product_and_the_peer(tmp_path):
-    rows = table(tmp_path, "--case=ordinary", "--case=in-band", "--load=commands:60", "--steady=1", "--turns=1")
+    rows = table(tmp_path, "--case=ordinary", "--case=in-band", "--load=commands:60", "--steady=1", "--turns=6")
     assert [row["case"] for row in rows] == ["in-band", "own-shared"]
     for row in rows:
-        assert row["queries"] > 20 and len(row["turns_percent"]) == 2
+        assert row["queries"] > 20 and row["turns"] >= 2
         assert row["check"]["checked"] == row["check"]["answers"] > 0 == row["check"]["wrong"]
 
 

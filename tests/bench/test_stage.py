@@ -13,7 +13,7 @@ from bench.setting import Setting
 from bench.stage.script import Run, Step
 
 SMALL = ["--ranks-per-node=1", "--patches-per-rank=32", "--patch-size=8", "--work=20"]
-RUNS = ["--run=lent-shared=whole-gather:40/1", "--run=ordinary=turns-standard:40/1,faults-standard:40/8"]
+RUNS = ["--run=lent-shared=whole-gather:40/1", "--run=ordinary=turns-standard:40/6,faults-standard:40/8"]
 
 
 def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path):
@@ -31,8 +31,8 @@ def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path):
         assert [machine.wait(500) for machine in machines[::-1]] == [0, 0, 0]
     gather, turns, faults = map(json.loads, (tmp_path / "2" / "results.jsonl").read_text().splitlines())
     assert gather["gathers"][0]["bytes"] > 0
-    assert len(turns["turns_percent"]) == 2
-    assert {"ranks", "agent", "station", "gateway", "ranks machine"} <= turns["bare_cpu_percent"].keys()
+    assert turns["turns"] >= 2
+    assert {"ranks", "agent", "station", "gateway", "ranks machine"} <= turns["cpu_percent"].keys()
     assert f"kill agent on {net}.2" in [episode["cause"] for episode in faults["episodes"]]
     for row in (turns, faults):  # the second can foresee `inflow` only if the first one's writes were cleared
         assert row["check"]["checked"] > 0.85 * row["check"]["answers"] > 0 == row["check"]["wrong"]
