@@ -121,7 +121,7 @@ def steer(plate, steps):
             plate.advance(lamp["power"])
             if step % REGRID_EVERY == 0:
                 regrid()
-            steering.apply(step)
+            steering.apply(step, plate.time, last=step == steps)
             steering.publish(step, plate.time)
             yield step
     finally:

@@ -51,10 +51,14 @@ class Steered(anuga.Operator):
     def __call__(self):
         self.step += 1
         self.time += self.get_timestep()
-        effects = self.steering.apply(self.step, self.time)
+        effects = self.steering.apply(self.step, self.time, last=self.is_last_step())
         if "flow" in effects and self.inlet is not None:  # None on ranks away from the inlet
             self.inlet.set_Q(self.settings["flow"])
         self.steering.publish(self.step, self.time)
+
+    def is_last_step(self):
+        """ANUGA shortens its last step so that it ends at the final time."""
+        return self.domain.finaltime is not None and self.time >= self.domain.finaltime - anuga.config.epsilon
 
     def parallel_safe(self):
         return True

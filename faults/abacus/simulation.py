@@ -164,9 +164,9 @@ def main(folder: Path, memory: str, agree: bool, step_s: float, stride: int, ski
             going = bool(steering.agree(not stops))
         elif step % shapes.MOVE_STEPS == 0:
             going = comm.allreduce(not stops, MPI.MIN)
-        if looking := steering.looking or not going:
+        if looking := not going or steering.looking:
             abacus.bind()
-        steering.apply(step, step * shapes.STEP_TIME)
+        steering.apply(step, step * shapes.STEP_TIME, last=not going)
         print(step, steering.index, file=trace)
         steering.publish(step, step * shapes.STEP_TIME)
         if looking:

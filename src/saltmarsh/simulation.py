@@ -136,7 +136,7 @@ class Simulation:
             if options.duration:
                 self._deadline = time.monotonic() + options.duration
             clock = _Clock(options.warm_up, log)
-            while going and not 0 < options.steps <= model.step:
+            while going:
                 if options.alternate and model.step % options.alternate == 0:
                     self._next_turn = Turn.BARE if model.step // options.alternate % 2 else Turn.STEERED
                 if self._next_turn is not self._turn:
@@ -151,7 +151,7 @@ class Simulation:
         if self._steered:
             if not self._active:
                 self._switch(Turn.STEERED)
-                self._boundary()
+                self._boundary(last=True)
             if self._steered.close() and self._hook:
                 self._hook(Boundary(self.model, self._turn))
         self._save()
@@ -161,9 +161,9 @@ class Simulation:
         if not self._resumed:
             return self._boundary()
         self.model.refresh_dt()  # a checkpoint is written after its step's commands, so that boundary is over
-        return True
+        return not 0 < self._options.steps <= self.model.step
 
-    def _boundary(self) -> bool:
+    def _boundary(self, last: bool = False) -> bool:
         """Agree on dt, apply commands and publish. Returns whether to go on, alike on all ranks."""
         options, model = self._options, self.model
         stopping = self._hook_is_done or self._interrupted() or time.monotonic() > self._deadline
@@ -172,18 +172,18 @@ class Simulation:
         model.dt = self._active.agree(vote) if self._active else model.least(vote)
         if model.dt < STOP:
             self._next_turn, model.dt = Turn(int(model.dt)), model.least(dt)
-        going = model.dt != STOP
-        if not going:
+        if stopped := model.dt == STOP:
             model.dt = model.least(model.stable_dt())
+        last = last or stopped or 0 < options.steps <= model.step
         if self._active:
-            self._active.apply_and_publish()
+            self._active.apply_and_publish(last)
         else:
             model.gauges.record(model.step)
         if self._hook and self._hook(Boundary(model, self._turn)):
             self._hook_is_done = True
         if model.step and model.step % options.checkpoint_every == 0:
             self._save()
-        return going
+        return not last
 
     def _turn_due(self) -> Turn | None:
         """The turn that rank 0 wants next, if this one is over."""

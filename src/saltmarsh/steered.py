@@ -220,12 +220,12 @@ class Steered:
             while self._refinements:
                 self._model.deepen(*self._refinements.pop(0))
 
-    def apply_and_publish(self) -> None:
+    def apply_and_publish(self, last: bool) -> None:
         """Collective, after `agree`."""
         model = self._model
-        if looking := self._steering.looking:
+        if looking := last or self._steering.looking:
             self._show()
-        effects = self._steering.apply(model.step, model.time)
+        effects = self._steering.apply(model.step, model.time, last=last)
         if effects:
             self._read_back()
         if "dt" in effects:
@@ -236,7 +236,7 @@ class Steered:
         self._steering.publish(model.step, model.time)
 
     def close(self) -> bool:
-        """End the run. Commands that were acked late apply now, and it returns whether there were any."""
+        """End the run. Returns whether it repeated commands that an earlier release applied as it closed."""
         self._show()
         effects = self._steering.close()
         self._read_back()

@@ -290,7 +290,7 @@ class Nested(Gauged):
         self.heard, self.reactions, apply = set(), 0, self.steering.apply
         self.steering.parameters("nest", effects=("spawn",), depth=Param(0))
         self.steering.react("spawn", lambda: setattr(self, "reactions", self.reactions + 1))
-        self.steering.apply = lambda step: self.heard.update(apply(step))
+        self.steering.apply = lambda step, **last: self.heard.update(apply(step, **last))
 
 
 @pytest.mark.parametrize("used", [False, True])

@@ -33,7 +33,7 @@ class Toiling(Toy):
         for name in ("react", "respond", "respond_on_one", "redo"):
             knobs.command(lambda target: None, name=name, effects=(name,))
         self.steering.react("react", lambda: self._spend(computing=True))
-        self.steering.apply = lambda step: setattr(self, "effects", apply(step))
+        self.steering.apply = lambda step, **last: setattr(self, "effects", apply(step, **last))
 
     def _sweep(self, target, times: int):
         for _ in range(times):

@@ -20,8 +20,8 @@ class Gated(Gauged):
         self.steering.parameters("pump", effects=("dt",), rate=livesteer.Param(0.0))
         apply, publish = self.steering.apply, self.steering.publish
 
-        def applying(step):
-            self.effects[step] = apply(step, *self.time_of(step))
+        def applying(step, **last):
+            self.effects[step] = apply(step, *self.time_of(step), **last)
 
         def publishing(step, time):
             publish(step, time)

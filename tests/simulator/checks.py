@@ -131,24 +131,16 @@ def check_outcome(world: World, sent: Sent) -> None:
         return require(not any(found), "wrong outcome", f"{sent} was applied: {found}")
     require(outcome.pieces in (None, sent.end - sent.first), "wrong outcome", f"{sent} names the wrong pieces")
     told = Applied(sent.index, outcome.step, sent.number, sent.first, sent.end)
-    require(told in found or _was_moved(jobs, told), "wrong outcome", f"{sent}, but the ranks applied {found}")
+    later = told._replace(step=world.shape.step_after(told.step))  # where an old closing's command may have moved to
+    allowed = [told, later] if outcome.closing else [told]
+    require(any(it in allowed for it in found), "wrong outcome", f"{sent}, but the ranks applied {found}")
     last, skipped = jobs[-1], any(sent.index in job.skip for job in jobs)
     if (
         min(rank.step for rank in last.ranks) > world.shape.step_after(outcome.step)
         and not world.rolled_back
         and not skipped
     ):
-        require(found[-1] == told or _was_moved(jobs, told), "lost", f"{sent}, but the last attempt has {found[-1]}")
-
-
-def _was_moved(jobs: list[Job], told: Applied) -> bool:
-    """What applies while a run closes comes after that step's checkpoint, so a resumed run has it a step later."""
-    return any(
-        job.resume
-        and job.resume.step == told.step
-        and told._replace(step=job.world.shape.step_after(told.step)) in history(job)
-        for job in jobs
-    )
+        require(found[-1] in allowed, "lost", f"{sent}, but the last attempt has {found[-1]}")
 
 
 def check_reply(world: World, asked: Asked) -> None:

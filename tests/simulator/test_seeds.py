@@ -77,7 +77,7 @@ def test_closes_resumes_and_skips_leave_a_history_that_the_solver_and_a_replay_a
     for result in map(trial, range(DIRECT_SEEDS, DIRECT_SEEDS + FORKING_EVERY * SEEDS_OF_A_KIND, FORKING_EVERY)):
         assert not result.kind, f"see `python -m tests.simulator --tell {result.seed}`\n{result.detail}"
         marks |= result.marks
-    assert marks >= {"move", "revision", "skip", "checkpoint refused"}
+    assert marks >= {"revision", "skip", "checkpoint refused"}
 
 
 def test_damaged_logs_and_five_gateways_keep_every_promise():

@@ -117,6 +117,8 @@ class Job:
 class Toy:
     """One rank. A test can add objects in `declare`, and change them in `between_steps`."""
 
+    names_last = True  # If not, it never passes `last`, and `close()` applies the last commands.
+
     def __init__(self, job: Job, rank: int) -> None:
         world, shape = job.world, job.world.shape
         self.job, self.rank, self.shape, self.phase = job, rank, shape, "opening"
@@ -128,6 +130,7 @@ class Toy:
         self.applied = list(job.resume.applied) if job.resume else []
         self.states: dict[int, int] = {}
         self.closing_s, self.closing_effects = 0.0, frozenset()
+        self._ending_at = 0.0
         self._random = Random(world.random.random())
         self._laid_out: list[int] | None = None
         self.process.start_thread(self._main)
@@ -181,7 +184,7 @@ class Toy:
         self._checkpoint(job.around_closing)
         self.phase = "closing"
         self.before_closing()
-        began = self.process.time()
+        began = self._ending_at or self.process.time()
         self.closing_effects = self.steering.close()
         self._checkpoint(job.around_closing)
         self.phase, self.closing_s = "ended", self.process.time() - began
@@ -195,11 +198,18 @@ class Toy:
                 self.process.scheduler.fail("reduction", f"rank {self.rank} got another minimum at step {step}")
             self.states = {patch: job.in_transit.pop((step, patch)) for patch in self._mine(step)}
         self.between_steps()
-        self.steering.apply(step)
+        if self._is_last():
+            self.phase, self._ending_at = "ending", self.process.time()
+            self.steering.apply(step, last=True)
+        else:
+            self.steering.apply(step)
         self._show()
         self.steering.publish(step, step / 10)
         if step and not step % (shape.checkpoint_every * shape.stride):
             self._checkpoint(job.checkpoints)
+
+    def _is_last(self) -> bool:
+        return self.names_last and self.step >= self.job.last_step
 
     def _mine(self, step: int) -> list[int]:
         return [patch for patch, owner in enumerate(self.job.owners(step)) if owner == self.rank]
@@ -269,7 +279,7 @@ class Lazy(Toy):
     """It lays out and fills its arrays only if the library is `looking`."""
 
     def between_steps(self) -> None:
-        self.looking = self.steering.looking
+        self.looking = self._is_last() or self.steering.looking
 
     def before_closing(self) -> None:
         self._show()

@@ -392,8 +392,7 @@ class ForkingTrial(Trial):
         self._end()
         world.run(1.5)
         records = world.users[0].call(lambda run: run.history(0, 10_000, timeout=HEALED_S))
-        world.mark("revision", any(it.outcome.revised and not it.outcome.moved for it in records))
-        world.mark("move", any(it.outcome.moved for it in records))
+        world.mark("revision", any(it.outcome.revised for it in records))
         check_tallies(world.job, world.replay(world.job.step), records, self._told)
         checks.check(world)
 

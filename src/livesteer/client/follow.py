@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+from livesteer.model.errors import BadRequest, Ended, Overloaded, SteeringError, Unavailable
 from livesteer.wire import api
 
 POLL_S = 2.0
@@ -93,6 +93,11 @@ class Follower:
             except Overloaded as error:
                 await asyncio.sleep(error.retry_after)
                 continue
+            except Ended:
+                if self._repeat_last or not self._last:
+                    raise
+                self.ended = True
+                break
             except Unavailable:
                 if not await self._may_go_on():
                     raise
@@ -149,6 +154,8 @@ async def _last_step(ask: Ask, timeout_s: float) -> api.Reply | None:
             reply = await ask(_NEVER, LAST_POLL_S)
             if reply.ended:
                 return await ask(-1, timeout_s) if reply.missing else reply
+        except Ended:
+            return None
         except (Unavailable, Overloaded):
             pass
         except SteeringError:

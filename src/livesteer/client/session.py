@@ -24,7 +24,7 @@ from livesteer.client.gateways import SEEK_S, Gateways
 from livesteer.client.pipeline import PendingCommand, Pipeline, Upload
 from livesteer.client.places import Place
 from livesteer.model.coordinates import NUMBERS
-from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unauthorized, Unavailable
+from livesteer.model.errors import BadRequest, Ended, Overloaded, RankDied, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api
 from livesteer.wire.link import Link
 
@@ -229,7 +229,9 @@ class Session:
         if isinstance(error, Overloaded) and hopes:
             call.error, call.trusts = error, hopes[-1]  # another copy may yet be answered
         elif (
-            not isinstance(error, Unavailable) or isinstance(error, RankDied) or call.deadline - now < MARGIN_S + TICK_S
+            not isinstance(error, Unavailable)
+            or isinstance(error, RankDied | Ended)
+            or call.deadline - now < MARGIN_S + TICK_S
         ):
             if isinstance(error, Overloaded) and type(call.message) in _QUERIES:
                 self._note_refusal(error, now)

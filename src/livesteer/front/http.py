@@ -43,7 +43,7 @@ _BUFFERED_BYTES = 256 << 10
 SMALL_BYTES = 4096  # an answer that is never refused for want of memory, as an ack must not be
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
-STATUSES["rank_died"] = 503
+STATUSES["rank_died"] = STATUSES["ended"] = 503
 STATUSES["forgotten"] = 409  # by the log: the client needs a new name
 HEADERS = {
     "Cache-Control": "no-store",

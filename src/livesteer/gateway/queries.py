@@ -24,7 +24,7 @@ from livesteer.grant import constants, pacing, window
 from livesteer.grant.prices import slow_price
 from livesteer.grant.queue import Account, FairQueue, Turn
 from livesteer.model.cluster import Cluster
-from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
+from livesteer.model.errors import BadRequest, Ended, Overloaded, RankDied, SteeringError, Unavailable
 from livesteer.model.view import VIEW_ERRORS, blame
 from livesteer.views.batch import Answer
 from livesteer.wire import api, tree
@@ -367,6 +367,8 @@ class Queries:
         dead = run_state.dead and run_state.is_current  # or else a later attempt is starting
         if dead and request.step_min < 0 and request.seen.attempt <= run_state.attempt:
             self.fail(flight, RankDied(run_state.why_no_step()))
+        elif run_state.ended_unkept and request.seen.attempt <= run_state.attempt:
+            self.fail(flight, Ended(run_state.why_no_step()))
         elif flight.caller.gone or dead or self._loop.time() > flight.deadline:
             self.fail(flight, Unavailable(run_state.why_no_step()))
         elif len(self._parked) >= PARKED_MAX:

@@ -140,6 +140,14 @@ class RunState:
     def ends_with(self, mark: tree.Mark) -> bool:
         return self.vitals.ended and mark.serial >= self.vitals.proved
 
+    @property
+    def ended_unkept(self) -> bool:
+        """Whether the run has ended, and its last frame is from before its last step or command, or may be gone."""
+        mark, kept = self.mark, self.lasting
+        if not (self.is_current and mark and self.ends_with(mark)):
+            return False
+        return not kept or kept.step < self.step or kept.index < self.applied
+
     def stops_at(self, mark: tree.Mark | None) -> bool:
         """Whether no later frame is to be expected, so that `last_kept` accepts this one."""
         return self.stuck or (mark is not None and self.ends_with(mark))
@@ -272,6 +280,10 @@ class RunState:
         """For a query that has waited in vain."""
         if not self.is_current:
             text = "the simulation has not published a step yet, or this gateway can't reach it"
+        elif self.ended_unkept:
+            text = f"the run has ended at step {self.step} without keeping it, which takes apply(last=True) and publish"
+            if self.lasting:
+                text += f"; ask with last_kept to see step {self.lasting.step}, the last that was kept"
         elif self.stuck:
             nodes = ", ".join(self.holding_up()[:8]) or "an unknown node"
             text = f"a rank on {nodes} has died" if self.dead else f"the run is held up by {nodes}"

@@ -46,6 +46,12 @@ class RankDied(Unavailable):
     code = "rank_died"
 
 
+class Ended(Unavailable):
+    """The run has ended without keeping its last step, so asking again won't help until it is resumed."""
+
+    code = "ended"
+
+
 class Incomplete(SteeringError):
     """Part of the simulation did not answer. `reply` holds what arrived and what is missing."""
 

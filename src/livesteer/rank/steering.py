@@ -118,7 +118,7 @@ class Steering:
     def looking(self) -> bool:
         """After `agree`: whether `apply` or `publish` may use the objects now. If not, they needn't be up to date.
 
-        It is the same on all ranks.
+        It is the same on all ranks. The last boundary always uses them, so write `if last or steering.looking`.
         """
         self._boundary.excused |= not self._boundary.looking
         self._boundary.lazy = True
@@ -267,7 +267,7 @@ class Steering:
             self._time = time = time if type(time) is float else model_time(time)
             self._commands.untimed_call = None
         self.step, self._begun = step, True
-        if not last:
+        if not last or self._was_excused():
             return self._boundary.apply(step, time)
         effects = self._boundary.apply(step, time)
         self._finished = True
@@ -299,9 +299,10 @@ class Steering:
         return self._commands.checkpoint(values)
 
     def close(self) -> frozenset[str]:
-        """End the run: apply at the last step what has been acked, show it, and return its effects. Collective.
+        """End the run, and wait until the log has every outcome. Collective.
 
-        It waits 8 s at most for a gateway. Without one, it applies the commands that have reached the ranks' nodes.
+        If no `apply` was given `last`, it applies the commands that have been acked and returns their effects. It keeps
+        no step for clients, and no later attempt can pass those commands without a checkpoint from after this call.
         """
         self._end()
         return self._commands.take_effects()
@@ -321,6 +322,17 @@ class Steering:
         self._commands.failures.raise_held()
         if self._unsaved and not self._ledger.pending:
             self._unsaved.check(self.step)
+
+    def _was_excused(self) -> bool:
+        """Whether any rank has been told that this boundary won't use its objects, so they may be stale. Collective."""
+        self._comm.minimum(votes := np.array([-float(self._boundary.excused)]))
+        if votes[0] and self._comm.rank == 0:
+            logger.warning(
+                "step %d is not kept, since steering.looking was false there. At the last step, bring the objects up "
+                "to date without asking: if last or steering.looking",
+                self.step,
+            )
+        return bool(votes[0])
 
     def _is_in_a_fork(self) -> bool:
         """A child that exits through the solver's `with` or `finally` must leave the run and its ranks alone."""

@@ -307,7 +307,7 @@ class Failure(Message):
     def error(self) -> errors.SteeringError:
         if self.code == errors.Overloaded.code:
             return errors.Overloaded(self.message, self.retry_after_s or 0.1)
-        kinds = {kind.code: kind for kind in (errors.BadRequest, errors.Unauthorized, errors.RankDied)}
+        kinds = {kind.code: kind for kind in (errors.BadRequest, errors.Unauthorized, errors.RankDied, errors.Ended)}
         return kinds.get(self.code, errors.Unavailable)(self.message)
 
 

@@ -1,4 +1,7 @@
-"""Ends in the way that its argument names. Every cell holds the step, and the time is ten times that."""
+"""Ends in the way that its first argument names, with `last` if the second says so.
+
+Every cell holds the step, and the time is ten times that.
+"""
 
 import sys
 
@@ -8,21 +11,22 @@ from mpi4py import MPI
 import livesteer
 
 way, comm = sys.argv[1], MPI.COMM_WORLD
+named = sys.argv[2] == "last"
 
 
 def solve(steering):
     plate = steering.mesh("plate", domain=(0, 0, comm.size, 1), cells=(8 * comm.size, 8), fields={"age": ""})
     plate.set_layout(0, (8 * comm.rank, 0), (8 * comm.rank + 8, 8))
     age = steering.share(np.zeros((8, 8))) if way == "shared" else np.zeros((8, 8))
-    plate["age"] = (lambda: age) if way == "function" else age
+    plate["age"] = lambda: age
     for step in range(1, 61):
         steering.writing()
         age += 1
         steering.agree(1.0)
-        steering.apply(step, None if way == "untimed" else 10.0 * step)
-        if step < 60 or way not in ("breaks", "untimed"):
+        steering.apply(step, 10.0 * step, last=step == 60 and named)
+        if step < 60 or way != "breaks":
             steering.publish(step, 10.0 * step)
-    if way in ("ordinary", "shared", "function") and comm.rank:
+    if way in ("ordinary", "shared") and comm.rank:
         steering.writing()
         age += 7
     if way == "regrids":
