@@ -207,9 +207,9 @@ def test_a_resume_that_lacks_the_object_of_an_applied_command_is_told_so(cluster
         steering.parameters("knobs", gain=Param(1.0))
         with connect(cluster, steering) as run:
             run["knobs"].set(gain=2)
-    for again, last in ((livesteer.attach(replay=cluster.export_log()), 1), (attach(cluster), 2)):
+    for again in (livesteer.attach(replay=cluster.export_log()), attach(cluster)):
         with pytest.raises(UsageError, match=r"command 1 was applied at step \d+, and now no rank has its object"):
-            for number in range(steering.step + last):
+            for number in range(steering.step + 1):
                 again.apply(number)
             again.close()
 
