@@ -3,10 +3,16 @@
 from __future__ import annotations
 
 import time
+import uuid
 from collections.abc import Callable
 from typing import TypeVar
 
 T = TypeVar("T")
+
+
+def new_key() -> dict[str, str]:
+    """The header that names an HTTP command."""
+    return {"Idempotency-Key": str(uuid.uuid4())}
 
 
 def wait_until(condition: Callable[[], T], timeout_s: float = 60.0, what: str = "") -> T:

@@ -8,7 +8,7 @@ from click.testing import CliRunner
 
 from livesteer.cli import main
 from tests.client.test_real_cluster import cluster, run  # noqa: F401
-from tests.support import wait_until
+from tests.support import new_key, wait_until
 
 LATER = 10**9
 
@@ -46,7 +46,7 @@ def test_over_http(cluster, run):  # noqa: F811
 
     def call(method, path, body=None):
         data, headers = body and json.dumps(body).encode(), {"Authorization": f"Bearer {place['token']}"}
-        request = urllib.request.Request(f"{place['gateways'][0]}/api/{path}", data, headers, method=method)
+        request = urllib.request.Request(f"{place['gateways'][0]}/api/{path}", data, headers | new_key(), method=method)
         with urllib.request.urlopen(request, timeout=60) as response:
             return json.load(response)
 

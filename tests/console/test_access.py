@@ -18,7 +18,8 @@ from tests.support import wait_until
 # Each of the ways in which a script can send a command. It resolves to whether each seemed to be let in.
 SEND = """async ([url, token]) => {
     const post = (options) => fetch(`${url}/api/objects/physics/commands/set`, {
-        method: "POST", body: '{"gravity": 1}', headers: { Authorization: `Bearer ${token}` }, ...options,
+        method: "POST", body: '{"gravity": 1}', ...options,
+        headers: { Authorization: `Bearer ${token}`, "Idempotency-Key": crypto.randomUUID() },
     }).then((response) => response.ok, () => false);
     const socket = new WebSocket(`${url.replace("http", "ws")}/api/ws`);
     const command = { object: "physics", command: "set", args: { gravity: 2 } };

@@ -13,6 +13,7 @@ import pytest
 
 from livesteer import BadRequest
 from tests.found.still_solver_support import shell, start_solver
+from tests.support import new_key
 
 JOB = """
 job = steering.parameters("job", label=Param("base"), seed=Param(1), dt=Param(1.0, "s"), **{"wind.drag": Param(1.0)})
@@ -113,5 +114,6 @@ def test_an_http_command_for_one_incarnation_never_reaches_the_next(start_cluste
         while not any(it.spec.incarnation > first for it in run.objects().values()):
             time.sleep(0.05)
     url, headers = f"{cluster.urls[0]}/api/{route}?incarnation={first}", {"Authorization": f"Bearer {cluster.token}"}
+    headers |= new_key()
     with pytest.raises(urllib.error.HTTPError, match="400"):
         urllib.request.urlopen(urllib.request.Request(url, json.dumps(body).encode(), headers), timeout=60).close()

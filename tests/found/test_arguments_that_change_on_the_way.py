@@ -14,6 +14,7 @@ from livesteer import BadRequest
 from livesteer.client import meanings
 from livesteer.model import params
 from tests.found.still_solver_support import shell, start_solver
+from tests.support import new_key
 
 JOB = """
 job = steering.parameters(
@@ -36,7 +37,7 @@ def test_a_list_of_64_bit_numbers_is_not_rounded(start_cluster, tmp_path, form):
 def test_the_gateway_does_not_round_a_list_of_64_bit_numbers(start_cluster, tmp_path, seeds):
     cluster = start_solver(start_cluster, tmp_path, JOB)
     url, headers = f"{cluster.urls[0]}/api/objects/job/commands/set", {"Authorization": f"Bearer {cluster.token}"}
-    request = urllib.request.Request(url, json.dumps({"seeds": seeds}).encode(), headers)
+    request = urllib.request.Request(url, json.dumps({"seeds": seeds}).encode(), headers | new_key())
     with cluster.connect(timeout=60) as run, contextlib.suppress(urllib.error.HTTPError):
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60).close()
         run.outcome(1)

@@ -10,6 +10,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from livesteer import Overloaded
 from livesteer.front import http, text, tokens
 from livesteer.wire import api
+from tests.support import new_key
 
 WINDOW, ECHO = "/api/objects/water/views/window", "/api/objects/water/views/echo"
 ADD, ONE = "/api/objects/water/commands/add", {"field": "level", "value": 1}
@@ -143,10 +144,10 @@ async def test_a_command_is_the_same_in_any_order_of_its_keys(served, web):
     assert status == 400 and body["final"] and "never reuse" in body["message"] and served.gateway.log.head == 1
 
 
-async def test_an_unnumbered_command_in_doubt_says_how_to_repeat_it(served, web):
+async def test_a_numbered_command_in_doubt_says_how_to_repeat_it(served, web):
     gateway = served.gateway
     gateway.intercept = lambda request, respond: not gateway.serve(gateway.callers[-1], request, lambda lost: None)
-    status, body = await ask(web, "POST", f"{ADD}?timeout=0.01", json=ONE)
+    status, body = await ask(web, "POST", f"{ADD}?timeout=0.01&client=me&seq=1", json=ONE)
     assert (status, body["final"]) == (503, False)
     gateway.intercept = lambda request, respond: isinstance(request, api.Await)
     again = {name: body[name] for name in ("client", "seq", "born")} | {"wait": 1, "timeout": 1}
@@ -160,7 +161,7 @@ async def test_tokens_decide_who_may_watch_and_steer(served, web):
             assert (await ask(web, "GET", path, headers={"Authorization": header}))[0] == 401
     watcher = {"Authorization": f"Bearer {tokens.issue(served.folder, 'cy', False)}"}
     assert (await ask(web, "GET", "/api/session", headers=watcher))[1]["user"] == "cy"
-    assert (await ask(web, "POST", ADD, json=ONE, headers=watcher))[0] == 403
+    assert (await ask(web, "POST", ADD, json=ONE, headers=watcher | new_key()))[0] == 403
     assert (await ask(web, "PUT", "/api/budget", json={"budget": 0.5}, headers=watcher))[0] == 403
     assert await ask(web, "PUT", "/api/budget", json={"budget": 0.02}) == (200, {"budget": 0.02})
     tokens.revoke(served.folder, "cy")
@@ -173,7 +174,7 @@ async def test_a_page_from_another_origin_is_refused(served, web, origin):
     for method, path in (("POST", ADD), ("OPTIONS", ADD), ("GET", "/api/ws")):
         async with web.request(method, path, json=ONE, headers={"Origin": origin}) as response:
             assert response.status == 403 and "Access-Control-Allow-Origin" not in response.headers
-    assert (await ask(web, "POST", ADD, json=ONE, headers={"Origin": served.url}))[1]["index"] == 1
+    assert (await ask(web, "POST", ADD, json=ONE, headers={"Origin": served.url} | new_key()))[1]["index"] == 1
 
 
 async def test_only_the_consoles_files_are_served_and_with_a_strict_policy(served, web, tmp_path, monkeypatch):
@@ -208,5 +209,5 @@ async def test_a_malformed_request_puts_no_token_in_the_log(served, caplog):
 
 @pytest.mark.parametrize("path", ["views/{1}", "commands/{1}"])
 async def test_names_may_hold_braces(served, web, path):
-    await ask(web, "POST", f"/api/objects/T{{1}}/{path}")
+    await ask(web, "POST", f"/api/objects/T{{1}}/{path}", headers=new_key())
     assert [request.object for request in served.gateway.requests] == ["T{1}"]

@@ -11,6 +11,7 @@ import livesteer
 from livesteer.wire import codec, sizes
 from tests.front.fake import serving, until
 from tests.front.test_http import ADD
+from tests.support import new_key
 
 
 @pytest.mark.parametrize(
@@ -41,7 +42,7 @@ async def test_a_body_of_unknown_length_is_charged_for_what_has_come(served, web
 
     held = []
     served.gateway.intercept = lambda *call: not held.append(call)
-    posts = [asyncio.ensure_future(web.post(ADD + "?timeout=200", data=body())) for _ in range(12)]
+    posts = [asyncio.ensure_future(web.post(ADD + "?timeout=200", data=body(), headers=new_key())) for _ in range(12)]
     await until(lambda: len(held) == 12 or any(it.done() for it in posts))
     for call in held:
         served.gateway.serve(served.gateway.callers[0], *call)

@@ -29,6 +29,7 @@ from livesteer.model.entries import Blob
 from livesteer.wire import api, bulk, codec, link, secure
 from tests.fuzz import values
 from tests.fuzz.values import floats, integers, mostly, texts
+from tests.support import new_key
 from tests.system.support import PATIENT, PROBLEM, TIMEOUT_S, wait_for_step
 
 LONG = os.environ.get("FUZZ_EXAMPLES")
@@ -76,7 +77,7 @@ class Target:
 
     def http(self, method: str, path: str, body: bytes | None, token: str) -> tuple[int, bytes]:
         with contextlib.closing(http.client.HTTPConnection(self.address, timeout=TIMEOUT_S)) as connection:
-            connection.request(method, path, body, {"Authorization": f"Bearer {token}"})
+            connection.request(method, path, body, {"Authorization": f"Bearer {token}"} | new_key())
             response = connection.getresponse()
             data = response.read()
         if response.status >= 400:

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from livesteer.log import Forgotten, Refusal, Refused, export, history, read_script, state
+from livesteer.log.rules import Draft
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, genesis
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.wire.api import PIPELINE_MAX
@@ -115,6 +116,25 @@ async def test_a_forgotten_client_is_never_taken_for_a_new_one(log, reopen, monk
     assert await gateway.submit(command("e", 1, born=gateway.position)) == 5
     with pytest.raises(Forgotten):  # the snapshot kept the table's order, so the least recent client went
         await gateway.submit(command("d", 1, born=1))
+
+
+async def test_a_new_name_needs_no_position_however_many_were_forgotten(log, reopen, monkeypatch):
+    monkeypatch.setattr(state, "CLIENTS_MAX", 3)
+    monkeypatch.setattr(state, "SNAPSHOT_EVERY_BYTES", 1)
+    assert [await log.submit(command(f"key{n}", 1)) for n in range(20)] == list(range(1, 21))
+    gateway = await reopen()
+    assert await gateway.submit(command("key20", 1)) == 21
+    for n in range(18):
+        with pytest.raises(Forgotten):
+            await gateway.submit(command(f"key{n}", 1))
+
+
+def test_a_snapshot_that_lists_no_forgotten_names_may_have_forgotten_any():
+    earlier = state.State(b"", b"", position=9, horizon=5)
+    draft = Draft(state.State.restore(earlier.snapshot()))
+    with pytest.raises(Forgotten):
+        draft.submit(command("a", 1, born=4))
+    assert draft.submit(command("a", 1, born=5)) == 1
 
 
 async def test_a_client_from_beyond_the_end_shows_that_records_were_lost(log):

@@ -20,7 +20,6 @@ from typing import Any, cast
 
 from msgspec import Struct
 
-from livesteer.front.repeats import Unanswered
 from livesteer.front.tokens import Keyring, Permit
 from livesteer.gateway import Caller, Gateway, memory
 from livesteer.model.errors import Overloaded, Unauthorized
@@ -256,7 +255,6 @@ class Connections:
         folder: Path,
         limits: Limits,
         choose: Callable[[Connection, bytes], Inner],
-        data: Path | None,
     ) -> None:
         self.gateway, self.keyring, self.limits, self.choose = gateway, Keyring(folder), limits, choose
         self.memory = memory.Memory(limits.memory_bytes_max)
@@ -265,7 +263,6 @@ class Connections:
         self.clock = self.loop.time
         self.open: dict[Connection, None] = {}
         self.counters: Counter[str] = Counter()
-        self.unanswered = Unanswered(data and data / "unanswered")
         self._strangers: dict[Connection, None] = {}  # oldest first
         self._refusals, self._short_until = 0, 0.0
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]

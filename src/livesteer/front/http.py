@@ -12,7 +12,8 @@ import logging
 import math
 import mimetypes
 import mmap
-import secrets
+import re
+import uuid
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -27,7 +28,6 @@ from livesteer.client.display import shortfall
 from livesteer.front import text, websocket
 from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection, Connections
 from livesteer.front.conversation import Conversation
-from livesteer.front.repeats import Name, Unanswered
 from livesteer.gateway import Caller
 from livesteer.model.entries import CANCEL, GROUP, SCHEDULE, SCHEDULES_MAX
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unauthorized, Unavailable
@@ -45,6 +45,12 @@ GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
 STATUSES["rank_died"] = STATUSES["ended"] = 503
 STATUSES["forgotten"] = 409  # by the log: the client needs a new name
+KEY_HEADER = "Idempotency-Key"
+_KEY = re.compile(r'("?)([!#-~]{1,120})\1')  # The header's standard puts it in quotes, and most clients don't.
+NAMELESS = (
+    "not logged: a command needs a name, so that sending it again can't apply it twice. "
+    "Add the header `Idempotency-Key: {}`, and use a new key for each command"
+)
 HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": "default-src 'self'; img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; "
@@ -94,7 +100,7 @@ class CommandOptions(Options):
     wait: bool = False
     client: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.-]{1,64}$")] | None = None
     seq: Annotated[int, Meta(ge=1, lt=1 << 62)] | None = None
-    born: Count | None = None
+    born: Count = 0
     incarnation: Count | None = None
     void: bool = False
 
@@ -345,73 +351,48 @@ async def _submit(
     args: dict[str, Any],
     untyped: dict[str, Any] | None = None,
 ) -> web.StreamResponse:
-    if (options.client is None) != (options.seq is None):
-        raise BadRequest("client and seq go together: name yourself, and number your commands 1, 2, 3...")
-    connection = connection_of(request)
-    connections = connection.all
-    born = options.born or (0 if options.client else connections.gateway.log.position)
-    client, seq = options.client or secrets.token_hex(12), options.seq or 1
-    submit = api.Submit(
-        0, client, born, seq, target, name, args, options.incarnation, void=options.void, untyped=untyped or {}
-    )
-    if options.client:
-        return await _send(request, submit, options)
-    return await _send_nameless(request, submit, options)
-
-
-async def _send_nameless(request: web.Request, submit: api.Submit, options: CommandOptions) -> web.Response:
-    text.check_args(submit)
-    connection, own = connection_of(request), (submit.client, submit.born)
-    unanswered, key = connection.all.unanswered, Unanswered.key(caller_of(request).user, submit)
-    await unanswered.load(options.timeout)
-    response = None
-    while response is None:  # past every earlier one that was never logged, since this may repeat any of them
-        name = unanswered.take(key) or own
-        is_open = name != own  # it may be logged, and its sender hasn't been told
-        try:
-            if is_open:
-                response = await _refuse_repeat(request, submit, name, options)
-            else:
-                await unanswered.begin(key, own, options.timeout)
-                is_open = True
-                response = await _send(request, submit, options)
-            in_doubt = (503,) if name == own else (429, 503)
-            is_open = response is not None and (response.status in in_doubt or connection.is_closing())
-        finally:  # also if the client has gone, which cancels this
-            (unanswered.add if is_open else unanswered.end)(key, name)
-    return response
-
-
-async def _refuse_repeat(
-    request: web.Request, submit: api.Submit, earlier: Name, options: Options
-) -> web.Response | None:
-    """Settles the earlier command. None if that will never apply."""
-    client, born = earlier
-    answer = await _ask(request, msgspec.structs.replace(submit, client=client, born=born, void=True), options)
-    again: dict[str, Any] = {"client": client, "seq": 1, "born": born}
-    if isinstance(answer, api.Failure):
-        return None if answer.final else _failure(answer, **again)
-    message = (
-        f"the same command was logged as {answer.index} for a request that got no answer, so this one was not; "
-        "send it once more if it is meant to apply twice"
-    )
-    return _failure(api.Failure(0, "repeated", message, final=True), 409, index=answer.index, **again)
-
-
-async def _send(request: web.Request, submit: api.Submit, options: CommandOptions) -> web.Response:
     """Once the command is logged there is no error, since that would invite a second one."""
-    again: dict[str, Any] = {"client": submit.client, "seq": submit.seq, "born": submit.born}
+    log = connection_of(request).all.gateway.log
+    named = _name_of(request, options)
+    if named is None:
+        key = str(uuid.uuid4())
+        failure = api.Failure(0, BadRequest.code, NAMELESS.format(key), final=True)
+        return _failure(failure, idempotency_key=key, born=log.position)
+    client, seq = named
+    submit = api.Submit(
+        0, client, options.born, seq, target, name, args, options.incarnation, void=options.void, untyped=untyped or {}
+    )
+    again = {"client": client, "seq": seq, "born": options.born} if options.client else {}
+    head_before = log.head
     ack = await _ask(request, submit, options)
     if isinstance(ack, api.Failure):
         return _failure(ack, **again)
-    body, status = text.fields(ack) | again, 200
+    body = text.fields(ack) | again
+    status = 200
     if options.wait:
         done = await _ask(request, api.Await(0, ack.index, options.timeout), options)
         if isinstance(done, api.Failure):
-            body, status = body | {"outcome": None}, 202
+            body["outcome"] = None
+            status = 202
         else:
             body |= {"attempt": done.attempt, "outcome": done.outcome}
-    return web.Response(body=text.to_json(body) + b"\n", status=status, content_type=JSON)
+    headers = {"Idempotent-Replayed": "true"} if ack.index <= head_before else {}
+    return web.Response(body=text.to_json(body) + b"\n", status=status, headers=headers, content_type=JSON)
+
+
+def _name_of(request: web.Request, options: CommandOptions) -> tuple[str, int] | None:
+    """The command's client and number. To the log, a key is a client that sends one command."""
+    keys = request.headers.getall(KEY_HEADER, [])
+    if options.client is not None and options.seq is not None and not keys:
+        return options.client, options.seq
+    if options.client is not None or options.seq is not None:
+        raise BadRequest(f"client and seq go together, and take the place of {KEY_HEADER}")
+    if not keys:
+        return None
+    match = _KEY.fullmatch(keys[0].strip())
+    if len(keys) > 1 or match is None:
+        raise BadRequest(f"send one {KEY_HEADER} of 1 to 120 ASCII characters with no spaces or quotes, such as a UUID")
+    return f"key:{match[2]}", 1
 
 
 async def _websocket(request: web.Request) -> web.StreamResponse:

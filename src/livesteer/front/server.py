@@ -27,7 +27,7 @@ _UNHEARD = logging.Logger("livesteer.front.aiohttp", logging.CRITICAL + 1)
 
 
 class Front:
-    """Serves the advertised `address`, bound to the host `listen` if that is given. `data` is its own disk."""
+    """Serves the advertised `address`, bound to the host `listen` if that is given."""
 
     def __init__(
         self,
@@ -37,11 +37,10 @@ class Front:
         tls: ssl.SSLContext | None = None,
         limits: Limits | None = None,
         listen: str | None = None,
-        data: Path | None = None,
     ) -> None:
         self.gateway, self.folder, self.address, self.tls, self.listen = gateway, Path(folder), address, tls, listen
         self.limits = limits or Limits()
-        self.connections = Connections(gateway, self.folder, self.limits, self._choose, data)
+        self.connections = Connections(gateway, self.folder, self.limits, self._choose)
         self._bulk = BulkFront(gateway, self._admit_stream)
         app = http.make_app(self.connections)
         app.router.add_get(http.OBJECT + "/gather", TarRoute(gateway).handle, allow_head=False)
@@ -76,7 +75,6 @@ class Front:
             for connection in list(self.connections.open):
                 connection.drop()
         await self._runner.cleanup()
-        self.connections.unanswered.close()
 
     def _choose(self, connection: Connection, magic: bytes) -> Inner:
         if magic == link.MAGIC:

@@ -231,7 +231,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     gateway = Gateway(cluster, role.index, log, data, role.listen)
     address = _bound(role, place.public)
     limits = Limits(allow_plain_http=os.environ.get("LIVESTEER_ALLOW_PLAIN_HTTP") == "1")
-    front = Front(gateway, Path(role.folder), place.public, tls, limits, role.listen, data)
+    front = Front(gateway, Path(role.folder), place.public, tls, limits, role.listen)
     revocations = Revocations(Path(role.folder), cluster, front.connections.keyring)
     gateway.services[tree.Revoked] = revocations.answer
     await _start(gateway, stack)

@@ -13,7 +13,7 @@ from typing import Protocol
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.log import records
+from livesteer.log import forgotten, records
 from livesteer.log.records import Decision, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, times_differ
@@ -22,7 +22,7 @@ from livesteer.model.failing import fails_otherwise
 
 MESSAGE_CHARS_MAX = 2000
 CLIENT_CHARS_MAX = 256
-REUSED = "this client used seq {} for another command; never reuse a number"
+REUSED = "not logged, since another command has this name (seq {}); never reuse an Idempotency-Key or a client's number"
 
 
 class Refused(SteeringError):
@@ -136,8 +136,8 @@ class Draft:
             return self._seqs[submission.client]
         if known := self.state.clients.get(submission.client):
             return known.seq
-        if submission.born < self.state.horizon:
-            raise Forgotten("the log no longer remembers this client; connect again, and look in the history")
+        if submission.born < self.state.horizon and forgotten.may_hold(self.state.dropped, submission.client):
+            raise Forgotten("the log no longer remembers this client; look in the history, and take a new name")
         if submission.born > self.state.position:
             raise Unavailable(
                 f"this client has seen position {submission.born} of the log, which ends at {self.state.position}: "

@@ -1,8 +1,8 @@
 """The state that the records add up to, in bounded memory.
 
 The client table is a cache with a horizon. When a client is dropped, the horizon moves up to its last record. A
-stranger born before the horizon may be such a client, so it is never taken for a new one. When the table's answers take
-too much room, the least recent clients shed theirs, which are then read back from the records.
+stranger born before the horizon is taken for a new client only if its name is surely not among those dropped. When the
+table's answers take too much room, the least recent clients shed theirs, which are then read back from the records.
 """
 
 from __future__ import annotations
@@ -14,7 +14,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec import Struct
 
-from livesteer.log import records
+from livesteer.log import forgotten, records
 from livesteer.log.records import TAG_BYTES, Control, Damaged, Decision, Record, Refusal
 from livesteer.model.entries import Entry, Outcome, genesis, unknown_kind
 from livesteer.wire.api import PIPELINE_MAX
@@ -91,6 +91,7 @@ class State(Struct):
     last_closing: int = 0  # the last entry that a `close()` applied before format 4
     upgraded: bool = False  # the log began before format 3
     kinds: set[str] = set()  # that its records have named
+    dropped: bytearray = msgspec.field(default_factory=bytearray)  # clients' names; see forgotten.py
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # finding a plain dict's first key slows down as keys are dropped
@@ -106,6 +107,8 @@ class State(Struct):
             raise Damaged(f"the command log {refusal}")
         if snapshot[0] < records.MARKED_FORMAT:
             state._note_older_format()
+        if state.horizon and not state.dropped:  # Snapshots before format 4 don't say which clients were dropped.
+            state.dropped = forgotten.every_name()
         return state
 
     def snapshot(self) -> bytes:
@@ -173,7 +176,9 @@ class State(Struct):
         self.client_bytes += client.size
         self.clients[decision.client] = client
         while len(self.clients) > CLIENTS_MAX:
-            oldest = self.clients.pop(next(iter(self.clients)))
+            name = next(iter(self.clients))
+            oldest = self.clients.pop(name)
+            forgotten.add(self.dropped, name)
             self.client_bytes -= oldest.size
             self.horizon = max(self.horizon, oldest.position)
         if self.client_bytes > CLIENT_BYTES_MAX:

@@ -1,0 +1,150 @@
+"""Every HTTP command has a name, so sending it again never applies it twice."""
+
+from __future__ import annotations
+
+import asyncio
+import http.client
+import json
+import signal
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from itertools import count
+from urllib.parse import urlparse
+
+import pytest
+
+from livesteer.log import state
+from tests.found.deployment_support import deployment
+from tests.front.test_http import ADD, ONE, ask
+from tests.support import new_key, wait_until
+
+CALL = {"object": "water", "command": "add", "args": ONE}
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        ("POST", ADD, ONE),
+        ("POST", "/api/command_all", [CALL]),
+        ("POST", "/api/schedules", CALL | {"at_step": 9}),
+        ("DELETE", "/api/schedules/1", None),
+    ],
+)
+async def test_a_nameless_command_is_refused_with_a_name_to_use(served, web, method, path, body):
+    answers = [await ask(web, method, path, json=body) for _ in range(2)]
+    assert [status for status, _ in answers] == [400, 400] and not served.gateway.requests
+    first, second = (refusal["idempotency_key"] for _, refusal in answers)
+    assert first != second and f"Idempotency-Key: {first}" in answers[0][1]["message"]
+    await ask(web, method, path, json=body, headers={"Idempotency-Key": first})
+    assert len(served.gateway.requests) == 1
+
+
+@pytest.mark.parametrize(
+    ("query", "keys"),
+    [("", [""]), ("", ["a b"]), ("", ['"a']), ("", ["a" * 121]), ("", ["a", "b"]), ("?client=me&seq=1", ["a"])],
+)
+async def test_an_unclear_name_is_refused(served, web, query, keys):
+    status, body = await ask(web, "POST", ADD + query, json=ONE, headers=[("Idempotency-Key", key) for key in keys])
+    assert status == 400 and "Idempotency-Key" in body["message"] and not served.gateway.requests
+
+
+async def test_a_key_names_one_command(served, web):
+    async def post(key, body):
+        async with web.post(ADD, json=body, headers={"Idempotency-Key": key}) as response:
+            return response.status, await response.json(), response.headers.get("Idempotent-Replayed")
+
+    status, ack, replayed = await post("a", ONE)
+    assert (status, ack["index"], replayed) == (200, 1, None)
+    assert await post("a", ONE) == await post('"a"', ONE) == (200, ack, "true")
+    status, refusal, _ = await post("a", ONE | {"value": 2})
+    assert (status, refusal["final"]) == (400, True) and "another command has this name" in refusal["message"]
+    assert (await post("b", ONE))[1]["index"] == 2
+    assert (await ask(web, "POST", f"{ADD}?client=a&seq=1", json=ONE))[1]["index"] == 3
+
+
+async def test_a_repeat_that_comes_while_the_first_is_waiting_is_logged_once(served, web):
+    """A tunnel that has dropped, or a proxy that has timed out, leaves the gateway's end of the connection open."""
+    key = new_key()
+    answers = await asyncio.gather(*(ask(web, "POST", ADD, json=ONE, headers=key) for _ in range(8)))
+    assert {body["index"] for _, body in answers} == {1} and served.gateway.log.head == 1
+
+
+async def test_new_keys_are_taken_after_the_log_has_forgotten_old_ones(served, web, monkeypatch):
+    monkeypatch.setattr(state, "CLIENTS_MAX", 3)
+    keys = [new_key() for _ in range(9)]
+    assert [(await ask(web, "POST", ADD, json=ONE, headers=key))[0] for key in keys] == [200] * 9
+    status, body = await ask(web, "POST", ADD, json=ONE, headers=keys[0])
+    assert (status, body["code"], served.gateway.log.head) == (409, "forgotten", 9)
+
+
+def post(url: str, token: str, path: str, key: dict[str, str]) -> http.client.HTTPConnection:
+    connection = http.client.HTTPConnection(urlparse(url).netloc, timeout=120)
+    connection.request("POST", f"/api/objects/{path}", headers={"Authorization": f"Bearer {token}"} | key)
+    return connection
+
+
+def test_a_key_gets_the_same_answer_at_every_gateway_and_after_a_crash(start_cluster):
+    cluster = start_cluster(nodes=1, ranks=1, gateways=3)
+    path = "breach/commands/set?inflow=7&wait&timeout=100"
+    key = new_key()
+    with cluster.connect(timeout=60) as run:
+        cluster.signal_simulation(signal.SIGSTOP)
+        with closing(post(cluster.urls[0], cluster.token, path, key)):
+            wait_until(run.history)
+            cluster.kill("gateway0")
+        cluster.signal_simulation(signal.SIGCONT)
+        cluster.wait_ready()
+        answers = []
+        for url in cluster.urls:
+            with closing(post(url, cluster.token, path, key)) as connection:
+                answers.append(json.load(connection.getresponse()))
+        assert answers == answers[:1] * 3 and answers[0]["outcome"]["status"] == "applied"
+        assert len(run.history()) == 1
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_commands_that_are_retried_through_restarts_apply_once_each(tmp_path, ending):
+    senders_count, busy_s = 12, 25
+    with deployment(tmp_path) as site:
+        site.init("--budget", 1)
+        gateway, *_ = site.roles()
+        solver, run = site.solver(), site.connect(timeout=120)
+        given = json.loads((site.folder / "connection.json").read_text())
+        numbers, sent, done = count(), [], threading.Event()
+
+        def is_acked(number: int, key: dict[str, str]) -> bool:
+            path = f"tally/commands/note?number={number}"
+            with (
+                suppress(ConnectionError, http.client.HTTPException),
+                closing(post(given["gateways"][0], given["token"], path, key)) as connection,
+            ):
+                return connection.getresponse().status == 200
+            return False
+
+        def send() -> None:
+            while not done.is_set():
+                sent.append(number := next(numbers))
+                key = new_key()
+                while not is_acked(number, key):
+                    time.sleep(0.1)
+
+        with run, ThreadPoolExecutor(senders_count) as threads:
+            senders = [threads.submit(send) for _ in range(senders_count)]
+            deadline = time.monotonic() + busy_s
+            while time.monotonic() < deadline:
+                before = len(sent)
+                while len(sent) < before + 3 * senders_count and time.monotonic() < deadline:
+                    time.sleep(0.01)
+                gateway.send_signal(ending)
+                gateway.wait(90)
+                gateway = site.role("gateway")
+            done.set()
+            for sender in senders:
+                sender.result()
+            run["plate"].set("heat", 0.0).wait()
+        site.end(solver)
+        applied = Counter(number for number, _ in site.summary()["notes"])
+        assert {number: applied[number] for number in sent if applied[number] != 1} == {}
