@@ -73,6 +73,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 
 ## Links and clients
 
+- [Every HTTP command has a name](command-names.md)
 - [Proving both ends of a link](links-security.md)
 - [Several connections for a station's uplink](links-stripes.md)
 - [One bound on what clients can make a gateway hold](fronts-memory.md)

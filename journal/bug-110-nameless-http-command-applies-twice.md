@@ -1,6 +1,8 @@
 # Bug 110: A repeated HTTP command with no name applied twice
 
-State: partly fixed
+State: fixed
+
+[Every command now has a name](command-names.md), and the guess is deleted. The rest of this page is from before that.
 
 Found by a model, testing the clients. `curl --max-time 2 --retry 3` added 1 twice during a slow step. Each request with no `client` is given a new name, so the log can't know it again.
 

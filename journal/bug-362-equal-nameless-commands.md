@@ -1,6 +1,8 @@
 # Bug 362: nameless commands that were never answered applied twice
 
-State: partly fixed
+State: fixed
+
+[Every command now has a name](command-names.md), and the guess is deleted. The rest of this page is from before that.
 
 Found by a model, testing the fix of [bug 110](bug-110-nameless-http-command-applies-twice.md). Three equal `add` commands were in flight when a gateway was killed. Each was sent again, and five applied.
 

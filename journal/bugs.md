@@ -17,7 +17,6 @@ some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and fa
 | [69](bug-69-unannounced-writes-found-late.md) | partly fixed | Unannounced writes gave wrong replies for longer than the manual says |
 | [71](bug-71-failed-group-half-applied.md) | partly fixed | A group whose handler raised was half applied |
 | [74](bug-74-overlaps-unnoticed.md) | partly fixed | Overlapping patches went unnoticed |
-| [110](bug-110-nameless-http-command-applies-twice.md) | partly fixed | A repeated HTTP command with no name applied twice |
 | [121](bug-121-plain-http-gives-token-to-port-holder.md) | partly fixed | Plain HTTP gave a token to whoever held the port, or to the network |
 | [140](bug-140-nested-windows-and-reductions-refused.md) | partly fixed | Nested windows within the limits failed, and reductions are refused at 50,000 boxes |
 | [148](bug-148-set-up-fails-among-many-starts.md) | shown to be impossible | With many clusters starting at once, a test's set-up failed twice |
@@ -45,7 +44,6 @@ some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and fa
 | [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
 | [341](bug-341-start-up-delete-loses-values.md) | shown to be impossible | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
 | [361](bug-361-second-sigterm-after-inner-timeout.md) | partly fixed | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
-| [362](bug-362-equal-nameless-commands.md) | partly fixed | Nameless commands that were never answered applied twice |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
 | [390](bug-390-background-taken-for-foreground.md) | partly fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
 | [394](bug-394-next-line-behind-a-program.md) | partly fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
@@ -183,6 +181,7 @@ some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and fa
 | [107](bug-107-raster-shows-covered-cells.md) | fixed | A raster showed covered coarse cells |
 | [108](bug-108-geotiff-loses-its-system.md) | fixed | A GeoTIFF lost its coordinate system |
 | [109](bug-109-netcdf-placed-360-west.md) | fixed | A GIS placed a NetCDF export 360 to the west |
+| [110](bug-110-nameless-http-command-applies-twice.md) | fixed | A repeated HTTP command with no name applied twice |
 | [111](bug-111-groups-ignore-timeout.md) | fixed | Groups and `query_all` ignored their timeout |
 | [112](bug-112-client-stays-on-failed-gateway.md) | fixed | Clients stayed on a gateway that was paused, or had lost a station |
 | [113](bug-113-slow-subscriber-misses-end.md) | fixed | A slow subscriber never heard of the end |
@@ -407,6 +406,7 @@ some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and fa
 | [358](bug-358-late-command-overtakes-a-saved-action.md) | fixed | In a resume, a command that had come too late undid a saved action |
 | [359](bug-359-old-job-with-a-skipped-command.md) | fixed | A job that was taken over with a `skip` replaced the live job's checkpoint |
 | [360](bug-360-dead-run-shuts-out-others.md) | fixed | One client's commands filled a dead run's allowance, and shut out the others |
+| [362](bug-362-equal-nameless-commands.md) | fixed | Nameless commands that were never answered applied twice |
 | [363](bug-363-other-positions-in-kilometres.md) | fixed | More positions in kilometres were taken for metres |
 | [364](bug-364-typed-numbers-misread.md) | fixed | The shell misread `1e-400` and `1,000` |
 | [365](bug-365-depths-scattered-as-heights.md) | fixed | Depths were scattered as heights |
