@@ -21,6 +21,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | What does a resume repeat, and what may closing move? | [resume-repeats-outcomes](resume-repeats-outcomes.md), [closing-is-recorded](closing-is-recorded.md), [failing-again](failing-again.md) |
 | What do the ranks settle before a command writes? | [commands-agreeing](commands-agreeing.md), [memory-edits-keep-the-array](memory-edits-keep-the-array.md), [handlers-arrays](handlers-arrays.md) |
 | What does work of unknown cost pay? | [budget-prices](budget-prices.md) |
+| Where do a run's last commands apply, and which step is kept? | [the-last-boundary](the-last-boundary.md) |
 | In which order does a run end? | [launch-ending](launch-ending.md) |
 | Why is there any C? | [views-native](views-native.md), [compiled-solvers](compiled-solvers.md) |
 | How do we know that the promises hold? | [simulator](simulator.md), [faults-check](faults-check.md), [faults-abacus](faults-abacus.md), [promises-and-the-manual](promises-and-the-manual.md) |

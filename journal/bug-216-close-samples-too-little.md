@@ -1,6 +1,6 @@
 # Bug 216: `close()` missed a change to a small area, or to another field
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing the fix of bug 51. The loop ended after a further step, and the reply named step 50 and held step 51.
 
@@ -17,3 +17,5 @@ sampled, where each object had one: [that cost too much](bug-219-function-called
 
 **A mistake on the way.** Sampling more fields cost the ANUGA example its last step, which `tests/examples/test_tutorial.py` caught. When ANUGA yields, it
 changes momenta by up to 1e-16. So `close()` now compares the sampled values, and lets float64 ones differ by 1e-14 of the field's largest, counted as 1000 at most.
+
+**Since format 4,** [the end is an ordinary boundary](the-last-boundary.md). `close()` keeps no frame, and the samples and the search are gone.

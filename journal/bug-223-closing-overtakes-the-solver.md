@@ -1,6 +1,6 @@
 # Bug 223: replays and resumes applied closing's commands before the solver's work of the last boundary
 
-State: partly fixed
+State: fixed
 
 Found by a model, trying to break the fix of bug 24. A solver halved a field on an effect of its last `apply`, and closing then added to it. The replay
 added first. If the solver declared an object there, the replay raised `UsageError`.
@@ -18,3 +18,5 @@ history marks the commands `early`. A replay warns. One that goes past the run's
 **Test.** The first and third of `tests/found/test_closings_resumes_and_replays.py`, and `test_the_history_says_which_closings_a_resume_has_passed` in `tests/races/test_resumes.py`, which failed before.
 Three are marked as expected to fail: the second of that first file, `test_a_replay_past_the_end_of_its_log_gives_what_a_resume_then_does` and
 `test_an_attempt_that_passes_a_closing_gives_the_solver_both_of_its_turns`.
+
+**Since format 4,** [the end is an ordinary boundary](the-last-boundary.md). The last `apply` takes in the late commands, and an attempt that would pass a closing is refused. `tests/races/test_endings.py` has the cases. Older logs keep their meaning.

@@ -34,3 +34,5 @@ A model that did not write the fix confirmed that the second half of the finder'
 
 **A fault trial met the second case.** In `resumes-lone --seed 303119`, a resumed run was stopped at step 442. Its next command had been sent by a client that had seen step 461, and so waited for it.
 The run said so, and 93 acked commands were `not_applied`. The check allows that for a run that hasn't caught up, but knows that only by saved steps, so it counts them as violations. It is unchanged.
+
+**Since format 4,** [the end is an ordinary boundary](the-last-boundary.md). What is left is a stated limit.

@@ -24,3 +24,5 @@ the nodes have reported. `test_a_resume_begins_only_once_the_steps_that_the_gate
 **Why the rest of (c) can't be.** In the finder's script the log can't be written, a reply shows the command, and then the ranks, agent and gateway all die. Nothing that survives knows the step, and a reply gives only
 a bound on it. So the only cure is never to send that reply. Queries would then stop whenever the log can't be written, and they are promised to go on. The reply was true of its attempt, no outcome that a
 client was told changes, and `reply.attempt` tells the two apart.
+
+**Since format 4,** [the end is an ordinary boundary](the-last-boundary.md). Cases (a) and (b) are closed: no command of a new log moves. Case (c) is a stated limit.

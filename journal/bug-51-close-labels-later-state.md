@@ -1,6 +1,6 @@
 # Bug 51: After `close()`, a reply named step 200 and held step 207
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing with solvers of its own. The solver steered at every tenth step, as the manual advises, and ran seven
 steps beyond its last boundary. `close()` kept a new frame of the arrays as they were then, under the last step's number.
@@ -29,3 +29,5 @@ There is also no sample at a boundary at which the solver was told that nothing 
 solver that rescales a field between its last `publish` and `close()` no longer shows that as the last step.
 
 With one small mesh and skipped ballots, `apply` and `publish` together took 11 to 14 µs, against 8 to 10 before (medians, in three pairs of runs on a busy machine).
+
+**Since format 4,** [the end is an ordinary boundary](the-last-boundary.md). `close()` keeps no frame, and the samples are gone. `tests/examples/test_last_step.py` has the cases.

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and failed, 9 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and failed, 8 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -10,7 +10,6 @@ some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and fa
 | [30](bug-30-commands-left-at-the-end.md) | partly fixed | Acked commands were left at the end, and after a short resume the history still said `applied` |
 | [31](bug-31-told-step-changes.md) | partly fixed | The step that a client was told can change on a resume |
 | [38](bug-38-two-members-cannot-reopen.md) | partly fixed | Two sound members couldn't reopen the log, and with two disks gone the repair lost commands |
-| [51](bug-51-close-labels-later-state.md) | partly fixed | After `close()`, a reply named step 200 and held step 207 |
 | [64](bug-64-compiled-swaps-only-warned.md) | partly fixed | A compiled solver that swapped pointers got stale replies, and only a warning |
 | [66](bug-66-swaps-not-found.md) | partly fixed | Swapped or replaced arrays didn't get the promised error |
 | [68](bug-68-false-alarms.md) | partly fixed | Correct solvers got the error for a swapped or dropped array |
@@ -30,9 +29,6 @@ some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and fa
 | [167](bug-167-late-service-after-faults.md) | partly fixed | At the default budget, service comes back late after a fault |
 | [212](bug-212-sub-cycled-compiled-field-refused.md) | shown to be impossible | A compiled solver that updates a field at every second step is refused |
 | [213](bug-213-handlers-array-replaces-function.md) | partly fixed | A handler's new array silently replaced the solver's |
-| [216](bug-216-close-samples-too-little.md) | partly fixed | `close()` missed a change to a small area, or to another field |
-| [223](bug-223-closing-overtakes-the-solver.md) | partly fixed | Replays and resumes applied closing's commands before the solver's work of the last boundary |
-| [224](bug-224-with-block-effects-come-late.md) | shown to be impossible | With a `with` block, a resumed run gets closing's effects a step later than its replay |
 | [244](bug-244-timed-schedule-makes-ranks-meet.md) | partly fixed | A schedule that waits for a model time made ranks with no `agree` meet at every step |
 | [265](bug-265-distant-schedule-keeps-looking.md) | partly fixed | A distant schedule for a field keeps `looking` true |
 | [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
@@ -129,6 +125,7 @@ some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and fa
 | [48](bug-48-edit-undoes-writes.md) | fixed | `edit` and stock commands undid the solver's own writes |
 | [49](bug-49-plus-equals-unbinds-function.md) | fixed | `+=` in a handler unbound a function |
 | [50](bug-50-replies-mix-steps-after-missed-publish.md) | fixed | After one rank missed a `publish`, every whole reply mixed two steps |
+| [51](bug-51-close-labels-later-state.md) | fixed | After `close()`, a reply named step 200 and held step 207 |
 | [52](bug-52-last-step-wrong.md) | fixed | The last kept step had the wrong time, later edits or stale arrays |
 | [53](bug-53-command-applied-to-copy.md) | fixed | A command was applied to a copy, and lost |
 | [54](bug-54-write-to-misfit-array.md) | fixed | A write to an array that doesn't fit was applied to the wrong cells |
@@ -274,12 +271,15 @@ some of them. Of 526: 454 fixed, 48 partly fixed, 11 not reached, 4 tried and fa
 | [211](bug-211-loop-variable-taken-for-swap.md) | fixed | Binding through a loop's variable was taken for binding before the swap |
 | [214](bug-214-write-to-refilled-buffer-lost.md) | fixed | `+=` through a function that refills one buffer was applied, and lost |
 | [215](bug-215-moving-points-stale-at-close.md) | fixed | A solver that also set its table whenever looking closed with an old step |
+| [216](bug-216-close-samples-too-little.md) | fixed | `close()` missed a change to a small area, or to another field |
 | [217](bug-217-early-binding-missed-after-rest.md) | fixed | Binding before the swap was never found in a model that starts at rest |
 | [218](bug-218-empty-array-taken-for-copy.md) | fixed | A new empty array was taken for a copy |
 | [219](bug-219-function-called-at-every-step.md) | fixed | A bound function was called at every step, and not charged |
 | [220](bug-220-first-step-drops-array.md) | fixed | An array that the first step dropped went unnoticed |
 | [221](bug-221-python-314-never-watches-locals.md) | fixed | On Python 3.14 an array that was bound from a local variable was never watched |
 | [222](bug-222-old-skip-turns-the-guard-off.md) | fixed | After any old skip, a start that lacked an object lost a confirmed command for good |
+| [223](bug-223-closing-overtakes-the-solver.md) | fixed | Replays and resumes applied closing's commands before the solver's work of the last boundary |
+| [224](bug-224-with-block-effects-come-late.md) | fixed | With a `with` block, a resumed run gets closing's effects a step later than its replay |
 | [225](bug-225-early-end-says-applied.md) | fixed | A resume that closed before its first step, or with no gateway, left the history saying `applied` |
 | [226](bug-226-slow-token-folder-locks-all-out.md) | fixed | On a slow file system, a gateway let nobody log in |
 | [227](bug-227-script-trap-passed-over.md) | fixed | `livesteer run` passed over a job script's own trap |

@@ -1,5 +1,7 @@
 # Closing is recorded
 
+This is the design of format 3, which still governs its logs. [The last boundary](the-last-boundary.md) has replaced it.
+
 `close()` applies commands after the last `publish`, at the same step. Until format 3 the log could not tell them from that step's others.
 Their outcomes now say `closing`.
 
