@@ -71,7 +71,7 @@ def test_a_command_changes_the_selected_cells_and_nothing_else(shape, name, fiel
     parts, regions = as_bound(mesh.spec, mesh.deal(7)), iter(mesh.box if name == "scatter" else mesh.region, ...)
     region = next(it for it in regions if any(mesh.selected(patch, it).any() for patch in mesh.patches))
     values, before = mesh.rng.integers(-9, 9, (3, 5, 4)[-mesh.spec.dim :]), copy.deepcopy(parts)
-    given = {"values": values.tolist()} if name == "scatter" else {"value": 3}
+    given = {"values": values.tolist(), "resample": "sample"} if name == "scatter" else {"value": 3}
     targets, counts = apply(mesh.spec, parts, name, field=field, region=region, **given)
     for part, old, target, count in zip(parts, before, targets, counts, strict=True):
         touched = []
@@ -206,7 +206,8 @@ def test_a_box_whose_edges_fall_on_centres_writes_exactly_the_cells_that_it_cont
         corners = np.nextafter(corners, corners + mesh.rng.integers(-1, 2, corners.shape))
         region = Region(tuple(corners.ravel().tolist()))
         for part in parts if (corners[0] < corners[1]).all() else ():
-            pieces = handlers.set_cells(Target(mesh.spec, part), "u", value, region)
+            pieces, _, commit = handlers.set_cells(Target(mesh.spec, part), "u", value, region)
+            commit()
             own = [patch for patch in mesh.patches if patch.rank == part.rank]
             masks = [region.contains(*np.moveaxis(mesh.centres(patch), -1, 0)) for patch in own]
             for index, mask in enumerate(masks):
@@ -228,12 +229,12 @@ def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, ro
     memory = np.zeros(200)
     inside = memory[100 : 100 + np.prod(shape)]
     with contextlib.suppress(IndexError):
-        handlers.set_cells(one_patch(Field(), inside.reshape(shape), row=row), "f", 1.0, Region((0, 0, 1, 1)))
+        handlers.set_cells(one_patch(Field(), inside.reshape(shape), row=row), "f", 1.0, Region((0, 0, 1, 1))).commit()
     assert memory.sum() == inside.sum()
 
 
 def test_a_write_does_not_fail_where_the_simulation_has_numpy_raise():
     target = one_patch(Field(), np.full((1, 4, 4), 1e308))
     with np.errstate(all="raise"):
-        assert handlers.add_to_cells(target, "f", 1e308, Region((0, 0, 1, 1))) == 1
+        handlers.add_to_cells(target, "f", 1e308, Region((0, 0, 1, 1))).commit()
     assert (target.part().fields["f"] == np.finfo(float).max).all()

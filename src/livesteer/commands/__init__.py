@@ -4,35 +4,50 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
 from livesteer.commands import handlers
+from livesteer.commands.handlers import Staged
+from livesteer.commands.resampling import MEAN, METHODS, SAMPLE
 from livesteer.commands.values import limits
-from livesteer.model import params
+from livesteer.model import crs, params
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 
+__all__ = ["Staged", "check_blob", "prepare", "stage", "stock_commands"]
+
 Handler = Callable[..., int]
+Stager = Callable[..., Staged]
 
 _FIELD = Param(type="field", required=True)
 _VALUE = Param(type="float", required=True, doc="In the field's unit.")
 _VALUES = Param(type="array", required=True, doc="In the field's unit.")
 _REGION = Param(type="region", doc="The whole domain by default.")
 _IDS = Param(type="array", nullable=True, doc="Only the points with these ids.")
+_RESAMPLE = Param(
+    type="str",
+    choices=METHODS,
+    nullable=True,
+    doc="What a cell takes of the elements over it. By default their mean, but a sample if the field is of integers.",
+)
 _BY_CELL = {"field": _FIELD, "value": _VALUE, "region": _REGION}
 _BY_POINT = {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS}
 
-_STOCK: dict[str, dict[str, tuple[dict[str, Param], Handler]]] = {
+_STOCK: dict[str, dict[str, tuple[dict[str, Param], Stager]]] = {
     "mesh": {
         "set": (_BY_CELL, handlers.set_cells),
         "add": (_BY_CELL, handlers.add_to_cells),
-        "scatter": ({"field": _FIELD, "values": _VALUES, "region": _REGION}, handlers.scatter_cells),
+        "scatter": (
+            {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE},
+            handlers.scatter_cells,
+        ),
     },
     "points": {
         "set": (_BY_POINT, handlers.set_points),
@@ -48,13 +63,24 @@ _STOCK: dict[str, dict[str, tuple[dict[str, Param], Handler]]] = {
 def stock_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
     if spec.kind == "parameters":
         optional = {name: replace(params.typed(param), required=False) for name, param in spec.params.items()}
-        stock: dict[str, tuple[dict[str, Param], Handler]] = {"set": (optional, handlers.set_parameters)}
+        stock: dict[str, tuple[dict[str, Param], Stager]] = {"set": (optional, handlers.set_parameters)}
     else:
         stock = _STOCK[spec.kind] if any(map(_is_writable, spec.fields.values())) else {}
     return {
-        name: (CommandSpec(declared, spec.effects, stock=True, doc=handler.__doc__ or ""), handler)
-        for name, (declared, handler) in stock.items()
+        name: (CommandSpec(declared, spec.effects, stock=True, doc=stager.__doc__ or ""), partial(_write, stager))
+        for name, (declared, stager) in stock.items()
     }
+
+
+def stage(target: Any, name: str, /, **arguments: Any) -> Staged:
+    """What a stock command of a mesh or point set would do on this rank. Nothing changes until its `commit`."""
+    return _STOCK[target.spec.kind][name][1](target, **arguments)
+
+
+def _write(stager: Stager, target: Any, /, **arguments: Any) -> int:
+    staged = stager(target, **arguments)
+    staged.commit()
+    return staged.pieces
 
 
 def prepare(
@@ -90,6 +116,8 @@ def prepare(
                 raise BadRequest("ids must be a list of whole numbers that fit in 64 bits")
     if name == "scatter":
         _check_scatter(spec, checked, shapes)
+        if "resample" in declared:
+            checked |= _resampling(spec, checked["field"], checked["resample"])
         if isinstance(checked.get("region"), dict):
             _check_stretch(spec, declared["region"], args["region"])
     elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
@@ -161,6 +189,16 @@ def _check_scatter(spec: ObjectSpec, args: dict[str, Any], uploaded: dict[str, t
         raise BadRequest(f"values must be a {spec.dim}-D array with x last and no empty axis, not shape {shape}")
 
 
+def _resampling(spec: ObjectSpec, name: str, asked: str | None) -> dict[str, Any]:
+    """The arguments by which an entry states its own rule."""
+    is_float = np.dtype(dtype := spec.fields[name].dtype).kind == "f"
+    if asked == MEAN and not is_float:
+        raise BadRequest(f"{name} is {dtype}, which can't hold a mean; resample by sample, max or min")
+    method = asked or (MEAN if is_float else SAMPLE)
+    globe = crs.globe_of(spec) if method == MEAN else None
+    return {"resample": method} | ({"radians": globe.radians} if globe else {})
+
+
 def _check_stretch(spec: ObjectSpec, param: Param, region: Any) -> None:
     if params.placed_region(spec, param, region).reshaped:
         raise BadRequest(
@@ -179,6 +217,8 @@ def _check_values(command: str, name: str, field: Field, values: np.ndarray | fl
     if np.dtype(field.dtype).kind != "f" and isinstance(least, float) and np.any(values != np.floor(values)):
         raise BadRequest(f"{name} is {field.dtype}, so it takes only whole numbers")
     low, high = limits(field, np.dtype(field.dtype))
+    if np.dtype(field.dtype).kind == "f" and 0 < (size := max(most, -least)) < 1 and not np.array(size, field.dtype):
+        raise BadRequest(f"{name} is {field.dtype}, in which {size:g} would become 0")
     if command == "add":
         low, high, name = low - high, high - low, f"what is added to {name}"
     params.check_range(name, least, low, None, field.unit)

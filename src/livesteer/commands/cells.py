@@ -17,6 +17,7 @@ from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 
 BLOCK_CELLS_MAX = 1 << 14  # unless one patch has more: they stay in a core's cache, and malloc keeps their pages
+_NEARLY_HALF = 0.5 - 1e-9  # of a cell, so that one which only touches a box is not taken to overlap it
 Cut = tuple[int, ...]  # a level, then the first cell and the end along each axis, from a patch's corner and x first
 
 
@@ -36,6 +37,14 @@ class PatchCells:
             self._slices += (slice(cut[at] + spec.ghosts, cut[at + 1] + spec.ghosts),)
             cells *= cut[at + 1] - cut[at]
         self.rows_max = BLOCK_CELLS_MAX // cells if stacked else 1
+
+    @property
+    def level(self) -> int:
+        return self._cut[0]
+
+    def spans(self) -> list[list[list[int]]]:
+        """For each patch and each axis, x first: the first cell and the end, counted across the whole level."""
+        return (self._layout.lo[self.patches][:, :, None] + np.reshape(self._cut[1:], (-1, 2))).tolist()
 
     def centres(self) -> list[np.ndarray]:
         """The cells' x, y and perhaps z, each of which broadcasts to (patches, [z,] y, x)."""
@@ -80,3 +89,15 @@ def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool) -> l
     for block in found:
         block.keep_within(region)
     return [block for block in found if block.rows]
+
+
+def overlapping(spec: ObjectSpec, layout: Layout, box: Region, stacked: bool) -> list[PatchCells]:
+    """The cells that share more than an edge with a box, whether or not it holds their centres."""
+    grid, found = grid_of(spec), []
+    for level in np.unique(layout.level).tolist():
+        own = layout.level == level
+        patches = Layout(layout.level[own], layout.lo[own], layout.hi[own], layout.row[own])
+        bounds = np.reshape(grid.box(box.bounds), (2, 3))[:, : grid.dim]
+        wider = bounds + np.outer([-1, 1], grid.spacing[level] * _NEARLY_HALF)
+        found += blocks(spec, patches, Region(tuple(wider.ravel().tolist())), stacked)
+    return found

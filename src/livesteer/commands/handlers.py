@@ -1,68 +1,107 @@
 """What the stock commands do inside a rank.
 
-A cell's new value depends only on its old one and its centre, so results are the same for any placement. Arguments
-have passed `prepare`. Each handler returns the pieces that it touched on this rank, and its docstring is what clients
-are shown.
+A cell's new value depends only on its old one and its place, so results are the same for any placement. Arguments
+have passed `prepare`. A handler changes nothing: it finds out what the write will do on this rank, and returns that
+with the function that writes. Its docstring is what clients are shown.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable
-from typing import Any
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer.commands.cells import PatchCells, blocks
-from livesteer.commands.values import Change, Target, add, put
+from livesteer.commands.cells import PatchCells, blocks, overlapping
+from livesteer.commands.resampling import EXTREMES, MEAN, SAMPLE, Stretched
+from livesteer.commands.values import Change, Target, add, put, shortfall_of_add
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
+from livesteer.model.shortfall import Shortfall
 
 Ghosts = tuple[np.ndarray, np.ndarray]  # some ghost rows, and whether the region holds each one's owner
 
 
-def _write_cells(
-    target: Target, field: str, region: Region, change: Change, values: Callable[[PatchCells], Any]
-) -> int:
-    spec, part = target.spec, target.part()
-    found = blocks(spec, part.layout, region, isinstance(part.fields.get(field), np.ndarray))
+class Staged(NamedTuple):
+    """A write on one rank. `shortfall` is true of the values that the field had when it was staged."""
+
+    pieces: int
+    shortfall: Shortfall | None
+    commit: Callable[[], None]
+
+
+def _stage_cells(
+    target: Target,
+    field: str,
+    found: list[PatchCells],
+    change: Change,
+    values: Callable[[PatchCells], Any],
+    shortfall: Shortfall | None = None,
+) -> Staged:
     rows = [row for block in found for row in block.rows]
-    if rows:
-        storage = target.edit(field, np.array(rows))
+
+    def commit() -> None:
+        storage = target.edit(field, np.array(rows)) if rows else None
         for block in found:
             if change is put and block.mask is True and len(block.rows) > 1:
                 block.write(storage, values(block))  # with no need to read them
                 continue
             cells = block.read(storage)
-            change(spec.fields[field], cells, values(block), block.mask)
+            change(target.spec.fields[field], cells, values(block), block.mask)
             block.write(storage, cells)
-    return len(rows)
+
+    return Staged(len(rows), shortfall, commit)
 
 
-def set_cells(target: Target, field: str, value: float, region: Region) -> int:
+def _locate(target: Target, field: str) -> tuple[Any, Any, bool]:
+    """The layout, the field's storage, and whether that is one array."""
+    part = target.part()
+    storage = part.fields.get(field)
+    return part.layout, storage, isinstance(storage, np.ndarray)
+
+
+def set_cells(target: Target, field: str, value: float, region: Region) -> Staged:
     """Set a field in a region."""
-    return _write_cells(target, field, region, put, lambda block: value)
+    layout, _, stacked = _locate(target, field)
+    return _stage_cells(target, field, blocks(target.spec, layout, region, stacked), put, lambda block: value)
 
 
-def add_to_cells(target: Target, field: str, value: float, region: Region) -> int:
+def add_to_cells(target: Target, field: str, value: float, region: Region) -> Staged:
     """Add to a field in a region, stopping at the field's limits."""
-    return _write_cells(target, field, region, add, lambda block: value)
+    layout, storage, stacked = _locate(target, field)
+    found, shortfall = blocks(target.spec, layout, region, stacked), None
+    for block in found:
+        if short := shortfall_of_add(target.spec.fields[field], block.read(storage), value, block.mask):
+            shortfall += short
+    return _stage_cells(target, field, found, add, lambda block: value, shortfall)
 
 
-def scatter_cells(target: Target, field: str, values: np.ndarray, region: Region) -> int:
-    """Stretch an array over a region's bounds, lowest y first. Each cell takes the element under its centre."""
-    box = grid_of(target.spec).box(region.bounds)
+def scatter_cells(
+    target: Target, field: str, values: np.ndarray, region: Region, resample: str = SAMPLE, radians: float = 0.0
+) -> Staged:
+    """Stretch an array over a region's bounds, lowest y first. By default each cell takes its mean over that cell."""
+    # Log formats 1 to 3 state no `resample`, and sampled. `radians` is the unit of y, if that is a latitude.
+    spec, grid = target.spec, grid_of(target.spec)
+    layout, _, stacked = _locate(target, field)
+    array = Stretched(grid, values, grid.box(region.bounds), radians)
+    if resample in EXTREMES and region.is_box:
+        touched = overlapping(spec, layout, region, stacked)
+        return _stage_cells(target, field, touched, partial(_put_extremes, array, resample), lambda block: block)
+    found, shortfall = blocks(spec, layout, region, stacked), None
+    if resample == SAMPLE:
+        return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=not target.old_rules))
+    if resample == MEAN and region.is_box:
+        for block in overlapping(spec, layout, region, stacked):
+            if short := array.straddled(block, region):
+                shortfall += short
+    return _stage_cells(target, field, found, put, partial(array.reduce, method=resample), shortfall)
 
-    def under(block: PatchCells) -> np.ndarray:
-        index = []
-        for axis, centres in enumerate(block.centres()):
-            size = values.shape[-1 - axis]
-            share = (centres - box[axis]) / (box[axis + 3] - box[axis])
-            if not target.old_rules:  # on an edge, to within rounding, take the element that starts there
-                share += 8 * np.spacing(max(abs(box[axis]), abs(box[axis + 3]))) / (box[axis + 3] - box[axis])
-            index.append(np.clip(share * size, 0, size - 1).astype(np.int64))
-        return values[tuple(index[::-1])]
 
-    return _write_cells(target, field, region, put, under)
+def _put_extremes(array: Stretched, method: str, field: Any, cells: np.ndarray, block: PatchCells, where: Any) -> None:
+    """A dike must reach every cell that it touches. Where the array covers part of a cell, the old value competes."""
+    new, coverage = array.reduce(block, method).astype(cells.dtype), array.coverage(block)
+    np.copyto(cells, np.where(coverage < 1, EXTREMES[method](cells, new), new), where=coverage > 0)
 
 
 def _rows(target: Target, region: Region | None, ids: np.ndarray | None, ghosts: Ghosts | None = None) -> np.ndarray:
@@ -78,16 +117,21 @@ def check_components(field: str, values: Any, stored: np.ndarray) -> None:
         raise ValueError(f"values has the shape {values.shape[1:]} for each point, and {field} has {stored.shape[1:]}")
 
 
-def _write_points(target: Target, field: str, rows: np.ndarray, change: Change, values: Any) -> int:
+def _stage_points(target: Target, field: str, rows: np.ndarray, change: Change, values: Any) -> Staged:
     """Ghost rows are written too, so that they go on agreeing with their owners, but only owned ones count."""
     if not len(rows):
-        return 0
-    part = target.part()
-    old = part.fields[field][rows]
-    check_components(field, values, old)
-    change(target.spec.fields[field], old.T, np.transpose(values) if np.ndim(values) else values, True)
-    target.edit(field, rows)[rows] = old
-    return int(np.count_nonzero(~part.rows.ghost[rows]))
+        return Staged(0, None, lambda: None)
+    part, declared = target.part(), target.spec.fields[field]
+    stored, owned = part.fields[field], rows[~part.rows.ghost[rows]]
+    check_components(field, values, stored)
+
+    def commit() -> None:
+        new = stored[rows]
+        change(declared, new.T, np.transpose(values) if np.ndim(values) else values, True)
+        target.edit(field, rows)[rows] = new
+
+    shortfall = shortfall_of_add(declared, stored[owned], values, True) if change is add and len(owned) else None
+    return Staged(len(owned), shortfall, commit)
 
 
 def set_points(
@@ -97,9 +141,9 @@ def set_points(
     region: Region | None,
     ids: np.ndarray | None,
     ghosts: Ghosts | None = None,
-) -> int:
+) -> Staged:
     """Set a field at the points in a region, or with the given ids."""
-    return _write_points(target, field, _rows(target, region, ids, ghosts), put, value)
+    return _stage_points(target, field, _rows(target, region, ids, ghosts), put, value)
 
 
 def add_to_points(
@@ -109,23 +153,23 @@ def add_to_points(
     region: Region | None,
     ids: np.ndarray | None,
     ghosts: Ghosts | None = None,
-) -> int:
+) -> Staged:
     """Add to a field at the points in a region, or with the given ids, stopping at the field's limits."""
-    return _write_points(target, field, _rows(target, region, ids, ghosts), add, value)
+    return _stage_points(target, field, _rows(target, region, ids, ghosts), add, value)
 
 
-def scatter_points(target: Target, field: str, values: np.ndarray, ids: np.ndarray) -> int:
+def scatter_points(target: Target, field: str, values: np.ndarray, ids: np.ndarray) -> Staged:
     """Give each of some points its own value, or its own row of a field with several components."""
-    rows = _rows(target, None, ids)
-    if not len(rows):
-        return 0
-    order = np.argsort(ids)
+    rows, order = _rows(target, None, ids), np.argsort(ids)
     mine = values[order[np.searchsorted(ids, target.part().rows.ids[rows], sorter=order)]]
-    return _write_points(target, field, rows, put, mine)
+    return _stage_points(target, field, rows, put, mine)
 
 
-def set_parameters(target: Target, /, **values: Any) -> int:
+def set_parameters(target: Target, /, **values: Any) -> Staged:
     """Set the parameters that are named, and keep the others."""
-    for name, value in values.items():
-        target[name] = value
-    return 1
+
+    def commit() -> None:
+        for name, value in values.items():
+            target[name] = value
+
+    return Staged(1, None, commit)

@@ -9,9 +9,14 @@ from typing import Any, Protocol
 
 import numpy as np
 
+from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import Field, ObjectSpec
 
-Change = Callable[[Field, np.ndarray, Any, Any], None]  # of cells in place, by a command's values, where a mask is true
+# It changes cells in place, by a command's values, where a mask is true.
+Change = Callable[[Field, np.ndarray, Any, Any], None]
+_ROUNDING_MAX = 0.01  # An increment has arrived if rounding changes it by no more than this share.
+_CLIPPING_MAX = 1e-9  # A sum that only rounding takes past the limit, as 0.1 + 0.2 is past 0.3, has arrived too.
+_TINY = 1e-30  # Near zero, floats are no closer together than they are here.
 
 
 class Target(Protocol):
@@ -28,6 +33,11 @@ def _range_of(dtype: np.dtype) -> tuple[Any, Any]:
     if dtype.kind == "f":
         return float(np.finfo(dtype).min), float(np.finfo(dtype).max)
     return (0, 1) if dtype.kind == "b" else (np.iinfo(dtype).min, np.iinfo(dtype).max)
+
+
+@cache
+def _precision_of(dtype: np.dtype) -> float:
+    return float(np.finfo(dtype).eps) if dtype.kind == "f" else 0.0
 
 
 def limits(field: Field, dtype: np.dtype) -> tuple[Any, Any]:
@@ -49,11 +59,40 @@ def put(field: Field, cells: np.ndarray, values: Any, where: Any) -> None:
 def add(field: Field, cells: np.ndarray, value: float, where: Any) -> None:
     """A sum stops at the field's limit, and a value that is already past it is left alone."""
     low, high = limits(field, cells.dtype)
-    if cells.dtype.kind == "f":
-        new: np.ndarray = np.add(cells, value, dtype=np.float64)
-    elif cells.dtype.itemsize < 8:
-        new = cells.astype(np.int64) + int(max(-(2.0**40), min(value, 2.0**40)))
-    else:
-        new = cells.astype(object) + int(value)
+    new = _sums(cells, value)
     stop, keep, limit = (np.minimum, np.maximum, high) if value > 0 else (np.maximum, np.minimum, low)
     keep(cells, stop(new, limit, out=new), out=cells, where=where, casting="unsafe")
+
+
+def _sums(cells: np.ndarray, value: float) -> np.ndarray:
+    """In a type that is wide enough."""
+    if cells.dtype.kind == "f":
+        return np.add(cells, value, dtype=np.float64)
+    if cells.dtype.itemsize < 8:
+        return cells.astype(np.int64) + int(max(-(2.0**40), min(value, 2.0**40)))
+    return cells.astype(object) + int(value)
+
+
+def shortfall_of_add(field: Field, cells: np.ndarray, value: float, where: Any) -> Shortfall | None:
+    """What `add` would fail to add. The least and greatest of the cells usually show that it is nothing."""
+    low, high = limits(field, cells.dtype)
+    least, most = cells.min().item(), cells.max().item()
+    value = value if cells.dtype.kind == "f" else int(value)
+    is_resolved = max(most, -least, _TINY) * _precision_of(cells.dtype) < _ROUNDING_MAX * abs(value)
+    if not value or (is_resolved and low <= least + value and most + value <= high):
+        return None
+    with np.errstate(all="ignore"):
+        add(field, new := cells.copy(), value, True)
+        gained = (_sums(new, 0) - _sums(cells, 0)).astype(np.float64)
+        past = _sums(cells, value) > high if value > 0 else _sums(cells, value) < low
+        short = where & ~(np.abs(gained - value) <= np.where(past, _CLIPPING_MAX, _ROUNDING_MAX) * abs(value))
+        finite = short & np.isfinite(gained)
+        if not (count := int(short.sum())):
+            return None
+        return Shortfall(
+            clipped=int((finite & past).sum()),
+            rounded=int((finite & ~past).sum()),
+            nonfinite=count - int(finite.sum()),
+            asked=float(value) * count,
+            changed=float(gained[finite].sum()),
+        )

@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer import commands
+from livesteer.commands import reach
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_prices import CommandPrices
 from livesteer.gateway.placing import with_regions_placed
@@ -68,6 +69,7 @@ class BodyEncoder:
         declared = spec.commands[call.command]
         traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "stock": declared.stock}
         traits |= {"blob": uploads[0], "more_blobs": tuple(uploads[1:])} if uploads else {}
+        traits["surveyed"] = reach.needs_survey(spec, call.command, args, uploads)
         command = Command(spec.key, call.command, args, **traits)
         return replace(command, units=units_of(spec, command))
 

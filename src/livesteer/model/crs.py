@@ -7,8 +7,9 @@ from __future__ import annotations
 
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import lru_cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -17,6 +18,15 @@ from livesteer.model.spec import ObjectSpec
 
 DEGREES = "OGC:CRS84"  # longitude and latitude on WGS 84
 _TURNS_MAX = 8
+_DEGREE_WORDS = ("deg", "degree", "degrees", "°")
+
+
+class Globe(NamedTuple):
+    """The ellipsoid on which an object's x and y are longitude and latitude."""
+
+    radians: float  # in one unit of x and y
+    radius_m: float  # at the equator
+    eccentricity: float
 
 
 @lru_cache(32)
@@ -50,6 +60,23 @@ def transformer(source: str, target: str) -> Any:
         raise BadRequest(
             f"PROJ knows no way from {system(source).name} to {system(target).name}; reproject it in a GIS"
         ) from None
+
+
+def globe_of(spec: ObjectSpec) -> Globe | None:
+    """None if the object is flat. One in degrees that names no known system is taken to be on WGS 84."""
+    if spec.crs:
+        with suppress(BadRequest):
+            return _globe(spec.crs)
+    return _globe(DEGREES) if spec.unit.lower() in _DEGREE_WORDS and may_be_degrees(outline_of(spec)) else None
+
+
+@lru_cache(32)
+def _globe(text: str) -> Globe | None:
+    found = system(text)
+    if not found.is_geographic:
+        return None
+    major, minor = found.ellipsoid.semi_major_metre, found.ellipsoid.semi_minor_metre
+    return Globe(found.axis_info[0].unit_conversion_factor, major, math.sqrt(1 - (minor / major) ** 2))
 
 
 def turn(text: str) -> float:

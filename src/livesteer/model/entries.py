@@ -63,6 +63,7 @@ class Command(Struct, frozen=True, omit_defaults=True):
     cost_us: int = 0  # what its gateway expected it to take
     format: int = 0  # in which it was logged, and whose rules it keeps; formats 1 to 3 don't say
     units: dict[str, str] = {}
+    surveyed: bool = False  # it is rejected unless all of its input has somewhere to go, by `commands.reach`
 
     @property
     def kinds(self) -> frozenset[str]:

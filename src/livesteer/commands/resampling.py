@@ -1,0 +1,162 @@
+"""What each cell takes from an array that is stretched over a box.
+
+A cell's result depends only on its own edges, so it is the same, to the last bit, however the mesh is cut up.
+"""
+
+from __future__ import annotations
+
+import math
+from functools import cached_property
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from livesteer.commands.cells import PatchCells
+from livesteer.model.grid import Grid
+from livesteer.model.region import Region
+from livesteer.model.shortfall import Shortfall
+
+MEAN, MAX, MIN, SAMPLE = METHODS = ("mean", "max", "min", "sample")
+EXTREMES = {MAX: np.fmax, MIN: np.fmin}
+_WITHIN = "within"  # This method is the mean, with zeros beyond the array's ends.
+_SLAB_ELEMENTS = 1 << 20  # This bounds the temporary arrays of a patch that lies under a large array.
+_SLIVER = 1e-6  # An overlap of less than this share of a cell and of an element is rounding.
+_NOTABLE = 0.01  # A cell is reported if it gains or loses this share of the array's whole integral.
+
+
+class _Overlaps(NamedTuple):
+    """A row of cells along one axis, cut into stretches that each lie in one cell and one element."""
+
+    elements: np.ndarray  # of each stretch
+    weights: np.ndarray  # each stretch's share of its cell
+    within: np.ndarray  # the same, but 0 for the stretches beyond the array's ends
+    starts: np.ndarray  # each cell's first stretch, and then their number
+    coverage: np.ndarray  # the share of each cell that the array covers
+
+    def cut(self, first: int, end: int) -> _Overlaps:
+        """Only some of the cells."""
+        starts = self.starts[first : end + 1]
+        own = slice(starts[0], starts[-1])
+        return _Overlaps(
+            self.elements[own], self.weights[own], self.within[own], starts - starts[0], self.coverage[first:end]
+        )
+
+
+class Stretched:
+    """An array of ([z,] y, x) over a box of six numbers. Beyond its ends it goes on with its outermost elements.
+
+    `radians` is the size of the unit of y, if y is a latitude, and otherwise 0.
+    """
+
+    def __init__(self, grid: Grid, values: np.ndarray, box: list[float], radians: float = 0.0) -> None:
+        self._grid = grid
+        self._values = values
+        self._box = box
+        self._radians = radians
+        self._known: dict[tuple[int, int, int, int], _Overlaps] = {}
+
+    def sample(self, block: PatchCells, forgives_rounding: bool) -> np.ndarray:
+        """The element under each cell's centre. Log formats 1 and 2 did not forgive rounding on an element's edge."""
+        box, index = self._box, []
+        for axis, centres in enumerate(block.centres()):
+            size = self._values.shape[-1 - axis]
+            share = (centres - box[axis]) / (box[axis + 3] - box[axis])
+            if forgives_rounding:
+                share += 8 * np.spacing(max(abs(box[axis]), abs(box[axis + 3]))) / (box[axis + 3] - box[axis])
+            index.append(np.clip(share * size, 0, size - 1).astype(np.int64))
+        return self._values[tuple(index[::-1])]
+
+    @np.errstate(all="ignore")
+    def reduce(self, block: PatchCells, method: str) -> np.ndarray:
+        """The mean, maximum or minimum of the elements that each cell overlaps."""
+        return np.stack([self._reduce_patch(axes, method) for axes in self._overlaps(block)])
+
+    def coverage(self, block: PatchCells) -> np.ndarray:
+        """The share of each cell that the array covers."""
+        return np.stack([math.prod(np.ix_(*[it.coverage for it in axes])) for axes in self._overlaps(block)])
+
+    @np.errstate(all="ignore")
+    def straddled(self, block: PatchCells, box: Region) -> Shortfall | None:
+        """Reports the cells on the array's edge that get a notably different integral than the array has in them.
+
+        An array that is no finer than the cells just fills a region, as `set` does, and nothing is reported.
+        """
+        spacing = self._grid.by_level[block.level][1]
+        if all(own >= size * (1 - _SLIVER) for own, size in zip(self._element, spacing, strict=True)):
+            return None
+        found, area = None, math.prod(spacing)
+        for at, axes in enumerate(self._overlaps(block)):
+            if all(it.coverage.min() == 1 for it in axes):
+                continue
+            selected = box.contains(*[it[at] for it in block.centres()])
+            asked, got = self._reduce_patch(axes, _WITHIN), self._reduce_patch(axes, MEAN) * selected
+            notable = np.abs(asked - got) * area > _NOTABLE * self._magnitude
+            if count := int(np.count_nonzero(notable)):
+                totals = float(asked[notable].sum()) * area, float(got[notable].sum()) * area
+                found += Shortfall(straddling=count, asked=totals[0], changed=totals[1])
+        return found
+
+    @cached_property
+    def _element(self) -> list[float]:
+        """The sides of one element, x first."""
+        return [(self._box[axis + 3] - self._box[axis]) / size for axis, size in enumerate(self._values.shape[::-1])]
+
+    @cached_property
+    def _magnitude(self) -> float:
+        """The integral of the array's absolute values."""
+        rows = max(_SLAB_ELEMENTS * len(self._values) // self._values.size, 1)
+        slabs = (self._values[at : at + rows] for at in range(0, len(self._values), rows))
+        return sum(float(np.abs(it, dtype=np.float64).sum()) for it in slabs) * math.prod(self._element)
+
+    def _overlaps(self, block: PatchCells) -> list[list[_Overlaps]]:
+        """For each patch, along each of the array's axes."""
+        found = []
+        for spans in block.spans():
+            keys = [(block.level, axis, first, end) for axis, (first, end) in enumerate(spans)][::-1]
+            for key in keys:
+                if key not in self._known:
+                    self._known[key] = self._along(*key)
+            found.append([self._known[key] for key in keys])
+        return found
+
+    def _along(self, level: int, axis: int, first: int, end: int) -> _Overlaps:
+        size, element, low = self._values.shape[-1 - axis], self._element[axis], self._box[axis]
+        origin, spacing = self._grid.low[axis], self._grid.by_level[level][1][axis]
+        edges = (origin + np.arange(first, end + 1) * spacing - low) / element  # in elements, as all that follows
+        rounding = 8 * np.spacing(max(abs(low), abs(self._box[axis + 3]), abs(origin)))
+        slack = min(_SLIVER * min(element, spacing) + rounding, spacing / 8) / element
+        edges = np.where(np.abs(edges - edges.round()) <= slack, edges.round(), edges)
+        cuts = np.union1d(edges, np.arange(max(math.ceil(edges[0]), 0), min(math.floor(edges[-1]), size) + 1))
+        starts, lengths = np.searchsorted(cuts, edges), np.diff(cuts)
+        if axis == 1 and self._radians:
+            lengths *= np.cos((low + (cuts[:-1] + lengths / 2) * element) * self._radians).clip(1e-12)
+        inside, totals = (cuts[:-1] >= 0) & (cuts[1:] <= size), np.add.reduceat(lengths, starts[:-1])
+        weights = lengths / np.repeat(totals, np.diff(starts))
+        coverage = np.add.reduceat(lengths * inside, starts[:-1]) / totals
+        return _Overlaps(cuts[:-1].clip(0, size - 1).astype(np.int64), weights, weights * inside, starts, coverage)
+
+    def _reduce_patch(self, axes: list[_Overlaps], method: str) -> np.ndarray:
+        cells = len(axes[0].coverage)
+        if cells > 1 and math.prod([len(it.elements) for it in axes]) > _SLAB_ELEMENTS:
+            halves = axes[0].cut(0, cells // 2), axes[0].cut(cells // 2, cells)
+            return np.concatenate([self._reduce_patch([half, *axes[1:]], method) for half in halves])
+        data = self._values[tuple([slice(it.elements[0], it.elements[-1] + 1) for it in axes])]
+        for at, overlaps in enumerate(axes):
+            data = _reduce_axis(data.take(overlaps.elements - overlaps.elements[0], at), at, overlaps, method)
+        return data
+
+
+def _reduce_axis(data: np.ndarray, at: int, overlaps: _Overlaps, method: str) -> Any:
+    """From a value for each stretch along one axis to a value for each cell."""
+    starts = overlaps.starts[:-1]
+    shape = (-1, *(1,) * (data.ndim - 1 - at))
+    if method in EXTREMES:
+        return EXTREMES[method].reduceat(data, starts, at)
+    if method == _WITHIN:
+        return np.add.reduceat(data * overlaps.within.reshape(shape), starts, at)
+    if len(starts) == len(overlaps.elements):
+        return data
+    mean = np.add.reduceat(data * overlaps.weights.reshape(shape), starts, at)
+    # Rounding must not move a mean outside the values that it is of, which keeps a constant exact.
+    np.minimum(mean, np.maximum.reduceat(data, starts, at), out=mean)
+    return np.maximum(mean, np.minimum.reduceat(data, starts, at), out=mean)
