@@ -11,6 +11,7 @@ from random import Random
 from typing import Any
 
 from livesteer.model.entries import Outcome, Progress
+from livesteer.model.errors import Resumed
 from livesteer.wire import codec
 from tests.simulator import checks
 from tests.simulator.checks import require
@@ -240,11 +241,18 @@ class Trial:
             self._until(lambda: self._all_settled() or self._applied() > applied, "a command is left", deadline)  # noqa: B023
             deadline = max(deadline, world.now + HEALED_S)
         views = ("sum", "census") if self._variety else ("census",)
+        outrun = [user.run.session.seen.attempt < world.job.attempt for user in world.users]
         calls = [
             (user.ask(view, timeout_s=HEALED_S), user.send(timeout_s=HEALED_S))
             for user, view in zip(world.users, cycle(views))
         ]
-        self._until(lambda: all(a.finished and s.outcome for a, s in calls), "a new call has not ended", deadline)
+        self._until(lambda: all(a.finished and s.finished for a, s in calls), "a new call has not ended", deadline)
+        # A client that had last seen a later step of an earlier attempt is refused, but now it has looked again.
+        calls = [
+            (asked, user.send(timeout_s=HEALED_S) if behind and isinstance(sent.error, Resumed) else sent)
+            for user, behind, (asked, sent) in zip(world.users, outrun, calls, strict=True)
+        ]
+        self._until(lambda: all(sent.outcome for _, sent in calls), "a new command has not applied", deadline)
         for asked, _ in calls:
             require(asked.reply and asked.reply.complete, "not whole", f"after healing: {asked}")
         self._until(lambda: not self._leftovers(), "a finished query has left something behind", world.now + HEALED_S)

@@ -263,6 +263,7 @@ class Agent:
         figures = details.process_figures() | {
             "ranks": len(self.frames.readers),
             "ranks_running": count_running(self.frames.readers),
+            "step": self._ranks.state().step,
             "shared_cores": self.meter.shared,
             "price": self.meter.price,
             "answered": self.answerer.answered,

@@ -49,7 +49,6 @@ class PendingCommand:
         self.submit, self.size, self.deadline = submit, size, deadline
         self.acked = acked  # the caller's: gives the ticket, or raises, by the deadline
         self.ticket: Any = None
-        self.given_at = acked.get_loop().time()
         self.upload: asyncio.Task[list[Blob]] | None = None  # of arrays that must be stored before the command is sent
         self.settled = asyncio.Event()
         self.index: int | None = None
@@ -218,7 +217,6 @@ class Pipeline:
     def _send(self, order: PendingCommand, link: Link) -> None:
         submit = order.submit
         submit.id, (submit.acked, submit.proof) = next(self._ids), self._acked
-        submit.age_s = self._loop.time() - order.given_at
         if len(order.ids) > len(self._gateways.peers):
             del self._copies[order.ids.pop(0)]
         order.ids.append(submit.id)

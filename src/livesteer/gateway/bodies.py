@@ -40,7 +40,7 @@ class BodyEncoder:
         command = self._command(call, request.uploads)
         command = replace(command, cost_us=self._prices.stamp_us(command), format=FORMAT)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
-        body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen, request.age_s)))
+        body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen)))
         if len(body) > ENTRY_BYTES_MAX:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
         return command, body

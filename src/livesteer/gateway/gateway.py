@@ -165,7 +165,7 @@ class Gateway:
             self.spawn(self.services.get(type(request), self._log_server.serve)(link, request))
 
     def _log_changed(self) -> None:
-        self.run_state.note_attempt(self.log.attempt)
+        self.run_state.newest_attempt = self.log.attempt
         self._confirmed.log_changed()
         if self._log_unread and not self.log.is_unread:  # only the log can say which receipts are lacking
             self._log_unread = False

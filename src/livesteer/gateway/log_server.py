@@ -50,8 +50,9 @@ class LogServer:
                     await self._refuse_while_running(request.after, request.if_heard)
                 await self._recorder.save_last_steps()
                 await self._recorder.weigh_checkpoint(request.progress)
+                reached = await self._newest_step()
                 return tree.Granted(
-                    await log.begin_attempt(request.nonce, request.progress, request.skip, request.after)
+                    await log.begin_attempt(request.nonce, request.progress, request.skip, request.after, reached)
                 )
             case tree.Seal():
                 return tree.Granted(await log.seal(request.attempt, request.step))
@@ -68,6 +69,7 @@ class LogServer:
                 if known and request.actions_from is not None:
                     script.of_format_1 = await log.saved_in_format_1()
                 script.unsure, script.upgraded = log.unsure, log.upgraded
+                script.holds = log.holds
                 script.old_closings = log.old_closings
                 started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
                 return tree.Page(script, saved, log.attempt, started)
@@ -78,6 +80,16 @@ class LogServer:
                     await asyncio.wait_for(self._recorder.until(lambda: log.saved >= last), _FINISH_S)
                 return tree.Granted(await log.save_outcomes(request.attempt, request.outcomes))
         raise Unavailable(f"{type(request).__name__} is not a request")
+
+    async def _newest_step(self) -> int:
+        """The last attempt's, as far as any node knows. Ranks tell their node of a step before a client sees it."""
+        run_state, attempt = self._recorder.run_state, self._log.attempt
+        if run_state.attempt != attempt:
+            return -1
+        found = None
+        if run_state.heard:
+            found, _ = await self._tallies.ask_nodes(attempt, details.PATH, {}, self._cluster.silence_s)
+        return max([run_state.reached, *[int(it["step"]) for it in (found or {}).values()]])
 
     async def _refuse_while_running(self, attempt: int, if_heard: bool) -> None:
         """A run has one live attempt. Without proof that this one lives, the next may begin, and fences it off."""

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 from livesteer.gateway.receipts import ReceiptCollector
 from livesteer.gateway.run_state import RunState
-from livesteer.model.entries import Command, Outcome, Progress, short_hash
+from livesteer.model.entries import Command, Outcome, Progress, held_until, short_hash
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
 from livesteer.tree.children import Children
 from livesteer.wire import codec
@@ -62,7 +62,8 @@ class Recorder:
     @property
     def held_until(self) -> int:
         """The step that a resumed run must pass before it applies the next command, or -1."""
-        return max(self._next[1], self._log.acted_step) if self._next[0] == self._log.saved + 1 else -1
+        log, (index, after_step) = self._log, self._next
+        return max(after_step, log.acted_step, held_until(log.holds, index)) if index == log.saved + 1 else -1
 
     def take(self, receipts: Receipts) -> None:
         self.receipts.take(receipts)

@@ -10,7 +10,7 @@ from livesteer.grant.grant import Funds
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import query_key
 from livesteer.model.cluster import Cluster
-from livesteer.model.errors import BadRequest
+from livesteer.model.errors import BadRequest, Resumed
 from livesteer.model.grid import grid_of
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import View, load_view
@@ -32,7 +32,6 @@ class RunState:
     def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt, self.has_stations = 0, bool(cluster.stations)
         self.newest_attempt = 0  # that the log knows
-        self._resumed_at = -math.inf  # when that followed the one before, if this gateway saw it
         self.everyone = self.heard = 0  # sets of ranks
         self.vitals = tree.Vitals()
         self.price = 1.0  # of an agent's CPU time, as last heard
@@ -116,17 +115,18 @@ class RunState:
         """The latest step of which anything has been heard. News of an object can come before that of its step."""
         return max(self.step, self._children.catalogue.step)
 
-    def note_attempt(self, attempt: int) -> None:
-        """Only a lone gateway knows when one begins. One of several may hear of it at any time afterwards."""
-        if attempt != self.newest_attempt:
-            begins = attempt == self.newest_attempt + 1 and len(self._cluster.gateways) == 1
-            self._resumed_at = self._clock() if begins else -math.inf
-            self.newest_attempt = attempt
+    def step_to_follow(self, seen: api.Seen) -> int:
+        """The step after which a new command applies. That is never before what its sender has seen.
 
-    def step_to_follow(self, seen: api.Seen, age_s: float) -> int:
-        """For a command that was given so long ago. One that is newer than a resume is not held for the old steps."""
-        is_older = seen.attempt == self.newest_attempt - 1 and self._clock() - age_s < self._resumed_at
-        return max(self.reached, seen.step if is_older or seen.attempt == self.attempt else -1)
+        To wait for a step of an attempt that is over would hold up everybody's commands, so this refuses instead.
+        """
+        if seen.attempt < self.attempt and seen.step > self.reached:
+            raise Resumed(
+                f"the run has been resumed, and is at step {self.reached} of attempt {self.attempt}. This client last "
+                f"saw step {seen.step} of attempt {seen.attempt}, so its command is refused; look at the run again, "
+                "and send the command if it is still wanted"
+            )
+        return max(self.reached, seen.step)
 
     @property
     def cut_off(self) -> bool:

@@ -27,7 +27,7 @@ from livesteer.log.records import Damaged, tag_of
 from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Submission, answer_to, clip
 from livesteer.log.state import State
 from livesteer.log.store import RefusedStore, Store, cancel
-from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Outcome, Progress
+from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Hold, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
 
 if TYPE_CHECKING:
@@ -216,6 +216,10 @@ class CommandLog:
         return self._state.last_closing
 
     @property
+    def holds(self) -> tuple[Hold, ...]:
+        return self._state.control.holds
+
+    @property
     def unsure(self) -> tuple[int, int]:
         return self._state.unsure
 
@@ -309,7 +313,9 @@ class CommandLog:
     def _save(self, attempt: int, outcomes: list[Outcome], size: int) -> asyncio.Future[int]:
         return self._enqueue(lambda draft: draft.save(attempt, outcomes), size, reserved=True)
 
-    async def begin_attempt(self, nonce: str, progress: Progress | None, skip: Sequence[int], after: int = 0) -> int:
+    async def begin_attempt(
+        self, nonce: str, progress: Progress | None, skip: Sequence[int], after: int = 0, reached: int = -1
+    ) -> int:
         """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce.
 
         With `after`, it returns 0 and changes nothing unless that is still the newest attempt.
@@ -318,7 +324,7 @@ class CommandLog:
         async def decide(draft: Draft) -> int:
             if after and draft.control.attempt != after and clip(nonce) not in draft.control.nonces:
                 return 0
-            return await resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip))
+            return await resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip), reached)
 
         return await self._enqueue(decide, alone=True, reserved=True)
 

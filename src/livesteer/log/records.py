@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.model.entries import FORMAT, Entry, Outcome, chain, genesis, unknown_kind
+from livesteer.model.entries import FORMAT, Entry, Hold, Outcome, chain, genesis, unknown_kind
 from livesteer.model.errors import Unavailable
 
 MARKED_FORMAT = 3  # the first with revisions and marks of closing
@@ -56,6 +56,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     budget_changes: int = 0
     budget_over: str = ""  # the `Cluster.budget_id` of the start in which `budget` was set
     passed: tuple[tuple[int, int], ...] = ()  # (first index, last index) that a resume had to repeat, up to a closing's
+    holds: tuple[Hold, ...] = ()
 
     def amend(self, outcome: Outcome) -> Outcome:
         """A saved outcome, as it stands after the moves and skips."""

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from msgspec.structs import replace
 
 from livesteer.log.rules import Draft
-from livesteer.model.entries import BACKLOG_MAX, CANCEL, Command, Entry, Outcome, Progress, times_differ
+from livesteer.model.entries import BACKLOG_MAX, CANCEL, Command, Entry, Hold, Outcome, Progress, times_differ
 from livesteer.model.errors import BadRequest
 from livesteer.model.failing import fails_otherwise
 from livesteer.wire import codec
@@ -35,14 +35,26 @@ class Past(NamedTuple):
     skipping: list[tuple[Entry, Outcome | None]]  # the entries that are to be skipped
 
 
-async def begin_attempt(draft: Draft, history: History, nonce: str, progress: Progress | None, skip: list[int]) -> int:
-    """`draft` must be empty, because `history` shows only what is stored."""
+async def begin_attempt(
+    draft: Draft, history: History, nonce: str, progress: Progress | None, skip: list[int], reached: int
+) -> int:
+    """`draft` must be empty, because `history` shows only what is stored. The last attempt has `reached` that step."""
     control = draft.control
     if nonce in control.nonces:
         return control.attempt - control.nonces[::-1].index(nonce)
     fork(draft, await _read_past(history, progress, skip), progress, skip)
-    draft.control = replace(draft.control, nonces=(*control.nonces, nonce)[-NONCES_MAX:])
+    holds = _holds(draft, reached)
+    draft.control = replace(draft.control, nonces=(*control.nonces, nonce)[-NONCES_MAX:], holds=holds)
     return draft.control.attempt
+
+
+def _holds(draft: Draft, reached: int) -> tuple[Hold, ...]:
+    """Whoever sent an undecided command may have seen that step, by any gateway, so the command must follow it."""
+    standing = [(last, step) for last, step in draft.control.holds if last > draft.saved and step > reached]
+    covered = bool(standing) and standing[-1][0] == draft.head
+    return tuple(
+        standing if covered or draft.head == draft.saved or reached < 0 else [*standing, (draft.head, reached)]
+    )
 
 
 async def _read_past(history: History, progress: Progress | None, skip: list[int]) -> Past:

@@ -139,6 +139,10 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
         return self.moved and self.closing and not self.revised and self.status != "skipped"
 
 
+# An attempt began while the entries up to this index were undecided, and the attempt before it had reached this step.
+Hold = tuple[int, int]
+
+
 class Progress(Struct, frozen=True):
     """How far an attempt has applied the log. A checkpoint holds one, encoded as MessagePack."""
 
@@ -192,6 +196,7 @@ class Script(Struct):
     unsure: tuple[int, int] = (0, -1)  # the entries that an earlier release may have decided again, after a skip
     upgraded: bool = False  # an earlier release began the run
     old_closings: int = 0  # the last entry that `close()` applied in format 3, whose closings may be passed
+    holds: tuple[Hold, ...] = ()
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:
@@ -199,6 +204,11 @@ class Script(Struct):
         script = cls(run_id, entries, [it.step or 0 for it in outcomes], sorted(skipped), unusual)
         script.times = [it.time for it in outcomes] if script.skipped else []
         return script
+
+
+def held_until(holds: Iterable[Hold], index: int) -> int:
+    """The step that an attempt must pass before it decides this entry, or -1."""
+    return max([step for last, step in holds if index <= last], default=-1)
 
 
 def unknown_kind(kinds: Iterable[str]) -> str:

@@ -18,6 +18,12 @@ class BadRequest(SteeringError, ValueError):
     code = "bad_request"
 
 
+class Resumed(BadRequest):
+    """The run has been resumed from before the last step that this client saw. The command will never apply."""
+
+    code = "resumed"
+
+
 class Unauthorized(SteeringError):
     """The token is wrong, revoked or may only watch. The request changed nothing."""
 

@@ -35,6 +35,7 @@ from livesteer.model.entries import (
     Outcome,
     Progress,
     genesis,
+    held_until,
     short_hash,
     times_differ,
 )
@@ -354,7 +355,8 @@ class Commands:
             return False
         if self._attempt > 1 and self._step + self._draining > self._held_until:  # the first can't be behind a client
             after_step = decode_command(ledger.pending[0].body).after_step
-            self._held_until = -math.inf if after_step is None else after_step
+            held = held_until(repeats.holds, ledger.applied + 1)
+            self._held_until = max(-math.inf if after_step is None else after_step, held if held >= 0 else -math.inf)
         return self._step + self._draining > max(self._held_until, self._repeated_at, repeats.acted_step)
 
     def _waits_for_publish(self) -> bool:

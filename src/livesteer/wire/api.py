@@ -172,8 +172,7 @@ class Submit(Message):
     void: bool = False
     proof: str = ""  # from the Ack of `acked`
     untyped: dict[str, Any] = {}  # arguments from a URL as they read with no declaration, by which a repeat is known
-    seen: Seen = Seen()  # a resumed run applies it only after that step, if it was given before the resume
-    age_s: float = 0.0  # since it was given
+    seen: Seen = Seen()  # as it was given; it applies only after that step, or is refused
 
 
 class Ack(Message):
@@ -307,8 +306,8 @@ class Failure(Message):
     def error(self) -> errors.SteeringError:
         if self.code == errors.Overloaded.code:
             return errors.Overloaded(self.message, self.retry_after_s or 0.1)
-        kinds = {kind.code: kind for kind in (errors.BadRequest, errors.Unauthorized, errors.RankDied, errors.Ended)}
-        return kinds.get(self.code, errors.Unavailable)(self.message)
+        kinds = (errors.BadRequest, errors.Resumed, errors.Unauthorized, errors.RankDied, errors.Ended)
+        return {kind.code: kind for kind in kinds}.get(self.code, errors.Unavailable)(self.message)
 
 
 Request = Login | Ping | Query | QueryAll | Submit | Await | Describe | History | Inspect | SetBudget

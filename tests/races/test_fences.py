@@ -1,0 +1,88 @@
+"""A command never applies before a step that its sender had seen, whatever attempt that step was of."""
+
+from __future__ import annotations
+
+import pytest
+
+from livesteer import Resumed
+from tests.races.support import acked, answered, outcome
+from tests.races.test_schedules import run_to
+
+
+def seen_by(world, user):
+    return answered(world, user.ask("probe")).reply.step
+
+
+def resume(world):
+    job = world.launch(world.jobs[0].checkpoints[0])
+    world.until(lambda: job.attempt and world.is_whole(), "the ranks have not resumed")
+
+
+def running(boot, **shape):
+    world = boot(lane="boundary", **shape)
+    run_to(world, 150)
+    return world
+
+
+@pytest.mark.parametrize("sender", ["the viewer", "a stranger at another gateway"])
+def test_a_command_that_is_acked_before_a_resume_follows_the_last_step_that_anybody_saw(boot, sender):
+    world = running(boot, gateways=3)
+    viewer, stranger = world.user("ann", (0,)).ready(), world.user("bob", (2,)).ready()
+    for _ in range(6):
+        seen = seen_by(world, viewer)
+    world.job.kill()
+    sent = acked(world, (viewer if sender == "the viewer" else stranger).send())
+    resume(world)
+    assert outcome(world, sent).step > seen
+
+
+def test_the_step_to_follow_outlasts_a_second_resume(boot):
+    world = running(boot, gateways=3)
+    viewer, stranger = world.user("ann", (0,)).ready(), world.user("bob", (2,)).ready()
+    for _ in range(6):
+        seen = seen_by(world, viewer)
+    world.job.kill()
+    sent = acked(world, stranger.send())
+    resume(world)
+    world.job.kill()
+    resume(world)
+    assert outcome(world, sent).step > seen
+
+
+@pytest.mark.parametrize("gateways", [1, 3])
+def test_a_command_in_doubt_is_refused_for_good_if_the_run_has_gone_back(boot, gateways):
+    world = running(boot, gateways=gateways)
+    user = world.user("ann").ready()
+    seen_by(world, user)
+    mend = world.cut("ann")
+    sent = user.send(timeout_s=60)
+    world.job.kill()
+    resume(world)
+    world.kill("gateway0")
+    world.start("gateway0")
+    mend()
+    world.until(lambda: sent.refused or sent.outcome, "the command is still in doubt")
+    assert sent.refused and isinstance(sent.error, Resumed)
+
+
+def test_a_client_that_looks_again_can_steer_at_once_and_holds_nobody_up(boot):
+    world = running(boot)
+    idle, other = world.user("ann").ready(), world.user("bob").ready()
+    seen = seen_by(world, idle)
+    world.job.kill()
+    resume(world)
+    stale = idle.send()
+    world.until(lambda: stale.refused, "the command has not been refused")
+    assert outcome(world, other.send()).step < seen
+    seen_by(world, idle)
+    assert outcome(world, idle.send()).step < seen
+
+
+def test_a_client_that_has_not_looked_can_steer_once_the_run_is_past_what_it_saw(boot):
+    world = running(boot)
+    user = world.user("ann").ready()
+    seen = seen_by(world, user)
+    world.job.kill()
+    resume(world)
+    run_to(world, seen + 20)
+    assert outcome(world, user.send()).status == "applied"
