@@ -55,7 +55,6 @@ static PyMethodDef functions[] = {
     {"match_points", shielded_match_points, METH_VARARGS},
     {"overlap", py_overlap, METH_O},
     {"paint", shielded_paint, METH_VARARGS},
-    {"recounted", (PyCFunction)(void (*)(void))py_recounted, METH_FASTCALL},
     {"rows", py_rows, METH_O},
     {"select", shielded_select, METH_VARARGS},
     {"spans", py_spans, METH_O},
@@ -65,7 +64,6 @@ static PyMethodDef functions[] = {
     {"tally_points", shielded_tally_points, METH_VARARGS},
     {"trace", shielded_trace, METH_VARARGS},
     {"uncover", py_uncover, METH_VARARGS},
-    {"variable", py_variable, METH_VARARGS},
     {"without_traps", py_without_traps, METH_VARARGS},
     {NULL},
 };

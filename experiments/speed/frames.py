@@ -82,8 +82,7 @@ class Rank:
         self.water.set_bounds("level", high=self.bounds)
         self.writer.ints[control.PROVED] = serial - 1
         self.publisher.publish(serial, serial, 0.0, 0, self.objects, False)
-        for it in self.objects:
-            it.touched()
+        self.publisher.bindings.end_bounds()
 
 
 def cold_us(call: Callable[..., Any], *arguments: Any) -> float:

@@ -79,7 +79,7 @@ class Rank:
             for name in GAUGES:
                 self.gauges[name] = lambda array=np.zeros(3): array
         for name in water.stored if regrid else self.arrays:
-            old, values = water.arrays.get(name), self.arrays.get(name, self.arrays["u"])
+            old, values = water[name] if name in water.bound else None, self.arrays.get(name, self.arrays["u"])
             water[name] = lambda array=self.publisher.empty(values.shape, values.dtype): array
             water[name][...] = values
             if old is not None:

@@ -1,7 +1,6 @@
 """The array loops, compiled from native/. Grids and tables are opaque. `views.formats` packs questions."""
 
 from collections.abc import Callable, Sequence
-from types import FrameType
 from typing import Any
 
 import numpy as np
@@ -102,9 +101,3 @@ def checksum(array: np.ndarray, rows: bytes, ghosts: int, seed: int, cells: byte
 
 def digest(array: np.ndarray, rows: bytes, /) -> int:
     """Of every cell in the rows whose flags are set, or with no flags in all. It doesn't depend on the strides."""
-
-def recounted(watches: dict[str, Any], arrays: dict[str, Any], /) -> bool:
-    """Whether any watch's `counts` are no longer what `getrefcount` gives for its field's array, and for any base."""
-
-def variable(frame: FrameType, name: str, /) -> Any:
-    """A local or enclosed variable of a function's frame, or None. Unlike `f_locals`, it leaves no references."""

@@ -41,7 +41,7 @@ class Scene:
     def compute(self):
         """A step into a new lent array, and the reduction that ends it."""
         self.step += 1
-        old = self.water["level"] if "level" in self.water.functions else None
+        old = self.water["level"] if "level" in self.water.bound else None
         level = self.filled(self.step)
         self.water["level"] = lambda: level
         if old is not None:
@@ -59,8 +59,7 @@ class Scene:
         """The frame, or None if there was no room."""
         self.serial += 1
         kept = self.publisher.publish(self.serial, self.step, self.step / 10, 0, self.objects, lasting)
-        for it in self.objects:
-            it.touched()
+        self.publisher.bindings.end_bounds()
         self.frames.scan()
         frame = self.frames.frame(1, self.serial)
         assert frame is None or kept

@@ -37,6 +37,8 @@ class Marsh(Run):
         self.lo = np.stack([4 * np.arange(PATCHES), np.zeros(PATCHES, int)], 1)
         self.water.set_layout(np.zeros(PATCHES), self.lo, self.lo + 4)
         self.state = {name: self.steering.empty((PATCHES, 4, 4)) for name in FIELDS}
+        for name in FIELDS:
+            self.water[name] = lambda name=name: self.state[name]
         self.water["bed"] = np.add(0, np.zeros((PATCHES, 4, 4)), out=self.steering.empty((PATCHES, 4, 4)))
         self.board, self.regridded = Board(self.cluster.node_dir("n"), 1, 1), False
         self.agent_s = 0.0  # for each step
@@ -51,12 +53,9 @@ class Marsh(Run):
             self.water.edit("bed", [0])[0], self.regridded = self.step, True
         self.board.floats[board.AGENT_S] += self.agent_s
         steering.agree(0.5)
-        if steering.looking:
-            for name, array in self.state.items():
-                self.water[name] = array
-            if self.regridded:
-                self.water.set_layout(np.zeros(PATCHES), self.lo, self.lo + 4)
-                self.regridded = False
+        if steering.looking and self.regridded:
+            self.water.set_layout(np.zeros(PATCHES), self.lo, self.lo + 4)
+            self.regridded = False
         steering.apply(self.step, 0.0)
         steering.publish(self.step, 0.0)
 

@@ -25,14 +25,11 @@ def edited(tmp_path, ghosts=0):
 
 
 @pytest.mark.parametrize("every", [1, 4])
-@pytest.mark.parametrize("running", [True, False])
-def test_an_edit_of_one_row_costs_far_less_than_a_copy(tmp_path, every, running):
+def test_an_edit_of_one_row_costs_far_less_than_a_copy(tmp_path, every):
     scene, count = Scene(tmp_path), 4000
     wells = scene.points("wells", bed=Field(static=True))
     wells.set_rows(np.arange(count), np.zeros((count, 2)))
     wells["bed"] = bed = np.add(np.zeros((count, 1000)), 0, out=scene.publisher.empty((count, 1000), float))
-    if running:
-        wells.touched()  # a boundary
     edits_s, copies_s, other = [], [], np.ones_like(bed)
     for turn in range(12):
         began = thread_time()
@@ -158,7 +155,8 @@ def test_the_copies_are_bounded_and_are_given_up_when_edits_cease(tmp_path):
 
 def test_with_no_room_for_a_copy_frames_name_the_array(tmp_path, monkeypatch):
     scene = Scene(tmp_path, cells=CELLS)
-    scene.water["level"], allocate = scene.water["bed"], os.posix_fallocate
+    scene.water["level"] = lambda: scene.water["bed"]
+    allocate = os.posix_fallocate
     scene.publish()
     scene.water.edit("bed", [1])[1] = 1
     scene.publish()

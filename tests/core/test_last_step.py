@@ -1,9 +1,5 @@
 """What closing keeps when the last boundary kept no frame, and which timed actions `publish` may run."""
 
-import sys
-from textwrap import indent
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
@@ -12,7 +8,6 @@ from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control
 from livesteer.model.cluster import Cluster, GatewayPlace
 from livesteer.model.entries import SCHEDULE, Command, Script
-from livesteer.rank import places
 from livesteer.rank.boundary import Boundary
 from livesteer.rank.comm import Alone
 from livesteer.rank.ending import Sealer
@@ -62,7 +57,7 @@ class Run:
 def test_a_timed_write_reaches_the_solver_or_is_rejected(tmp_path, monkeypatch, way):
     run = Run(tmp_path, monkeypatch, first=[Command("", SCHEDULE, {"at_time": 10.0}, parts=(ADD,))])
     steering, device, host = run.steering, np.zeros((4, 4)), np.zeros((4, 4))
-    run.water["level"] = device if way == "at once" else host
+    run.water["level"] = lambda: device if way == "at once" else host
     for step in range(1, 21):
         host[...] = device
         steering.agree(1.0)
@@ -78,46 +73,4 @@ def test_a_timed_write_reaches_the_solver_or_is_rejected(tmp_path, monkeypatch, 
             device[...] = host
             steering.publish(step, float(step))
     fate = steering._writer.control.receipts.read(0, 1).fate
-    assert (fate, device.max()) == (("applied", 5) if way in ("timed", "at once") else ("rejected", 0))
-
-
-APPLY, PUBLISH = "steering.apply(step)", "steering.publish(step, time=step * 0.1)"
-STRAIGHT = {
-    "plain": [APPLY, PUBLISH],
-    "on one line": [f"now = step; {APPLY}; {PUBLISH}"],
-    "through attributes": [f"model.{APPLY}", f"model.{PUBLISH}"],
-    "with a clock": ["steering.apply(step=step)", "steering.publish(step, float(step))"],
-    "in a branch": ["if step:", f"    {APPLY}", f"    {PUBLISH}"],
-    "among many names": [*[f"name{at} = model.__doc__" for at in range(300)], APPLY, PUBLISH],
-}
-CROOKED = {
-    "a copy": [APPLY, "model.cells[:] = []", PUBLISH],
-    "a call": [APPLY, "model.cells.clear()", PUBLISH],
-    "effects": [f"effects = {APPLY}", PUBLISH],
-    "a branch": [APPLY, f"if step: {PUBLISH}"],
-    "a method of its own": [f"model.{APPLY}", "model.publish(step, 0.0)"],
-    "a function of its own": [APPLY, "publish(step, 0.0)"],
-    "publishing first": [PUBLISH, APPLY],
-}
-
-
-@pytest.mark.parametrize("where", ["function", "module"])
-@pytest.mark.parametrize("loop", [*STRAIGHT, *CROOKED])
-def test_only_a_loop_with_nothing_between_its_calls_is_taken_for_one(where, loop):
-    """Python rewrites a loop as it warms up."""
-
-    class Calls:
-        def apply(self, step):
-            caller = sys._getframe(1)
-            found.add(places.leads_straight_to_publish(caller.f_code, caller.f_lasti))
-
-        def publish(self, step, time):
-            pass
-
-    found, steering = set(), Calls()
-    program = "for step in range(1, 100):\n" + indent("\n".join((STRAIGHT | CROOKED)[loop]), "    ")
-    if where == "function":
-        program = f"def main(steering, model):\n{indent(program, '    ')}\nmain(steering, model)"
-    model = SimpleNamespace(steering=steering, publish=steering.publish, cells=[])
-    exec(program, {"steering": steering, "model": model, "publish": steering.publish})
-    assert found == {loop in STRAIGHT}
+    assert (fate, device.max()) == (("applied", 5) if way == "timed" else ("rejected", 0))

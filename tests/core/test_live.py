@@ -17,7 +17,7 @@ from tests.core.scene import KEY, Scene
 @pytest.fixture
 def scene(tmp_path):
     made = Scene(tmp_path)
-    made.water["level"] = made.filled(1.0)
+    made.water["level"] = lambda array=made.filled(1.0): array
     made.live = LiveMesh(made.water, 0)
     return made
 
@@ -27,21 +27,22 @@ def ask(scene, view, **args):
     path = spec.views[view].path
     plan = load_view(path).plan(spec, {"field": "level"} | args, 1)
     answers = batch.answer(batch.pack(1, KEY, path, plan), lambda _: scene.live.at(scene.step, 0.0))
-    scene.water.touched()
+    scene.publisher.bindings.end_bounds()
     return batch.finish(spec, path, plan, batch.split([answers])[1], whole=True)["value"]
 
 
 def test_answers_follow_new_arrays_values_and_layouts_and_keep_no_array_alive(scene):
-    first = scene.water["level"] = np.arange(6.0)[:, None, None] * np.ones(scene.shape)
+    first = np.arange(6.0)[:, None, None] * np.ones(scene.shape)
+    scene.water["level"] = lambda: first
     assert (ask(scene, "max"), ask(scene, "probe", at=(0.5, 0.5))) == (5, 0)
     first += 1
     assert ask(scene, "max") == 6
     scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + 32, row=np.arange(6)[::-1])
     assert ask(scene, "probe", at=(0.5, 0.5)) == 6
     gone, first = weakref.ref(first), np.zeros(scene.shape)
-    scene.water["level"] = first
+    scene.water["level"] = lambda: first
     assert gone() is None and ask(scene, "max") == 0
-    scene.water["level"] = first[:5]
+    scene.water["level"] = lambda array=first[:5]: array
     with pytest.raises(BadRequest, match="has 5 rows, and the layout needs 6"):
         ask(scene, "max")
 
@@ -63,7 +64,8 @@ def test_a_buffer_that_is_lent_again_for_a_field_of_another_type_is_described_an
     counts.set_rows(np.arange(4096), np.zeros((4096, 2)))
     for step in range(12):
         for name in ("value", "number")[:: 1 if step % 5 else -1]:
-            old, counts[name] = counts.arrays.get(name), scene.publisher.empty(4096, counts.dtypes[name])
+            old = counts[name] if name in counts.bound else None
+            counts[name] = lambda array=scene.publisher.empty(4096, counts.dtypes[name]): array
             counts[name][...] = step
             if old is not None:
                 scene.publisher.release(old)

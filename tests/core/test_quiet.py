@@ -39,6 +39,7 @@ class Run(Alone):
         Board(self.cluster.node_dir("n"), 1, 1).floats[board.WATCHED_UNTIL] = float("inf")
         self.frames.scan()
         self.level = self.steering.empty(SHAPE)
+        self.water["level"] = lambda: self.level
 
     def cpu_time(self):
         self.cpu_s += CLOCK_S
@@ -56,8 +57,6 @@ class Run(Alone):
         for _ in range(trials):
             self.now += step_s / trials
             assert steering.agree(0.5) == 0.5
-        if steering.looking:
-            self.water["level"] = lambda: self.level
         steering.apply(self.step)
         for _ in range(agrees_after):
             self.now += step_s

@@ -97,13 +97,14 @@ def test_one_write_to_a_lent_static_field_is_reported(tmp_path, clock):
     assert "after it was published" in scene.frames.problem()
 
 
-@pytest.mark.parametrize("patch", [np.ones((CELLS + 2, CELLS + 2)), np.ones((999, 999)), None])
-def test_a_static_list_whose_patch_is_replaced_never_raises(tmp_path, clock, patch):
+@pytest.mark.parametrize(
+    ("patch", "problem"), [(np.ones((CELLS + 2, CELLS + 2)), ""), (np.ones((999, 999)), "shape"), (None, "has 5 rows")]
+)
+def test_a_static_list_whose_patch_is_replaced_is_right_or_refused_in_the_next_frame(tmp_path, clock, patch, problem):
     scene, bed = settled(tmp_path, clock, "list")
     bed[5:] = [] if patch is None else [patch]
-    for _ in frames(clock, BYTES / 4e6 + 0.5):
-        scene.publish()
-    assert "is static" in scene.frames.problem()
+    frame = scene.publish()
+    assert problem in scene.frames.problem() if problem else total(frame, "bed") == CELLS**2
 
 
 @pytest.mark.parametrize("form", [*FORMS, "lent"])

@@ -49,7 +49,8 @@ def test_writes_through_two_names_keep_their_order(tmp_path, lent, name, field):
     steering, meshes = scene(tmp_path, *turns, *turns)
     cells = (steering.empty if lent else np.empty)((1, 4, 4))
     cells[...] = 0
-    meshes["water"]["a"], meshes[name][field] = cells, cells[:, ::-1]
+    meshes["water"]["a"] = lambda: cells
+    meshes[name][field] = lambda: cells[:, ::-1]
     advance(steering)
     assert (meshes["water"]["a"] == 320).all() and (meshes[name][field] == 320).all()
 

@@ -138,14 +138,15 @@ def test_a_wrong_declaration_is_refused_at_once(options, cause):
         (lambda mesh: mesh.set_layout(0, (0, 0), (4, 8)), "outside the domain's .* x first"),
         (lambda mesh: mesh.set_layout(0, (0, 0), (1.5, 1.0)), "whole cells"),
         (lambda mesh: mesh.set_layout(1, (0, 0), (8, 4)), "declared levels"),
-        (lambda mesh: mesh.__setitem__("u", np.zeros((4, 8), np.float32)), r"Field\(dtype='float32'\)"),
-        (lambda mesh: mesh.__setitem__("u", [[0.0] * 8] * 4), "must be a NumPy array"),
+        (lambda mesh: mesh.__setitem__("u", np.zeros((4, 8))), "lambda: u"),
+        (lambda mesh: mesh.__setitem__("bed", np.zeros((4, 8), np.float32)), r"Field\(dtype='float32'\)"),
+        (lambda mesh: mesh.__setitem__("bed", [[0.0] * 8] * 4), "must be a NumPy array"),
         (lambda mesh: mesh.__setitem__("v", np.zeros((4, 8))), "no field 'v'"),
     ],
 )
 def test_a_wrong_layout_or_array_is_refused_at_once(mistake, cause):
     with pytest.raises(UsageError, match=cause):
-        mistake(livesteer.attach().mesh("grid", **MESH))
+        mistake(livesteer.attach().mesh("grid", **MESH | {"fields": {"u": "m", "bed": Field(static=True)}}))
 
 
 @pytest.fixture(scope="module")
@@ -167,14 +168,19 @@ def keep_stepping(steering, change, steps=10**9):
 
 
 @pytest.mark.parametrize(
-    ("array", "cause"), [(np.zeros((8, 4)), r"needs \(4, 8\), .* x last"), (None, "must be bound")]
+    ("array", "cause"),
+    [
+        (np.zeros((8, 4)), r"needs \(4, 8\), .* x last"),
+        (np.zeros((4, 8), "f4"), "holds float32"),
+        (None, "must be bound"),
+    ],
 )
 def test_an_array_that_does_not_fit_is_refused_when_it_is_published(cluster, array, cause):
     steering = livesteer.attach(folder=cluster.folder, node="node0")
     mesh = steering.mesh("grid", **MESH)
     mesh.set_layout(0, (0, 0), (8, 4))
     if array is not None:
-        mesh["u"] = array
+        mesh["u"] = lambda: array
     with pytest.raises(UsageError, match=cause):
         keep_stepping(steering, lambda: None)
 

@@ -69,5 +69,7 @@ def test_levels_may_have_different_ratios():
 @pytest.mark.parametrize("listed", [False, True])
 def test_a_masked_array_is_refused(listed):
     mesh, masked = livesteer.attach().mesh("a", **SQUARE, cells=(2, 2)), np.ma.masked_equal(np.eye(2), 0)
+    mesh.set_layout(0, (0, 0), (2, 2))
+    mesh["u"] = lambda: [masked] if listed else masked
     with pytest.raises(UsageError, match="masked array"):
-        mesh["u"] = lambda array=([masked] if listed else masked): array
+        mesh.array("u")

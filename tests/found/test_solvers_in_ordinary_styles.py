@@ -48,10 +48,6 @@ def boundary(step):
 """
 
 
-def bug(reason, *values):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
 @pytest.fixture
 def start_solver(start_cluster, tmp_path):
     def start(body, ranks=1):
@@ -69,7 +65,8 @@ def wait_for_step(run, step):
 
 BOUNDED = """
     water = mesh(level=Field("m", effects=("spread",)))
-    level = water["level"] = np.zeros((2, 8, 4))
+    level = np.zeros((2, 8, 4))
+    water["level"] = lambda: level
     for step in steps:
         time.sleep(0.3)
         level[0], level[1] = 1, 0
@@ -95,7 +92,8 @@ def test_any_command_ends_the_bounds_of_all_ranks(start_solver, width):
 
 FREE_SLOT = """
     water = mesh(level="m", bed=Field("m", static=True))
-    level = water["level"] = {level}(np.zeros((2, 8, 4)))
+    level = {level}(np.zeros((2, 8, 4)))
+    water["level"] = lambda: level
     water["bed"] = [np.ones((8, 4)), np.ones((8, 4)), None]
     for step in range(1, 21):
         steering.writing(level)
@@ -146,7 +144,8 @@ def test_any_rank_may_write_the_checkpoint(start_solver, tmp_path, writer):
 STRICT = """
     np.seterr(all={errors!r})
     water = mesh(dye=Field(dtype="float32"))
-    water["dye"] = np.ones((2, 8, 4), np.float32)
+    dye = np.ones((2, 8, 4), np.float32)
+    water["dye"] = lambda: dye
     for step in steps:
         boundary(step)
 """
@@ -163,7 +162,7 @@ def test_a_scatter_applies_whole_in_a_solver_that_raises_on_floating_point_error
 
 OUTPUT = """
     water, state = mesh(u="m/s"), types.SimpleNamespace(u=np.zeros((2, 8, 4)))
-    u = water["u"] = state.u
+    water["u"] = lambda: state.u
     for step in steps:
         u = state.u
         u += 1
@@ -174,7 +173,7 @@ OUTPUT = """
 """
 AT_REST = """
     water, state = mesh(u="m/s"), types.SimpleNamespace(u=np.zeros((2, 8, 4)))
-    u = water["u"] = state.u
+    water["u"] = lambda: state.u
     for step in steps:
         {name} = 0.99 * state.u
         state.u[...] = {name}
@@ -182,7 +181,7 @@ AT_REST = """
 """
 COUPLED = """
     water, q = mesh(u="m/s"), np.zeros((2, 2, 8, 4))
-    water["u"] = q[0]
+    water["u"] = lambda: q[0]
     for step in steps:
         if step % 2:
             q[0] += 1
@@ -190,15 +189,14 @@ COUPLED = """
             q[1] += 1
         boundary(step)
 """
-IN_PLACE = "bug 287: an array that is only updated in place is taken for swapped"
 
 
 @pytest.mark.parametrize(
     "body",
     [
         *(OUTPUT.format(name="single"), OUTPUT.format(name="u")),
-        *(AT_REST.format(name="damped"), bug(IN_PLACE, AT_REST.format(name="u"))),
-        *(COUPLED.format(phase=1), bug(IN_PLACE, COUPLED.format(phase=0))),
+        *(AT_REST.format(name="damped"), AT_REST.format(name="u")),
+        *(COUPLED.format(phase=1), COUPLED.format(phase=0)),
     ],
     ids=["output", "output_reuses_name", "at_rest", "at_rest_reuses_name", "coupled", "coupled_in_turns"],
 )

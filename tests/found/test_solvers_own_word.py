@@ -10,7 +10,8 @@ RENUMBERED = pytest.mark.xfail(strict=True, reason="bug 339: renumbered points l
 BOUNDED = """
     water = steering.mesh("water", domain=(0, 0, 64, 8), cells=(64, 8), fields={{"h": ""}})
     water.set_layout([0] * 8, [(8 * at, 0) for at in range(8)], [(8 * at + 8, 8) for at in range(8)])
-    h = water["h"] = np.zeros((8, 8, 8))
+    h = np.zeros((8, 8, 8))
+    water["h"] = lambda: h
     rates = np.arange(8.0)[:, None, None] + 1
 
     def advance():
@@ -49,11 +50,12 @@ def test_a_command_by_id_reaches_the_point_that_was_shown_with_it(start_cluster,
     body = f"""
     dust = steering.points("dust", domain=(0, 0, 8, 8), fields={{"name": "", "mass": ""}})
     state.names, state.mass = np.arange(3), np.zeros(3)
+    dust["name"] = lambda: state.names * 1.0
+    dust["mass"] = lambda: state.mass
 
     def advance():
         state.names, state.mass = np.roll(state.names, 1), np.roll(state.mass, 1)
         dust.set_rows({ids}, np.random.uniform(0, 8, (3, 2)))
-        dust["name"], dust["mass"] = state.names * 1.0, state.mass
 
     run(advance, lambda: 0)
     """
@@ -65,22 +67,21 @@ def test_a_command_by_id_reaches_the_point_that_was_shown_with_it(start_cluster,
             assert reply.value.tolist() == [5]
 
 
-@pytest.mark.parametrize("binding", ["lambda: to_host()", "to_host()", "state.host = to_host()"])
-def test_a_handler_may_change_a_device_and_bind_a_new_copy(start_cluster, tmp_path, binding):
-    body = f"""
+def test_a_handler_may_change_a_device_whose_function_gives_copies(start_cluster, tmp_path):
+    body = """
     water, device = mesh("h"), [0.0]
 
     def to_host():
         return np.full((1, 8, 8), device[0])
 
+    water["h"] = to_host
+
     @water.command
     def lift(target):
         device[0] += 1000
-        target["h"] = to_host()
 
     def advance():
         device[0] += 1
-        water["h"] = {binding}
 
     run(advance, lambda: device[0])
     """

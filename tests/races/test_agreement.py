@@ -38,7 +38,6 @@ class Dusty(Gauged):
     def lengthen(self):
         if self.rank == 1:
             self.charge = np.zeros(3)
-            self.dust["charge"] = lambda: self.charge
 
     def lock(self):
         self.charge.flags.writeable = self.rank != 1
@@ -50,7 +49,6 @@ class Dusty(Gauged):
     def widen(self):
         if self.rank != 1:
             self.charge = np.zeros((2, 3))
-            self.dust["charge"] = lambda: self.charge
 
 
 def spoilt(boot, spoil):

@@ -122,7 +122,9 @@ class Refreshed(Site):
         self.fetched, self.host = set(), {it: np.zeros(1) for it in ("fixed", "moved")}
         silt = self.steering.points("silt", domain=BOX, fields={"fixed": "kg", "moved": "kg"})
         silt.set_rows([self.rank], [(self.rank, 0.5)])
-        silt["fixed"], silt["moved"], silt.on_edit = self.host["fixed"], lambda: self.host["moved"], self.fetch
+        silt["fixed"] = lambda: self.host["fixed"]
+        silt["moved"] = lambda: self.host["moved"]
+        silt.on_edit = self.fetch
 
     def fetch(self, field, rows):
         if field not in self.fetched:

@@ -27,7 +27,8 @@ class Plate(Toy):
         super().declare()
         self.plate = self.steering.mesh("plate", domain=(0, 0, 4, 1), cells=(4 * SIDE, SIDE), fields={"step": Field()})
         self.cells = (self.steering.share if self.shares() else np.array)(np.zeros((1, SIDE, SIDE)))
-        self.plate["step"], self._held = self.cells, None
+        self.plate["step"] = lambda: self.cells
+        self._held = None
 
     def _advance(self):
         self.steering.writing()

@@ -46,7 +46,6 @@ if TYPE_CHECKING:
 _SIMULATED = ("agent", "client", "frames", "front", "gateway", "log", "model", "rank", "station", "tree", "wire")
 _CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
 _LANE_TURN_S = 0.7
-_TOY_PLACES = 200  # a rank's search for its solver's arrays would go on from the toy's through the whole world
 _BULK = ("agent.agent.BulkPort", "gateway.gateway.BlobStore")
 
 
@@ -138,7 +137,6 @@ def installed(world: World) -> Iterator[None]:
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         patch("livesteer.rank.clock._queued_s", float),
         patch("livesteer.agent.agent.Listener", _NoListener),
-        patch("livesteer.rank.swaps._VISITS", _TOY_PLACES),
         patch.multiple("livesteer.agent.portions", _PORTION_BYTES=100, _WHOLE_BYTES_MAX=400),  # for toy answers
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),

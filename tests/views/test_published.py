@@ -38,7 +38,7 @@ class Node:
             for name, (low, high) in part.bounds.items():
                 water.set_bounds(name, high=high, low=low.astype("f4") - 1 if name == "u" else low)
             publisher.publish(self.serial, self.serial, 0.0, 0, [water], False)
-            for array in water.arrays.values():
+            for array in map(water.array, water.bound):
                 if isinstance(array, np.ndarray):
                     writer.pool.give_back(array)
         return self.frames.frame(1, self.serial)

@@ -18,14 +18,17 @@ _VIEWS_PER_FIELD = 3  # so that a solver which takes turns between buffers makes
 class Arrays:
     """The arrays of one object, for one layout or one number of points."""
 
-    def __init__(self, owner: Mesh | Points, allocations: Allocations) -> None:
+    def __init__(self, owner: Mesh | Points, allocations: Allocations, boundary: Callable[[], int]) -> None:
         self._owner, self._allocations = owner, allocations
+        self._boundary = boundary  # It counts the calls of `publish`.
+        self._bound: dict[str, Any] = {}  # What the owner was last given for each field.
+        self._bound_at: dict[str, int] = {}
         self._views: dict[Hashable, Any] = {}
         self._patches: dict[str, dict[int, np.ndarray]] = {}  # the latest round of each field bound patch by patch
         for name, field in owner.stored.items():
             owner.unbind(name)
             if not self.count:
-                owner[name] = np.empty((0, *[0] * owner.spec.dim * isinstance(owner, Mesh)), field.dtype)
+                self._give(name, np.empty((0, *[0] * owner.spec.dim * isinstance(owner, Mesh)), field.dtype))
 
     @cached_property
     def count(self) -> int:
@@ -50,8 +53,9 @@ class Arrays:
         array = self._allocations.view(data, dtype_of(kind), shape, strides, name)
         if patch == -1:
             self._patches.pop(field, None)
-            self._owner[field] = array
-            return self._owner.check(field)
+            self._give(field, array)
+            self._owner.array(field)
+            return
         if not 0 <= patch < len(self._shapes):
             raise UsageError(f"{name} has no patch {patch}, counting from 0; this rank's layout has {self.count}")
         if array.shape != self._shapes[patch]:
@@ -61,24 +65,25 @@ class Arrays:
         was_whole, patches[patch] = len(patches) == self.count, array
         if len(patches) < self.count:
             owner.unbind(field)
-        elif was_whole and field in owner.arrays and array.dtype == owner.dtypes[field]:
-            owner.arrays[field][patch] = array  # a new list for each would take quadratic time
+        elif was_whole and field in owner.bound and array.dtype == owner.dtypes[field]:
+            self._bound[field][patch] = array  # a new list for each would take quadratic time
             owner.unchanged.discard(field)
         else:
-            owner[field] = [patches[at] for at in range(self.count)]
+            self._give(field, [patches[at] for at in range(self.count)])
 
     def forget(self, freed: np.ndarray) -> None:
         self._views.clear()
         for field in self._patches:
             self._patches[field] = {at: it for at, it in self._round_of(field).items() if it.base is not freed}
-        for field, bound in list(self._owner.arrays.items()):
+        for field, bound in list(self._bound.items()):
             if any(it.base is freed for it in (bound if isinstance(bound, list) else [bound])):
                 self._owner.unbind(field)
+                del self._bound[field]
 
     def _round_of(self, field: str) -> dict[int, np.ndarray]:
         """Each binds every patch, so none is left over from an old buffer. One that is whole lasts until a boundary."""
         patches = self._patches.setdefault(field, {})
-        if len(patches) == self.count and field not in self._owner.rebound:
+        if len(patches) == self.count and self._bound_at.get(field) != self._boundary():
             patches.clear()
         return patches
 
@@ -88,7 +93,12 @@ class Arrays:
                 self._views.clear()
             view = self._views[key] = make()
         self._patches.pop(field, None)
-        self._owner[field] = view
+        self._give(field, view)
+
+    def _give(self, field: str, values: Any) -> None:
+        self._owner.bind_array(field, values)
+        self._bound[field] = values
+        self._bound_at[field] = self._boundary()
 
     def _name(self, field: str) -> str:
         return f"{self._owner.spec.name}[{field!r}]"

@@ -41,6 +41,7 @@ class Bridge:
         self._is_open = False
         self._objects: dict[str, Steerable] = {}
         self._arrays: dict[str, Arrays] = {}
+        self._published = 0
         self._effects: frozenset[str] = frozenset()
         self._arguments: dict[str, Any] | None = None  # of the command whose callback is running
         self._allocations = Allocations()
@@ -95,7 +96,11 @@ class Bridge:
         """How many commands ran, as those of a closing that is repeated may."""
         index = (run := self._run).index
         run.publish(step, time)
+        self._published += 1
         return float(run.index - index)
+
+    def _count_published(self) -> int:
+        return self._published
 
     def mesh(
         self,
@@ -114,13 +119,13 @@ class Bridge:
         if ratios and levels > 1:
             given["ratio"] = array_at(ratios, np.intc, (levels - 1,), "ratios").tolist()
         mesh = self._run.mesh(_named(name), cells=array_at(cells, np.intc, (dim,), "cells").tolist(), **given)
-        self._objects[name], self._arrays[name] = mesh, Arrays(mesh, self._allocations)
+        self._objects[name], self._arrays[name] = mesh, Arrays(mesh, self._allocations, self._count_published)
 
     def set_layout(self, name: str, count: int, dim: int, level: int, lo: int, hi: int) -> None:
         mesh = self._find(name, Mesh)
         corners = (array_at(it, np.intc, (count, _checked_dim(dim)), "a corner") for it in (lo, hi))
         mesh.set_layout(array_at(level, np.intc, (count,), "level"), *corners)
-        self._arrays[name] = Arrays(mesh, self._allocations)
+        self._arrays[name] = Arrays(mesh, self._allocations, self._count_published)
 
     def set_bounds(self, name: str, field: str, count: int, high: int, low: int) -> None:
         mesh, shape = self._find(name, Mesh), (self._arrays[name].count,)
@@ -130,7 +135,7 @@ class Bridge:
 
     def points(self, name: str, dim: int, domain: int, fields: str | None, options: str | None) -> None:
         points = self._run.points(_named(name), **_spatial(dim, domain, fields, options))
-        self._objects[name], self._arrays[name] = points, Arrays(points, self._allocations)
+        self._objects[name], self._arrays[name] = points, Arrays(points, self._allocations, self._count_published)
 
     def set_rows(self, name: str, count: int, dim: int, ids: int, positions: int, ghost: int) -> None:
         points = self._find(name, Points)
@@ -140,7 +145,7 @@ class Bridge:
             array_at(ghost, np.uint8, (count,), "ghost") if ghost else None,
         )
         if count != self._arrays[name].count:
-            self._arrays[name] = Arrays(points, self._allocations)
+            self._arrays[name] = Arrays(points, self._allocations, self._count_published)
 
     def parameters(self, name: str, params: str | None, count: int, defaults: int, options: str | None) -> None:
         declared: Any = declarations.params(params, array_at(defaults, float, (count,), "defaults").tolist())
@@ -168,8 +173,8 @@ class Bridge:
 
     def edit(self, name: str, field: str) -> None:
         owner = self._find(name, Fielded)
-        if field not in owner.arrays:
-            raise UsageError(f"{name}[{field!r}] is not bound; {offer('bound fields', owner.arrays)}")
+        if field not in owner.bound:
+            raise UsageError(f"{name}[{field!r}] is not bound; {offer('bound fields', owner.bound)}")
         owner.edit(field)
 
     def allocate(self, kind: int, count: int, data: int) -> None:

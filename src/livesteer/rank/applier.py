@@ -30,7 +30,6 @@ from livesteer.rank.objects import Fielded, Points, Steerable
 from livesteer.rank.parameters import TYPED, Parameters
 from livesteer.rank.undo import Undo
 from livesteer.wire import codec
-from livesteer.wire.receipts import may_have_raised
 
 PRESENT_RULES = 3
 logger = logging.getLogger(__name__)
@@ -84,30 +83,15 @@ class Applier:
                 owner.old_rules = False
 
     def repeat(self, command: Command, arrays: Arrays, rules: int) -> Result:
-        """For one that has run before. Doubts about bindings begin afresh in each attempt, so they have no say here.
-
-        If it failed, a rank whose error was not saved may have refused a new array, so each judges those again.
-        """
-        owners = [it for it in self.targets.values() if isinstance(it, Fielded)]
+        """For one that has run before."""
         try:
-            for owner in owners:
-                owner.repeating, owner.earlier_error = True, self._saved_error()
             return self.run(command, arrays, rules)
         finally:
-            for owner in owners:
-                owner.repeating, owner.earlier_error = False, ""
             self.doubt_bindings()
 
     def retry(self, command: Command, arrays: Arrays, rules: int, saved: Outcome) -> Result:
-        """For one that the library may have refused before. A new array that a rank did not take, it doesn't now."""
-        owners = [it for it in self.targets.values() if isinstance(it, Fielded)]
-        try:
-            for owner in owners:
-                owner.earlier_error = saved.error if may_have_raised(self._comm.rank, saved.ranks) else ""
-            return self.run(command, arrays, rules)
-        finally:
-            for owner in owners:
-                owner.earlier_error = ""
+        """For one that the library may have refused before."""
+        return self.run(command, arrays, rules)
 
     @property
     def rules(self) -> int:
@@ -134,7 +118,7 @@ class Applier:
         reasons = [None if it is None else objection(place) for place, it in enumerate(targets)]
         fates: list[Fate] = ["deleted" if it is None else "rejected" if it else "applied" for it in reasons]
         kinds = [[-(it is None) for it in targets], [-isinstance(it, Parameters) for it in targets]]
-        kinds.append([-(isinstance(it, Fielded) and (it.on_edit is not None or bool(it.functions))) for it in targets])
+        kinds.append([-(isinstance(it, Fielded) and it.writes_may_fail) for it in targets])
         votes = np.array([[vote_for(it, comm.rank) for it in fates], *kinds], np.float64).ravel()
         comm.minimum(votes)
         for place, (vote, lacked, of_parameters, watched) in enumerate(votes.reshape(4, -1).T.tolist()):
@@ -148,6 +132,8 @@ class Applier:
             self._found.add(key)
             if watched:
                 self._watched.add(key)
+            else:
+                self._watched.discard(key)
             self._holders.pop(key, None)
             if lacked and of_parameters:
                 self._holders[key] = rank
@@ -360,8 +346,7 @@ def _check_write(target: Fielded, arguments: dict[str, Any]) -> None:
     if not len(target.columns()[0]):
         return
     target.check_writable(field := arguments["field"])
-    target.check(field)
-    array = target.arrays[field]
+    array = target.array(field)
     used = [array] if isinstance(array, np.ndarray) else [array[row] for row in target.owned_rows().tolist()]
     if not (target.on_edit or all([it.flags.writeable for it in used])):  # `on_edit` may bind a copy
         raise target.misfit(field, "is bound to a read-only array; declare the field with writable=False")

@@ -13,7 +13,7 @@ import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import IntEnum
-from time import monotonic, perf_counter, thread_time
+from time import monotonic, thread_time
 from typing import Any
 
 import numpy as np
@@ -62,8 +62,6 @@ class Boundary:
             "_met",
             "_plain_s",
             "_returned_at",
-            "_readable",
-            "_trails_s",
             "_ordinal",
             "_counted",
             "excused",
@@ -86,7 +84,7 @@ class Boundary:
         self.costs = Costs(opening.budget, comm.rank, comm.size)
         self._voter = Voter(commands, comm, writer, self.costs, objects, self._gateways)
         self._grant, self._lane = self.costs.grant, self._voter.lane
-        self.looking = self._readable = True
+        self.looking = True
         self.excused = False  # since the last `apply`, the solver has been told that it is not
         self._reopened = False  # since then, one `agree` has found that it is not, and a later one that it is
         self.lazy = False  # it asks, and so is taken to bind its arrays for the sake of whatever is due
@@ -108,7 +106,6 @@ class Boundary:
         self._idle = 0  # how many were left when it was found that nothing is due at them, or 0
         self._passed: tuple[int, float | None] | None = None  # the last of those, until the rest of the rank is told
         self._passed_before: tuple[int, float | None] | None = None
-        self._trails_s: float | None = None  # what the objects' trails took at the first of those
         self._words: Any = writer.ints if writer else [0] * (ANSWERING + 1)  # for the agent to see
         self._join_node()
 
@@ -134,7 +131,7 @@ class Boundary:
 
     def apply(self, step: int, time: float | None) -> frozenset[str]:
         waits = self._reopened and self._keeps_its_word()
-        self._readable, self.excused = self.looking or not self.excused, False
+        self.excused = False
         if self._idle and self._skips:
             self._skips -= 1
             self._words[BALLOTS] += 1
@@ -183,16 +180,12 @@ class Boundary:
         self._voter.note_publish(step)
         if step != self._counted:
             self._ordinal, self._counted = self._ordinal + 1, step
-        if not self._passed:
-            self._publish(step, time)
-            trails_s = self._time_trails()
-            self.costs.calls_s += trails_s * (self._grant.ballots > 1)
-            return
-        self._passed = step, time
-        if self._trails_s is None:  # a boundary with work is no guide to these, at which a solver may bind nothing
-            self._trails_s = self._time_trails()
+        if self._passed:
+            self._passed = step, time
         else:
-            self._objects.pass_boundary(self._readable)
+            self._publish(step, time)
+        if self._publisher.bindings.bounded:
+            self._publisher.bindings.end_bounds()
 
     @contextmanager
     def upkeep(self) -> Iterator[None]:
@@ -210,9 +203,8 @@ class Boundary:
             steps = self._idle - self._skips
             self.costs.steps += steps
             self.costs.upkeep_s += steps * min(_SKIPPED_S + _COOLING * self._grant.step_us / 1e6, _CALLS_S)
-            self.costs.calls_s += steps * (self._trails_s or 0.0)
             self._unframed_steps += steps
-        self._idle, self._passed, self._passed_before, self._trails_s = 0, None, None, None
+        self._idle, self._passed, self._passed_before = 0, None, None
 
     def close(self, step: int, time: float) -> None:
         """Keeps no frame, since the solver may have changed its objects since the last `publish`. Collective."""
@@ -233,12 +225,6 @@ class Boundary:
                 writer.folder.ring()
         if self._node:
             self._node.close()
-
-    def _time_trails(self) -> float:
-        """One clock is too slow to read for so short a time, and the other runs on while the rank is paused."""
-        started, began = thread_time(), perf_counter()
-        self._objects.pass_boundary(self._readable)
-        return min(perf_counter() - began, thread_time() - started)
 
     def _take_binding_s(self) -> float:
         """Returns what was for the sake of the work that is due. Anything else is upkeep."""
@@ -269,7 +255,8 @@ class Boundary:
             self._publisher.redeclared = False
             objects.check()
         if self._answering or self._keeping is not _NONE or news or self._settled or objects.unshown:
-            self._show(step, time, news)
+            with self._publisher.bindings:
+                self._show(step, time, news)
         elif self._publisher.binding_s:
             binding_s = self._take_binding_s()
             self.costs.calls_s += binding_s
@@ -341,7 +328,8 @@ class Boundary:
             self._grant.budget * (self._attempt > 0), self._grant.step_us / 1e6, self._grant.untimed_us
         )
         self._words[ANSWERING] = 2
-        effects = commands.apply(last, reductions_max, self._grant.commands_left_us)
+        with self._publisher.bindings:
+            effects = commands.apply(last, reductions_max, self._grant.commands_left_us)
         self._words[ANSWERING] = 2 * bool(effects)
         self.costs.upkeep_s += voter.collective_s * commands.timed
         if commands.changes != changes:

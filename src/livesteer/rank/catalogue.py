@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from livesteer._native import recounted
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import ObjectSpec
@@ -10,7 +9,7 @@ from livesteer.rank.comm import Communicator
 from livesteer.rank.declare import compare
 from livesteer.rank.live import LiveMesh
 from livesteer.rank.node import Node
-from livesteer.rank.objects import Fielded, Mesh, Steerable
+from livesteer.rank.objects import Mesh, Steerable
 from livesteer.wire import codec
 
 _BYTES_MAX = 60 << 20  # the list travels in one message of a link, with that of the nodes
@@ -23,8 +22,6 @@ class Objects:
         self.own: dict[str, Steerable] = {}
         self.by_query_key: dict[str, Steerable] = {}
         self.live_meshes: dict[str, LiveMesh] = {}  # by query key
-        self._fielded: dict[str, Fielded] = {}  # by name
-        self._stirred: dict[Fielded, None] = {}  # the objects that the next boundary must visit
         self.changed = self.unshown = False
         self._rank, self._revision = rank, 0
         self._query_keys: dict[str, str] = {}  # by name
@@ -35,10 +32,6 @@ class Objects:
     def add(self, made: Steerable) -> None:
         key = self._query_keys[made.spec.name] = query_key(made.spec)
         self.own[made.spec.name] = self.by_query_key[key] = made
-        if isinstance(made, Fielded):
-            self._fielded[made.spec.name] = made
-            made.stirred = self._stirred
-            self._stirred[made] = None
         if isinstance(made, Mesh):
             self.live_meshes[key] = LiveMesh(made, self._rank)
         self.changed = True
@@ -50,20 +43,8 @@ class Objects:
         if key := self._query_keys.pop(name, None):
             del self.by_query_key[key]
             self.live_meshes.pop(key, None)
-        if fielded := self._fielded.pop(name, None):
-            fielded.stirred = {}
-            self._stirred.pop(fielded, None)
         self.changed = self.unshown = True
         return self.own.pop(name, None)
-
-    def pass_boundary(self, readable: bool) -> None:
-        """Tell the objects that need to know that a boundary is over."""
-        for owner in self._fielded.values():
-            if owner.rebound or (readable and owner.reads_on) or recounted(owner.watches, owner.arrays):
-                self._stirred[owner] = None
-        for owner in list(self._stirred):
-            if not owner.touched(readable):
-                del self._stirred[owner]
 
     def check(self) -> None:
         """Notice new declarations. An object can be given views and commands at any time."""

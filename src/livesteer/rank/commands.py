@@ -16,7 +16,6 @@ from binascii import crc_hqx
 from collections.abc import Callable, Sequence
 from itertools import islice
 from time import monotonic, perf_counter, thread_time
-from types import CodeType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -54,7 +53,6 @@ from livesteer.rank.model_times import ModelTimes
 from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.rank.overruns import Stopwatch, runs_handler
 from livesteer.rank.payloads import Payloads
-from livesteer.rank.places import leads_straight_to_publish
 from livesteer.rank.repeats import FINAL, Repeats, is_declared
 from livesteer.rank.schedules import Moment, Pace, Schedules
 from livesteer.wire import codec
@@ -82,7 +80,7 @@ class Commands:
         script = opening.script
         self.resumed = resumed = opening.progress or Progress(script.run_id, -1, 0, genesis(script.run_id))
         self.incarnations = dict(resumed.incarnations)  # by name: how often an object has been deleted
-        self.untimed_call: tuple[CodeType, int] | None = None  # where the last `apply` was, if it was given no time
+        self.untimed_call = False  # True if the last `apply` was given no time.
         self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
         self.changes = 0  # grows whenever a command has run, so that a frame is no longer up to date
         self._comm, self._attempt = Counting(comm), opening.attempt
@@ -114,7 +112,7 @@ class Commands:
         self._doubts = Doubts(self.incarnations, opening.clues, skipping)
         self._warned_of: int | None = None  # the step of a closing
         self._astray = ""  # why this attempt is not the run's, so that nothing of it may be saved
-        self._reactions: dict[str, tuple[Callable[[], UsageError | None], int]] = {}
+        self._reactions: dict[str, tuple[Callable[[], None], int]] = {}
         self._reacted: dict[str, int] = {}  # in this batch
         self._effects = set(resumed.effects) - {STOP}  # that the solver has yet to be given
         self.applying = self._batch_full = self._closing = self._outlived = False
@@ -167,8 +165,7 @@ class Commands:
     def _before(self) -> Moment:
         return Moment(self._step_before, self._time_before)
 
-    def react(self, effect: str, reaction: Callable[[], UsageError | None], per_step: int) -> None:
-        """`reaction` returns what has gone wrong without ending the run."""
+    def react(self, effect: str, reaction: Callable[[], None], per_step: int) -> None:
         self._reactions[effect] = reaction, per_step
         self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.items())), 0)
 
@@ -598,13 +595,10 @@ class Commands:
     def _needs_apply(self, action: Command) -> str:
         """Why an action can't run in `publish`: the solver would have to respond before its next step.
 
-        It may also take its fields back after `apply`, as from a copy for an accelerator, unless it does nothing there.
+        It may also take its fields back after `apply`, as from a copy for an accelerator.
         """
-        assert self.untimed_call
         spec = self.targets[action.key].spec
-        unseen = spec.kind != "parameters" and not leads_straight_to_publish(*self.untimed_call)
-        static = action.stock and spec.kind != "parameters" and spec.fields[action.args["field"]].static
-        if static or unseen or set(action.effects) - self._reactions.keys():
+        if spec.kind != "parameters" or set(action.effects) - self._reactions.keys():
             return (
                 f"{spec.name}.{action.name} can be scheduled for a model time only if the simulation calls "
                 "apply(step, time); schedule it for a step instead"
@@ -652,8 +646,7 @@ class Commands:
             if effect in self._reactions:
                 reaction, per_step = self._reactions[effect]
                 try:
-                    if loss := reaction():
-                        error = error or f"in the reaction to {effect!r}, {describe(loss)}"
+                    reaction()
                 except BaseException as failure:
                     self.failures.hold(failure)
                     error = error or f"the reaction to {effect!r} raised {describe(failure)}"

@@ -22,9 +22,9 @@ class Editor:
         self._pool, self._owners, self._showings = pool, owners, showings
         self.spent_s = 0.0  # on copies
 
-    def withdraw(self, edited: Fielded, field: str, rows: Any) -> None:
+    def withdraw(self, edited: Fielded, field: str, values: Any, rows: Any) -> None:
         """Other fields in the same memory change too."""
-        pool, arrays = self._pool, _arrays(edited.arrays[field])
+        pool, arrays = self._pool, _arrays(values)
         buffers = [it for it in dict.fromkeys(map(pool.find, arrays)) if it]
         reach = [*arrays, *[it.lent for it in buffers]]
         for key, showing in self._showings.items() if buffers else ():
@@ -33,7 +33,8 @@ class Editor:
             self._free(named)
         for owner in self._owners.values():
             if owner.unchanged:
-                owner.unchanged -= {name for name in owner.unchanged if _overlap(_arrays(owner.arrays[name]), reach)}
+                known = owner.static_values
+                owner.unchanged -= {name for name in owner.unchanged if _overlap(_arrays(known[name]), reach)}
 
     def _free(self, named: list[Buffer]) -> None:
         pool, started, allocating_s = self._pool, thread_time(), self._pool.allocating_s

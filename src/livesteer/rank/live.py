@@ -19,13 +19,15 @@ class LiveMesh(MeshPieces):
     table: Any = None
 
     def __init__(self, mesh: Mesh, rank: int) -> None:
-        self._mesh, self._rank, self._followed = mesh, rank, False
+        self._mesh = mesh
+        self._rank = rank
         self._layout: Layout | None = None
         self._lay_out(mesh.spec, [], [], 0, 0.0, None)
 
     def at(self, step: int, time: float) -> LiveMesh:
         """Call it before each batch of questions."""
-        self.step, self.time, self.memo, self._followed = step, time, {}, False
+        self.step, self.time = step, time
+        self.memo = {}
         if (layout := self._mesh.layout) is not self._layout:
             count = len(layout.level)
             self.layouts, self.owners = ([layout], [self._rank]) if count else ([], [])
@@ -34,17 +36,11 @@ class LiveMesh(MeshPieces):
 
     @property
     def parts(self) -> list[Any]:  # type: ignore[override]
-        part: MeshPart = self._mesh.live_part()  # type: ignore[assignment]
+        part: MeshPart = self._mesh.part()
         return [part] * len(self.layouts)
 
     def storages(self, field: str) -> list[Storage]:
-        self._follow()
-        return [self._mesh.live_array(field)]
+        return [self._mesh.array(field)]
 
     def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
-        return [self._mesh.audited_bounds(field, side, self._follow)]
-
-    def _follow(self) -> None:
-        if not self._followed:
-            self._followed = True
-            self._mesh.follow()
+        return [self._mesh.audited_bounds(field, side)]

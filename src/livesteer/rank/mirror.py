@@ -34,7 +34,7 @@ class Mirror:
 
     def __init__(self, owner: Fielded, field: str, lent: np.ndarray, pool: Pool) -> None:
         self.lent, self._owner, self._field, self._pool = lent, owner, field, pool
-        self._source: np.ndarray = owner.arrays[field]
+        self._source: np.ndarray = owner.static_values[field]
         self._copies: list[_Copy] = []  # the last is the one that frames name
         self._owned = np.zeros(len(self._source), bool)
         self._follow_table()
@@ -42,7 +42,7 @@ class Mirror:
 
     def is_current(self) -> bool:
         """Whether the field is still those cells, and the solver has not released them."""
-        array, source = self._owner.arrays.get(self._field), self._source
+        array, source = self._owner.static_values.get(self._field), self._source
         if not isinstance(array, np.ndarray) or not (buffer := self._pool.find(array)) or buffer.lent is not self.lent:
             return False
         return array is source or array.__array_interface__ == source.__array_interface__

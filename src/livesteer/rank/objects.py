@@ -11,6 +11,7 @@ import numpy as np
 from livesteer._native import extent
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, PointsPart, Rows
+from livesteer.model.region import brief
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.audit import Audit
 from livesteer.rank.declare import check_layout
@@ -68,7 +69,9 @@ class Mesh(Fielded):
         `row` says where each patch lies in the fields' arrays; by default they are in the same order.
         For one patch, the arguments need no lists around them: `set_layout(0, (x0, y0), (x1, y1))`.
         """
-        started, given, level = thread_time(), (lo, hi), _flat(level)
+        started = thread_time()
+        given = lo, hi
+        level = _flat(level)
         count, dim = len(level), self.spec.dim
         try:
             lo, hi = _in_rows(lo, _INT64, count, dim), _in_rows(hi, _INT64, count, dim)
@@ -94,20 +97,20 @@ class Mesh(Fielded):
         if field not in self.spec.fields:
             raise UsageError(f"{self.spec.name} has no field {field!r}; it has {', '.join(self.spec.fields)}")
         if field not in self._unbounded:
-            self.bounds[field], self.stirred[self] = (low, high), None
+            if not self.bounds:
+                self._bindings.bounded.append(self.bounds)
+            self.bounds[field] = low, high
 
-    def audited_bounds(self, field: str, side: int, follow: Callable[[], None] | None = None) -> np.ndarray | None:
-        """The low or the high ones, unless they are untrue. `follow` is called before the field's array is read."""
+    def audited_bounds(self, field: str, side: int) -> np.ndarray | None:
+        """The low or the high ones, unless they are untrue."""
         if (given := self.bounds.get(field, (None, None))[side]) is None or field in self._unbounded:
             return None
         bounds = self._checked_bounds(field, given)
         audit = self._audits.get((field, side)) or self._audits.setdefault((field, side), Audit(side, self.spec.ghosts))
         if field not in self.stored or (now := monotonic()) < audit.due_at:
             return bounds
-        if follow:
-            follow()
         try:
-            storage = self.live_array(field)
+            storage = self.array(field)
         except UsageError:  # which is what queries will get
             return bounds
         if fault := audit.find_fault(now, storage, self.layout.row, bounds):
@@ -122,19 +125,31 @@ class Mesh(Fielded):
     def columns(self) -> list[np.ndarray]:
         return [self.layout.level, self.layout.lo, self.layout.hi, self.layout.row]
 
-    def interiors(self, field: str) -> list[np.ndarray]:
+    def interiors(self, patches: list[np.ndarray]) -> list[np.ndarray]:
         """Each patch of a listed field, without ghosts."""
         inside = (slice(self.spec.ghosts, -self.spec.ghosts or None),) * self.spec.dim
-        return [self.arrays[field][row][inside] for row in self.layout.row.tolist()]
+        return [patches[row][inside] for row in self.layout.row.tolist()]
 
     def owned_rows(self) -> np.ndarray:
         return self.layout.row
 
-    def _live_sides(self, field: str) -> tuple[np.ndarray | None, ...]:
+    def _sides(self, field: str) -> tuple[np.ndarray | None, ...]:
         return tuple([self.audited_bounds(field, side) for side in (0, 1)])
 
-    def _coarsest_row(self) -> int:
-        return int(self.layout.row[self.layout.level.argmin()]) if len(self.layout.row) else 0
+    def _checked_bounds(self, field: str, bounds: Any) -> np.ndarray:
+        if callable(bounds):
+            try:
+                bounds = bounds()
+            except Exception as error:
+                raise self.misfit(field, f"has bounds from a function that failed: {error!r}") from error
+        if type(bounds) is np.ndarray and bounds.dtype is _FLOAT64 and bounds.ndim == 1:
+            return bounds
+        if type(bounds) is np.ndarray and bounds.dtype.kind in "fiub" and bounds.shape[:1] in ((), (bounds.size,)):
+            return bounds.astype(np.float64).reshape(-1)
+        raise UsageError(
+            f"rank {self._rank} must give set_bounds a NumPy array with one number for each row of "
+            f"{self.spec.name}[{field!r}], not {brief(bounds)}"
+        )
 
     def _part(self, arrays: Any, bounds: Any) -> MeshPart:
         return MeshPart(self._rank, self.layout, arrays, bounds)

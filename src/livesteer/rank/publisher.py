@@ -16,6 +16,7 @@ from livesteer.frames.head import Block, ContentsIndex, Head, Share
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
+from livesteer.rank.binding import Bindings
 from livesteer.rank.clock import CALL_S_MAX
 from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Steerable
@@ -37,6 +38,7 @@ class Publisher:
 
     def __init__(self, writer: FrameWriter | None) -> None:
         self.owners: dict[str, Fielded] = {}  # by key; fields of several may lie in one array
+        self.bindings = Bindings()
         self._writer, self._pool = writer, writer.pool if writer else None
         self._showings: dict[str, Showing] = {}
         self._editor = Editor(writer.pool, self.owners, self._showings) if writer else None
@@ -78,9 +80,6 @@ class Publisher:
                 self._pool.give_back(array)
                 self.lending_s += spent_s if (spent_s := monotonic() - began_at) < CALL_S_MAX else CALL_S_MAX
 
-    def lends(self, array: np.ndarray) -> bool:
-        return bool(self._pool and self._pool.find(array))
-
     def share(self, array: np.ndarray) -> np.ndarray:
         if hasattr(array, "mask"):
             raise UsageError("a masked array can't be shared; share one with NaN in its masked cells")
@@ -115,11 +114,11 @@ class Publisher:
         if self._pool:
             self._showings[owner.key] = Showing(owner, self._pool, self.report)
 
-    def withdraw(self, owner: Fielded, field: str, rows: Any) -> None:
+    def withdraw(self, owner: Fielded, field: str, values: Any, rows: Any) -> None:
         if self._editor and self._pool and not self._pool.forked:
             began_at = monotonic() - self._editor.spent_s
             with self._lock:
-                self._editor.withdraw(owner, field, rows)
+                self._editor.withdraw(owner, field, values, rows)
                 self._note_announcement(began_at + self._editor.spent_s)
 
     def _note_announcement(self, began_at: float) -> None:
@@ -180,9 +179,11 @@ class Publisher:
         for it in objects:
             if isinstance(it, Fielded):
                 showing = self._showings[it.key]
-                if it.functions:
-                    it.follow()
-                for field, array in it.arrays.items():
+                for field in () if it.is_empty else it.stored:
+                    try:
+                        array = it.array(field)
+                    except UsageError:  # A frame would hold only this error.
+                        continue
                     buffer = self._pool.find(array) if isinstance(array, np.ndarray) else None
                     spared = not (buffer.in_place and lasting) if buffer else field in it.static
                     if spared and field not in showing.distrusted:
@@ -214,7 +215,7 @@ class Publisher:
         if not writer:
             return False
         try:
-            with self._lock:
+            with self._lock, self.bindings:
                 self.may_name_lent = True
                 writer.begin(serial)
                 self.fleeting = fleeting = self._update(serial, objects, lasting)

@@ -91,7 +91,7 @@ class Showing:
         owner, fields, lent = self._owner, self.share.fields, self._pool.lent
         if not self._fields and owner.table is self.shown_table:
             return
-        owner.follow()
+        arrays = self._read_fields()
         self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
             self.verify(None, self._thorough)
@@ -106,12 +106,8 @@ class Showing:
             if self._frames > self._edited_at[field] + _EDITING_FRAMES or not mirror.is_current():
                 self._end_mirror(field)
         self.fleeting = False
-        arrays, fitting, unchanged = owner.arrays, owner.fitting, owner.unchanged
-        for field in self._fields:
-            if field in unchanged:
-                continue
-            array: Any = arrays.get(field)
-            if (type(array) is not np.ndarray or array.shape != fitting.get(field)) and not self._check(field):
+        for field, array in arrays.items():
+            if field in owner.unchanged:
                 continue
             buffer = lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
             if field in self._mirrors and (mirrored := self._mirror(field, array, serial)):
@@ -123,13 +119,6 @@ class Showing:
         if owner.bounds or self.share.bounds:
             self.share.bounds = {field: (self._bytes(field, 0), self._bytes(field, 1)) for field in owner.bounds}
         self._frames += 1
-
-    def refuse(self, serial: int, problem: str) -> None:
-        """In place of `update`: clients get this error for every field."""
-        if self._owner.table is not self.shown_table:
-            self._store_table(serial)
-        self.share.fields.update(dict.fromkeys(self._fields, problem))
-        self.share.bounds, self.fleeting = {}, False
 
     def verify(self, buffers: list[Buffer] | None = None, thorough: bool = True) -> None:
         """Look for writes that the solver has not told of, in these buffers or anywhere.
@@ -172,7 +161,8 @@ class Showing:
         if rows is None or field is None or field not in owner.static or field in self.distrusted or buffer.in_place:
             return
         gap = self._frames - self._edited_at.get(field, -math.inf)
-        array, self._edited_at[field] = owner.arrays[field], self._frames
+        array = owner.static_values[field]
+        self._edited_at[field] = self._frames
         suits = isinstance(array, np.ndarray) and array.nbytes >= MIRRORED_BYTES_MIN
         if suits and 0 < gap <= _EDITING_FRAMES and field not in self._mirrors and buffer.lent is not None:
             self._mirrors[field] = Mirror(owner, field, buffer.lent, self._pool)
@@ -199,17 +189,22 @@ class Showing:
             for verb in ("reads", "writes", "bounds"):
                 self._report(f"{self._owner.key} {verb} {field}", "")
 
-    def _check(self, field: str) -> bool:
-        owner, problem = self._owner, ""
-        try:
-            owner.check(field)
-        except UsageError as error:
-            if not self._frames and not owner.is_stale(field):
-                raise
-            problem = self.share.fields[field] = str(error)
-        if problem or type(self.share.fields.get(field)) is str:
-            self._report(f"{owner.key} reads {field}", problem)
-        return not problem
+    def _read_fields(self) -> dict[str, Any]:
+        """The values of those that can be read. Each of the others has its error in `share`."""
+        owner, fields = self._owner, self.share.fields
+        arrays = {}
+        for field in () if owner.is_empty else owner.stored:
+            problem = ""
+            try:
+                arrays[field] = owner.array(field)
+            except UsageError as error:
+                if not self._frames:
+                    raise
+                owner.unchanged.discard(field)
+                problem = fields[field] = str(error)
+            if problem or type(fields.get(field)) is str:
+                self._report(f"{owner.key} reads {field}", problem)
+        return arrays
 
     def _name(self, field: str, array: np.ndarray, buffer: Buffer, serial: int) -> Ref:
         if array is not buffer.lent:
@@ -238,7 +233,7 @@ class Showing:
         owner, buffer, starts = self._owner, None, None
         if not isinstance(array, np.ndarray):
             assert isinstance(owner, Mesh)
-            patches = owner.interiors(field)
+            patches = owner.interiors(array)
             ends = np.cumsum([0, *[patch.size for patch in patches]])
             buffer, copy = self._take((int(ends[-1]),), owner.dtypes[field], None, serial)
             for patch, start in zip(patches, ends.tolist(), strict=False):
@@ -333,12 +328,14 @@ class Showing:
     def _compare_copy(self, field: str, first: int, end: int, number: int) -> int:
         """Of these patches of a list, or of a stack. Returns its cost, or 0 if there is no such stretch."""
         owner = self._owner
-        if field in owner.functions:
-            owner.follow()
+        try:
+            array = owner.array(field)
+        except UsageError:  # Clients get this error.
+            return 0
         mirror = self._mirrors.get(field)  # edits don't renew its other rows, so they must not cut its laps short
         if field not in self._copies or not (mirror.is_shown() if mirror else field in owner.unchanged):
             return 0
-        array, (copy, starts) = owner.arrays[field], self._copies[field]
+        copy, starts = self._copies[field]
         if starts is not None and (8 * end > len(starts) or (number and end > first + 1)):
             return 0
         with suppress(IndexError, ValueError):  # the solver has changed a list of patches, which is a write too
@@ -363,7 +360,7 @@ class Showing:
         ref = self.share.fields.get(field)
         if not isinstance(ref, Ref) or not (ref.lent or ref.sample):
             return 0
-        array = self._owner.arrays[field]
+        array = self._owner.array(field)
         buffer, array = self._pool.find(array), interior(array, self._ghosts)
         if not buffer or not (index := stretch(array, number)):
             return 0

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import inspect
 from collections.abc import Callable, Sequence
-from functools import partial
 from typing import Any, ClassVar, NamedTuple, Protocol
 
 import numpy as np
@@ -16,6 +15,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.parts import Part
 from livesteer.model.region import brief
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
+from livesteer.rank.binding import Bindings
 from livesteer.rank.declare import check_importable, declaring
 from livesteer.views import describe, stock_views
 
@@ -29,6 +29,7 @@ class Frames(Protocol):
     """What objects need of the rank's `Publisher`."""
 
     owners: dict[str, Any]  # each is `Fielded`
+    bindings: Bindings
     binding_s: float
 
     def enrol(self, owner: Any) -> None: ...
@@ -37,11 +38,9 @@ class Frames(Protocol):
 
     def report(self, subject: str, problem: str) -> None: ...
 
-    def lends(self, array: np.ndarray) -> bool: ...
-
     def writing(self, arrays: Sequence[np.ndarray]) -> None: ...
 
-    def withdraw(self, owner: Any, field: str, rows: Any) -> None: ...
+    def withdraw(self, owner: Any, field: str, values: Any, rows: Any) -> None: ...
 
 
 class Steerable:
@@ -50,13 +49,14 @@ class Steerable:
     _PIECES_UNSAID: ClassVar[int | None] = None  # what a handler has touched, if it doesn't say
 
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
+        self._rank = rank
+        self._publisher = publisher
         stock = stock_commands(spec)
         commands = {name: it[0] for name, it in stock.items()}
         self.spec = as_decoded(replace(spec, views=stock_views(spec.kind), commands=commands))
         self.key = spec.key
         self.handlers = {name: Handler(self._handling(np.errstate(all="ignore")(it[1]))) for name, it in stock.items()}
         self.compared = False  # with the other ranks' declarations, since it last changed
-        self._rank, self._publisher = rank, publisher
 
     def command(
         self,
@@ -81,7 +81,7 @@ class Steerable:
                 with declaring(f"{called}, whose handler and check must take a target and then {list(declared)}"):
                     inspect.signature(function, follow_wrapped=False).bind(self, **declared)
             self._redeclare(commands={**self.spec.commands, called: command})
-            self.handlers[called] = Handler(self._counted(handler, bool(effects)), check and self._handling(check))
+            self.handlers[called] = Handler(self._counted(handler), check and self._solvers(check))
             return handler
 
         return declare if handler is None else declare(handler)
@@ -93,54 +93,57 @@ class Steerable:
             self._redeclare(views={**self.spec.views, name: describe(path)})
 
     def part(self) -> Part:
+        """This rank's share as it is now, by reference."""
         raise NotImplementedError
 
     def live_part(self) -> Part:
-        """This rank's share as it is now, by reference. A field that can't be read raises UsageError when it is."""
+        """The same, as clients may see it."""
         return self.part()
 
     def commanded(self) -> None:
         """A command has changed something here, and perhaps the memory of any other object."""
-        for owner in self._publisher.owners.values():
-            owner.bounds = {}
-            if owner.handling:
-                owner.interrupt()
+        self._publisher.bindings.end_bounds()
 
-    def touched(self, readable: bool = True) -> bool:
-        """A boundary has ended, so the solver may change anything. If not `readable`, it may have freed its arrays.
-
-        True if it must hear of the next one too, whatever the solver does.
-        """
-        return False
-
-    def _handling(self, function: Callable[..., Any], announced: bool = False) -> Callable[..., Any]:
-        """What a handler or a check does with a field says nothing of which array the solver uses."""
+    def _handling(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        """A command's writes are finished when it returns or raises."""
+        bindings = self._publisher.bindings
 
         def handling(target: Steerable, /, **arguments: Any) -> Any:
-            owners, raised = list(self._publisher.owners.values()), True
+            bindings.handling = True
             try:
-                for owner in owners:
-                    owner.handling = True
-                result, raised = function(target, **arguments), False
+                return function(target, **arguments)
             finally:
-                losses = [owner.end_handling(None if raised else arguments.values(), announced) for owner in owners]
-            if loss := next(filter(None, losses), None):
-                raise loss
-            return result
+                bindings.handling = False
+                bindings.finish_writes()
 
         return handling
 
-    def _counted(self, handler: Callable[..., int | None], announced: bool) -> Callable[..., int | None]:
-        @partial(self._handling, announced=announced)
-        def handle(target: Steerable, /, **arguments: Any) -> int | None:
+    def _solvers(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        """For a handler or a check of the solver's own."""
+        handling = self._handling(function)
+
+        def running(target: Steerable, /, **arguments: Any) -> Any:
             try:
-                return handler(target, **arguments)
-            finally:
-                self.commanded()
+                with self._publisher.bindings.solver_runs():
+                    return handling(target, **arguments)
+            except ValueError as error:
+                if "read-only" not in str(error):  # NumPy has no class for this error, and only its text is at stake.
+                    raise
+                raise UsageError(
+                    f"{error}; a command writes to a field with target.edit(field)[...] = values"
+                ) from error
+
+        return running
+
+    def _counted(self, handler: Callable[..., int | None]) -> Callable[..., int | None]:
+        handle = self._solvers(handler)
 
         def counted(target: Steerable, /, **arguments: Any) -> int | None:
             self._publisher.writing(())  # it may write to any array, and the frames that name them are a step old
-            pieces = handle(target, **arguments)
+            try:
+                pieces = handle(target, **arguments)
+            finally:
+                self.commanded()
             try:
                 return self._PIECES_UNSAID if pieces is None else int(pieces)
             except (TypeError, ValueError, OverflowError) as error:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import logging
 import math
 import os
-import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -201,15 +200,10 @@ class Steering:
         Once it has run `per_step` times at a step, that step's commands end.
         """
 
-        def reacting() -> UsageError | None:
-            owners = list(self._publisher.owners.values())
-            try:
-                for owner in owners:  # also on a rank that the command has passed by
-                    owner.bounds, owner.reacting = {}, True
+        def reacting() -> None:
+            self._publisher.bindings.end_bounds()  # also on a rank that the command has passed by
+            with self._publisher.bindings.solver_runs():
                 reaction()
-            finally:
-                losses = [owner.end_handling(()) for owner in owners]
-            return next(filter(None, losses), None)
 
         self._commands.react(effect, reacting, per_step)
 
@@ -261,18 +255,19 @@ class Steering:
         if self._is_in_a_fork():
             raise UsageError("apply was called in a child of the process that attached; attach after the fork")
         if time is None:
-            caller = sys._getframe(1)
-            self._time, self._commands.untimed_call = math.nan, (caller.f_code, caller.f_lasti)
+            self._time = math.nan
+            self._commands.untimed_call = True
         else:
             self._time = time = time if type(time) is float else model_time(time)
-            self._commands.untimed_call = None
+            self._commands.untimed_call = False
         self.step, self._begun = step, True
         if not last or self._was_excused():
             return self._boundary.apply(step, time)
         effects = self._boundary.apply(step, time)
         self._finished = True
         self._boundary.prepare_last()
-        return effects | self._commands.apply_rest()
+        with self._publisher.bindings:
+            return effects | self._commands.apply_rest()
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now: keep a frame or answer queries, if either is due. Call it after `apply`."""
@@ -312,8 +307,6 @@ class Steering:
             return
         self._closed = True
         self._boundary.close(self.step, self._time)
-        for owner in self._publisher.owners.values():
-            owner.keep_copied()
         self._commands.finish()
         self._publisher.close()
         if self._writer:

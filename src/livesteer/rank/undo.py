@@ -1,7 +1,7 @@
 """Takes back a group's stock commands, if one of them fails, or the solver's own command that follows them.
 
 To the solver that is as if further stock commands had put the values back. It is right only if nothing has been built
-on them since, so no reaction may have run. The ranks also agree that the handler has edited or replaced no field,
+on them since, so no reaction may have run. The ranks also agree that the handler has edited no field,
 and that what was written is still there.
 """
 
@@ -54,10 +54,8 @@ class Undo:
             self._values[target] = {it: saved[it] for it in names if it in saved} | self._values.get(target, {})
         self.parts += [part] * part.stock
         owners = [it for it in self._targets.values() if isinstance(it, Fielded)]
-        assigned = [it.assignments for it in owners]
         with _hearing(owners, self._note_write if part.stock else self._note_edit):
             yield
-        self.edited |= not part.stock and assigned != [it.assignments for it in owners]
 
     def is_possible(self, settled: bool) -> bool:
         """`settled` says that an earlier attempt has found nothing built on them."""
@@ -73,16 +71,12 @@ class Undo:
     def prepare(self) -> bool:
         """Whatever can fail, so that all ranks may know of it before any has put a value back."""
         for owner, field, rows, _, _ in self._writes:
-            owner.handling = True  # or it would seem that the solver had fetched the field
-            try:
-                owner.edit(field, rows)
-            finally:
-                owner.end_handling(())
+            owner.edit(field, rows)
         return all([_stands(it) and _is_writable(it) for it in self._writes])
 
     def run(self) -> None:
         for owner, field, rows, _, before in reversed(self._writes):
-            if isinstance(storage := owner.arrays[field], np.ndarray):
+            if isinstance(storage := owner.array(field), np.ndarray):
                 storage[rows] = before[0]
             else:
                 for row, cells in zip(rows.tolist(), before, strict=True):
@@ -95,8 +89,6 @@ class Undo:
         table = owner.table
         if theirs:
             theirs(field, rows)  # first, since it may bring the array up to date, or raise
-            if field in owner.functions:
-                owner.ask(field)
         if rows is not None:
             self._writes.append(_Write(owner, field, rows, table, _read(owner, field, rows)))
 
@@ -116,20 +108,20 @@ def _stands(write: _Write) -> bool:
         return False
     try:
         owner.check_writable(write.field)
-        owner.check(write.field)
+        owner.array(write.field)
     except UsageError:
         return False
     return True
 
 
 def _is_writable(write: _Write) -> bool:
-    storage = write.owner.arrays[write.field]
+    storage = write.owner.array(write.field)
     used = [storage] if isinstance(storage, np.ndarray) else [storage[row] for row in write.rows.tolist()]
     return all([it.flags.writeable for it in used])
 
 
 def _read(owner: Fielded, field: str, rows: np.ndarray) -> list[np.ndarray]:
-    storage = owner.arrays[field]
+    storage = owner.array(field)
     return [storage[rows]] if isinstance(storage, np.ndarray) else [storage[row].copy() for row in rows.tolist()]
 
 

@@ -1,0 +1,190 @@
+"""Where a field's values are now, and how a command writes them.
+
+The solver states this, and nothing is inferred from its variables. A field that changes is a function, which is asked
+when a query, a frame or a command needs that field. Its answer is kept only while the library has control, so none can
+go stale, and no array that the solver has dropped is kept alive.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from types import FunctionType
+from typing import Any
+from weakref import WeakValueDictionary
+
+import numpy as np
+
+from livesteer._native import digest
+
+Finish = Callable[[], None]
+
+
+class Unusable(Exception):
+    """Says what is wrong with a binding, in words that follow the field's name."""
+
+
+class Binding:
+    """The base suits memory that commands can write to directly.
+
+    For an array on a device, `read` would return a copy on the host, and `begin_write` the call that sends it back.
+    """
+
+    writes_may_fail = False  # True while a write can still fail after `check_writable` has passed.
+
+    def read(self) -> Any:
+        """The present values: a NumPy array, or a list of them by row."""
+        raise NotImplementedError
+
+    def check_writable(self, values: Any) -> None:
+        """Raise Unusable if a write to `values`, which `read` has just given, would not reach the solver."""
+
+    def begin_write(self, values: Any, rows: Any) -> Finish | None:
+        """A command is about to change these rows of `values`, or any with None. Returns what to call afterwards.
+
+        That may be called more than once, and raises Unusable if the change has not reached the solver.
+        """
+        return None
+
+
+class Fixed(Binding):
+    """An array that stays where it is until the field is bound again."""
+
+    def __init__(self, values: Any) -> None:
+        self.values = values
+
+    def read(self) -> Any:
+        return self.values
+
+
+class Function(Binding):
+    """A function of the solver's that returns the present array.
+
+    One that returns a new copy is found before a write, by asking twice. One that fills the same buffer afresh shows
+    only by undoing a write, so writes are checked until one has lasted.
+    """
+
+    def __init__(self, function: Callable[[], Any]) -> None:
+        self.function = function
+        self.writes_may_fail = True
+
+    def read(self) -> Any:
+        try:
+            return self.function()
+        except Exception as error:
+            raise Unusable(f"is bound to a function that failed: {error!r}") from error
+
+    def check_writable(self, values: Any) -> None:
+        if not is_same(values, self.read()):
+            raise Unusable(_COPY)
+
+    def begin_write(self, values: Any, rows: Any) -> Finish | None:
+        if not self.writes_may_fail:
+            return None
+        rows = rows if isinstance(rows, np.ndarray) and rows.dtype.kind == "i" else None
+        return partial(self._check_kept, values, rows, _digest(values, rows))
+
+    def _check_kept(self, values: Any, rows: np.ndarray | None, before: int) -> None:
+        if not self.writes_may_fail or _digest(values, rows) == before or not is_same(values, self.read()):
+            return
+        if _digest(values, rows) == before:
+            raise Unusable(_COPY)
+        self.writes_may_fail = False
+
+
+_COPY = (
+    "is bound to a function that returns a copy, so a write would not reach the solver. Have it return the solver's "
+    "own memory, or declare the field with writable=False"
+)
+
+
+class Bindings:
+    """What the bindings of one rank's objects share. Inside `with bindings:`, each is asked only once."""
+
+    def __init__(self) -> None:
+        self.answers: dict[Binding, Any] = {}
+        self.writable: set[Binding] = set()  # Those whose answers have passed `check_writable`.
+        self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
+        self.handling = False  # True while a command's handler or check runs.
+        self.writes: dict[Binding, Finish] = {}  # The ones that the running handler has begun.
+        self.bounded: list[dict[str, Any]] = []  # The bounds of the meshes that have been given any.
+        self._functions: WeakValueDictionary[Hashable, Function] = WeakValueDictionary()
+
+    def __enter__(self) -> None:
+        self.holding += 1
+
+    def __exit__(self, *_: object) -> None:
+        self.holding -= 1
+        if not self.holding:
+            self.forget()
+
+    def forget(self) -> None:
+        self.answers.clear()
+        self.writable.clear()
+
+    @contextmanager
+    def solver_runs(self) -> Iterator[None]:
+        """Around a handler, a reaction or a hook, any of which may move the solver to other arrays."""
+        holding, self.holding = self.holding, 0
+        self.forget()
+        try:
+            yield
+        finally:
+            self.holding = holding
+
+    def finish_writes(self) -> None:
+        """Finish them all, even if one raises."""
+        if self.writes:
+            finish = self.writes.popitem()[1]
+            try:
+                finish()
+            finally:
+                self.finish_writes()
+
+    def end_bounds(self) -> None:
+        while self.bounded:
+            self.bounded.pop().clear()
+
+    def twin_of(self, binding: Function) -> Function | None:
+        """Another bound function that can only return what this one does, as `lambda: q[name]` in a loop makes."""
+        key = _identity(binding.function)
+        twin = self._functions.get(key) if key else None
+        return twin if twin and twin.function is not binding.function else None
+
+    def note(self, binding: Function) -> None:
+        if key := _identity(binding.function):
+            self._functions[key] = binding
+
+
+def is_same(values: Any, other: Any) -> bool:
+    """Whether both are the same cells of the same memory. An array counts as the same as a stack of it alone."""
+    if values is other:
+        return True
+    if isinstance(values, np.ndarray) and isinstance(other, np.ndarray):
+        if values.ndim != other.ndim:
+            stack, lone = (values, other) if values.ndim > other.ndim else (other, values)
+            return len(stack) == 1 and _place(stack[0, ...]) == _place(lone)
+        return _place(values) == _place(other)
+    lists = isinstance(values, Sequence) and isinstance(other, Sequence) and len(values) == len(other)
+    return lists and all(map(is_same, values, other))
+
+
+def _place(array: np.ndarray) -> Hashable:
+    """An array with no cells has no address that lasts."""
+    return (array.size and array.ctypes.data, array.shape, array.size and array.strides, array.dtype)
+
+
+def _digest(values: Any, rows: np.ndarray | None) -> int:
+    if isinstance(values, np.ndarray):
+        return digest(values if rows is None else values[rows], b"")
+    patches = values if rows is None else [values[row] for row in rows.tolist()]
+    return hash(tuple([digest(patch, b"") for patch in patches if patch is not None]))
+
+
+def _identity(function: Any) -> Hashable:
+    """The same for two functions with one body and the same variables. It is valid while the function lives."""
+    if type(function) is not FunctionType:
+        return None
+    given = (*(function.__closure__ or ()), *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())
+    return tuple(map(id, (function.__code__, function.__globals__, *given)))
