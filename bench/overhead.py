@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -34,8 +34,18 @@ def interval(values: list[float]) -> dict[str, float | None]:
     return {"mean": round(statistics.fmean(values), 2), "within": half}
 
 
-def added_time(steps: Steps, switches: Sequence[Switch], cycle: int, first: int, last: int) -> dict[str, Any]:
-    """In percent, with its 95% interval, over the steered turns that lie wholly between two steps."""
+def added_time(
+    steps: Steps,
+    switches: Sequence[Switch],
+    cycle: int,
+    first: int,
+    last: int,
+    imbalance_s: Mapping[int, float] | None = None,
+) -> dict[str, Any]:
+    """In percent, with its 95% interval, over the steered turns that lie wholly between two steps.
+
+    `imbalance_s`, by step, is noise to take out: see sweeps.py.
+    """
     starts = [it for it in switches if first <= it.step <= last]
     turns = [
         (before.step, begin.step, end.step, after.step)
@@ -47,6 +57,9 @@ def added_time(steps: Steps, switches: Sequence[Switch], cycle: int, first: int,
     first, end = turns[0][0], turns[-1][-1]
     rows = np.searchsorted(steps.step, np.arange(first - 1, end))
     took_ms = np.diff(steps.time[rows]) * 1e3
+    if imbalance_s:
+        noise_ms = 1e3 * np.array([imbalance_s[step] for step in range(first, end)])
+        took_ms -= noise_ms - noise_ms.mean()
     kind = np.where(steps.moved[rows[1:]] > UPHEAVAL_MOVES, cycle, np.arange(first, end) % cycle)
     usual_ms = (np.bincount(kind, took_ms) / np.maximum(np.bincount(kind), 1))[kind]
     excess_ms = took_ms - usual_ms

@@ -108,34 +108,34 @@ class Driver:
         plan = Plan.fitted(load.seed, load.warm_up_s + load.duration_s, step_s, turn_s)
         planted_s = (kind == "planted") * PLANTED_SHARE * step_s / self.ranks_per_core
         plan = plan._replace(control=kind in CONTROLS, planted_s=planted_s)
-        last_step = 0
 
         def begin() -> None:
-            nonlocal last_step
             with livesteer.connect(self.connection, timeout=BACKLOG_S) as run:
-                last_step = run["turns"].set(**plan._asdict()).wait().step + plan.steps
+                run["turns"].set(**plan._asdict()).wait()
 
         phase, steps = self._send(name, load, connected=begin)
-        phase.row |= added_time(steps, self.follower.switches, self.cycle, *steps.between(*phase.span))
+        imbalance_s = self.follower.ended.get(timeout=BACKLOG_S)
+        timed = steps, self.follower.switches, self.cycle, *steps.between(*phase.span)
+        plain = added_time(*timed)
+        phase.row |= added_time(*timed, imbalance_s) | {"plain": plain["added"], "plain_within": plain["within"]}
         if planted_s:
             phase.row["planted"] = round(1e5 * planted_s * self.ranks_per_core / phase.row["bare_ms"], 2)
-        deadline = time.monotonic() + BACKLOG_S
-        while self.read_steps().step[-1] <= last_step and time.monotonic() < deadline:
-            time.sleep(0.2)
         return phase
 
     def step_s(self) -> float:
         """Over whole regrid cycles from now, which last a second or more."""
-        first = last = int(self.read_steps().step[-1]) + self.cycle
-        deadline, seconds = time.monotonic() + BACKLOG_S, 0.0
-        while seconds < 1:
-            if time.monotonic() > deadline:
-                raise ValueError(f"the solver has finished no regrid cycle in {BACKLOG_S:g} s")
+        deadline, first = time.monotonic() + BACKLOG_S, None
+        while time.monotonic() < deadline:
             time.sleep(0.25)
-            steps = self.read_steps()
+            try:
+                steps = self.read_steps()
+            except ValueError:  # no step has finished yet
+                continue
+            first = first or int(steps.step[-1]) + self.cycle
             last = first + (int(steps.step[-1]) - first) // self.cycle * self.cycle
-            seconds = steps.mean_ms(first, last) * (last - first) / 1e3 if last > first else 0.0
-        return seconds / (last - first)
+            if last > first and (step_s := steps.mean_ms(first, last) / 1e3) * (last - first) >= 1:
+                return step_s
+        raise ValueError(f"the solver has finished no regrid cycle in {BACKLOG_S:g} s")
 
     def _load(self, name: str, seed: int | None = None) -> Load:
         seed = self.base.seed + self.sent + 1 if seed is None else seed

@@ -95,6 +95,8 @@ def row_notes(row: dict[str, Any]) -> list[str]:
     notes = [text.format(row[name]) for name, text in _EXTRAS.items() if name in row]
     if row.get("cores_stolen", 0) > STOLEN_CORES_MAX:
         notes.insert(0, f"UNSOUND: the host kept back {row['cores_stolen']:g} cores")
+    if "plain" in row:
+        notes.append(f"plain {row['plain']:+.1f}±{row['plain_within']:.1f}")
     if "whole_added" in row:
         notes.append(f"whole runs added {row['whole_added']:+.1f}±{brief(row['whole_within'])}")
     if "shares" in (status := row.get("status", {})):

@@ -63,7 +63,7 @@ def _take_turns(told: dict[str, Any]) -> None:
     from mpi4py import MPI
 
     rank = MPI.COMM_WORLD.rank
-    taker = TurnTaker(told["follower"], rank)
+    taker = TurnTaker(told["follower"], MPI.COMM_WORLD)
     with open(told["step_log"], "a", buffering=1) as log:
 
         def visit(names: Names) -> tuple[bool, int]:

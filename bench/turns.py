@@ -8,11 +8,12 @@ record then leaves one unbroken run under the whole load, and comparing the two 
 from __future__ import annotations
 
 import asyncio
+import json
 import math
 import multiprocessing
+import queue
 import random
 import socket
-import struct
 import threading
 import time
 from bisect import bisect_right
@@ -21,11 +22,11 @@ from contextlib import contextmanager, suppress
 from itertools import cycle
 from typing import Any, NamedTuple
 
+from bench.sweeps import Sweeps, spin
 from livesteer import Param
 
 TICK_S = 0.001
 TURN_S, TURN_STEPS_MIN = 0.2, 4
-_SWITCH = struct.Struct("<q?d")
 
 
 class Plan(NamedTuple):
@@ -66,9 +67,12 @@ class Switch(NamedTuple):
 class TurnTaker:
     """A rank's side. The solver calls the library at a boundary only if `steers` is true, and then calls `passed`."""
 
-    def __init__(self, follower: str, rank: int) -> None:
+    def __init__(self, follower: str, comm: Any, sweeps: Sweeps | None = None) -> None:
         self.steers = True
-        self._follower = follower if rank == 0 else ""
+        self._follower = follower if comm.rank == 0 else ""
+        self._comm = comm
+        self._sweeps = sweeps
+        self._first_step = self._last_step = -1
         self._link: socket.socket | None = None
         self._plan = Plan()
         self._order: Iterator[bool] = iter(())
@@ -80,35 +84,37 @@ class TurnTaker:
         if self.steers and params["seed"] != self._plan.seed:
             self._plan = Plan(*(params[name] for name in Plan._fields))
             self._order = self._plan.order()
+            self._first_step, self._last_step = step + 1, step + self._plan.steps
+            if self._sweeps:
+                self._sweeps.begin()
         elif self._in_steered_turn and not self.steers:
             spin(self._plan.planted_s)
         planned, steered_before = next(self._order, None), self.steers
         self.steers = planned is None or (planned and not self._plan.control)
         if (planned is not False) != self._in_steered_turn:
             self._in_steered_turn = planned is not False
-            self._tell(step + 1)
+            self._switch(step + 1)
+        if step == self._last_step:
+            self._send({"first": self._first_step, "imbalance_s": self._sweeps.end(self._comm) if self._sweeps else []})
         if hasattr(steering, "stop_clock"):  # peers and releases up to 8e48277 have no such clock
             if not self.steers:
                 steering.stop_clock()
             elif not steered_before:
                 steering.start_clock()
 
-    def _tell(self, step: int) -> None:
+    def _switch(self, step: int) -> None:
         now = time.monotonic()
         self._bare_s += (now - self._switched_at) * self._in_steered_turn
         self._switched_at = now
+        self._send(Switch(step, self._in_steered_turn, self._bare_s))
+
+    def _send(self, message: Any) -> None:
         if self._follower:
             if not self._link:
                 host, _, port = self._follower.rpartition(":")
                 self._link = socket.create_connection((host, int(port)))
                 self._link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self._link.sendall(_SWITCH.pack(step, self._in_steered_turn, self._bare_s))
-
-
-def spin(cpu_s: float) -> None:
-    until = time.thread_time() + cpu_s
-    while time.thread_time() < until:
-        pass
+            self._link.sendall(json.dumps(message).encode() + b"\n")
 
 
 class LoadClock:
@@ -150,6 +156,7 @@ class Follower:
         self.address = address
         self.clock = LoadClock()
         self.switches = [Switch(0, True, 0.0)]
+        self.ended: queue.Queue[dict[int, float]] = queue.Queue()  # at the end of a plan, each step's imbalance
         self._heard_at = [0.0]
 
     def cut(self, at: float) -> float:
@@ -163,8 +170,11 @@ class Follower:
 
     def listen(self, listener: socket.socket) -> None:
         with suppress(OSError), listener.accept()[0] as link, link.makefile("rb") as stream:
-            while len(data := stream.read(_SWITCH.size)) == _SWITCH.size:
-                self.hear(Switch(*_SWITCH.unpack(data)), time.time())
+            for message in map(json.loads, stream):
+                if isinstance(message, dict):
+                    self.ended.put(dict(enumerate(message["imbalance_s"], message["first"])))
+                else:
+                    self.hear(Switch(*message), time.time())
         self.clock.follow(self.switches[-1]._replace(steered=True))  # the solver has gone, so let the load end
 
 

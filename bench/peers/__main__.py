@@ -12,7 +12,7 @@ import uvloop
 import saltmarsh
 from bench.peers.inband import InbandServer, Rank
 from bench.peers.sst import SstRank, SstServer
-from bench.solver import pad_stencil
+from bench.sweeps import Sweeps
 from saltmarsh.launcher import under_mpiexec
 
 
@@ -30,8 +30,7 @@ if __name__ == "__main__":
     system, folder, role, argument = sys.argv[1], Path(sys.argv[2]), sys.argv[3], json.loads(sys.argv[4])
     rank, server = {"in-band": (Rank, InbandServer), "sst": (SstRank, SstServer)}[system]
     if role == "ranks":
-        pad_stencil(argument.pop("pad_ms", 0) / 1e3)
-        hook = rank(folder, argument.pop("follower", ""))
+        hook = rank(folder, argument.pop("follower", ""), Sweeps(argument.pop("pad_ms", 0) / 1e3))
         start = saltmarsh.run if under_mpiexec() else saltmarsh.launch
         start(saltmarsh.Options(**argument | {"pin": tuple(argument["pin"])}), hook)
     else:

@@ -24,6 +24,7 @@ from typing import Any
 from bench.peers.marsh import Marsh, declare, repeat_commands
 from bench.peers.server import Job, Server, Steer, running
 from bench.setting import Served, Setting
+from bench.sweeps import Sweeps
 from bench.turns import TurnTaker
 from bench.usage import unlink_mpi_memory
 from livesteer.launch.mpi import under_mpi
@@ -81,8 +82,9 @@ def messages(data: bytes) -> Iterator[memoryview]:
 class Rank:
     """The hook that runs in every rank."""
 
-    def __init__(self, folder: Path, follower: str) -> None:
-        self.folder, self.index, self._follower = folder, 0, follower
+    def __init__(self, folder: Path, follower: str, sweeps: Sweeps) -> None:
+        self.folder, self.index = folder, 0
+        self._follower, self._sweeps = follower, sweeps
         self.marsh: Any = None
         self._channel: Channel | None = None
         self._pieces: Any = None
@@ -110,7 +112,7 @@ class Rank:
 
     def begin(self, boundary: Any) -> None:
         self.marsh = Marsh(boundary)
-        self._taker = TurnTaker(self._follower, boundary.comm.rank)
+        self._taker = TurnTaker(self._follower, boundary.comm, self._sweeps)
         if boundary.comm.rank == 0:
             self._channel = Channel(self.folder)
             self._channel.send([codec.encode([list(boundary.domain), list(boundary.cells), boundary.comm.size])])

@@ -48,7 +48,7 @@ def test_a_run_that_never_switched_gives_no_figure():
 def test_the_load_hears_of_each_turn_and_the_budget_stops_in_bare_ones(control):
     plan, steering, steers = Plan(7, 60, 4, control), Mock(), []
     with following() as follower:
-        taker = TurnTaker(follower.address, 0)
+        taker = TurnTaker(follower.address, Mock(rank=0))
         for step in range(100, 170):
             taker.passed(step, plan._asdict(), steering)
             steers.append(taker.steers)
