@@ -26,12 +26,12 @@ def test_cuts_through_the_cells_centres_leave_no_seam(start_cluster, tmp_path, k
     with start_solver(start_cluster, tmp_path, DECLARATIONS).connect(timeout=60) as run:
         for name, shape in ("sea", (5, 50)), ("nested", (15, 150)):
             mesh = run[name]
-            mesh.scatter("bed", survey).wait()
+            mesh.scatter("bed", survey, resample="sample").wait()
             whole = mesh.window("bed", shape=shape).value
             assert name != "sea" or np.array_equal(whole, survey[1::2, 1::2])
             for order in tiles, tiles[::-1]:
                 mesh.set("bed", 0.0)
-                [mesh.scatter("bed", tile) for tile in order][-1].wait()
+                [mesh.scatter("bed", tile, resample="sample") for tile in order][-1].wait()
                 assert np.array_equal(mesh.window("bed", shape=shape).value, whole)
 
 
@@ -52,7 +52,7 @@ def test_a_centre_between_two_elements_takes_the_second_though_coordinates_have_
     survey = xarray.DataArray([numbers, numbers], {"y": [50.25, 50.75], "x": x}, ("y", "x"))
     expected = cells - 24 if per_unit == 5 else (2 * cells - 49) * per_unit // 10
     with start_solver(start_cluster, tmp_path, DECLARATIONS).connect(timeout=60) as run:
-        run["sea"].scatter("bed", survey).wait()
+        run["sea"].scatter("bed", survey, resample="sample").wait()
         assert run["sea"].window("bed", shape=(5, 50)).value[0].tolist() == expected.tolist()
 
 
@@ -65,7 +65,7 @@ def test_exact_coordinates_in_32_bits_are_not_moved(start_cluster, tmp_path, nor
     under = (cell * (np.arange(20) + 0.5) - low) // size + 1
     land = f'mesh("land", (0, {north}, 2, {north + 20 * cell}), (2, 20), {{"bed": "m"}})'
     with start_solver(start_cluster, tmp_path, land).connect(timeout=60) as run:
-        run["land"].scatter("bed", survey).wait()
+        run["land"].scatter("bed", survey, resample="sample").wait()
         got = run["land"].window("bed", shape=(20, 2)).value[:, 0]
         assert got.tolist() == np.where((under > 0) & (under <= 12), under, 0).tolist()
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import zlib
 from collections.abc import Callable
 from copy import copy
 from functools import partial
@@ -36,6 +37,8 @@ class Parameters(Steerable):
         super().__init__(spec, rank, publisher)
         self.values: dict[str, Any] = dict.fromkeys(spec.params)
         self.encoded: Any = None  # what frames have made of the values, for as long as they can't have changed
+        self._digests: dict[str, int] = {}  # by name, of the values that have not been assigned since
+        self._digest: int | None = None  # of them all
         self._declared = spec.params  # in which arrays still have their types
         self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
         self._typed: set[str] = set()
@@ -60,13 +63,13 @@ class Parameters(Steerable):
                 raise UsageError(f"{self.spec.name}[{name!r}] cannot hold {brief(value)}: {error}") from error
             if name in self._array_names and self._declared[name].default is None:
                 self._note_type(name, value)
-        self.values[name], self.encoded = value, None
+        self._store(name, value)
 
     def restore(self, saved: dict[str, Any]) -> None:
         """Take values from a checkpoint or another rank. Numbers stay just as they were there."""
         for name, value in params.bind(self.spec, self._declared, saved).items():
             if name in self.values and self._declared[name].type in _NUMBERS:
-                self.values[name], self.encoded = value, None
+                self._store(name, value)
                 if self._declared[name].type == "int" and isinstance(value, float):
                     self._widen(name)
             elif name in self.values:
@@ -75,8 +78,9 @@ class Parameters(Steerable):
 
     def put_back(self, saved: dict[str, Any]) -> None:
         """Some of what `saved` has returned."""
-        self.values.update({name: it for name, it in saved.items() if name != TYPED})
-        self._typed, self.encoded = set(saved.get(TYPED, ())), None
+        for name in saved.keys() - {TYPED}:
+            self._store(name, saved[name])
+        self._typed = set(saved.get(TYPED, ()))
 
     def saved(self) -> dict[str, Any]:
         """What `restore` takes."""
@@ -100,6 +104,24 @@ class Parameters(Steerable):
 
     def part(self) -> ParametersPart:
         return ParametersPart(self._rank, self.shown())
+
+    def digests(self) -> dict[str, int]:
+        """32 bits for each value, as it was when it was assigned. A change within an array is not seen."""
+        for name in self.values.keys() - self._digests.keys():
+            value = self.values[name]
+            value = repr(value + 0.0) if type(value) is float else value  # so that all NaNs and both zeros are alike
+            self._digests[name] = zlib.crc32(codec.encode([self.key, name, value]))
+        return self._digests
+
+    def digest(self) -> int:
+        if self._digest is None:
+            self._digest = sum(self.digests().values())
+        return self._digest
+
+    def _store(self, name: str, value: Any) -> None:
+        self.values[name] = value
+        self._digests.pop(name, None)
+        self._digest = self.encoded = None
 
     def _note_type(self, name: str, array: np.ndarray | None) -> None:
         """An array of the type that it replaces may have been made from a client's, and so is no choice."""

@@ -1,0 +1,77 @@
+"""Ranks that hold different parameter values say so."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from livesteer.model import params
+from livesteer.model.spec import ObjectSpec, Param
+from livesteer.rank.likeness import Likeness
+from livesteer.rank.parameters import Parameters
+
+DECLARED = {"power": params.typed(Param(5.0)), "weights": params.typed(Param(np.ones(3)))}
+
+
+def parameters(name="burner", **values):
+    made = Parameters(ObjectSpec(name, "parameters", params=DECLARED), 0, Mock())
+    made.digest()
+    for key, value in values.items():
+        made[key] = value
+    return made
+
+
+def run(steps):
+    """`steps` has each rank's objects at each ballot. Returns each rank's last problem, and the comparisons."""
+    size = len(steps[0])
+    barrier, posted = threading.Barrier(size, timeout=60), [None] * size
+
+    def of_rank(rank):
+        def exchange(item):
+            posted[rank] = item
+            barrier.wait()
+            found = list(posted)
+            barrier.wait()
+            return found
+
+        def minimum(values):
+            values[:] = np.min(exchange(values.copy()), 0)
+
+        comm = SimpleNamespace(rank=rank, minimum=minimum, broadcast=lambda data, root: exchange(data)[root])
+        problems, comparisons = {}, 0
+        likeness = Likeness(comm, problems.__setitem__)
+        for objects in steps:
+            minimum(votes := np.array(likeness.cast(objects[rank]), float))
+            if likeness.count(votes):
+                likeness.compare(objects[rank])
+                comparisons += 1
+        return "".join(problems.values()), comparisons
+
+    with ThreadPoolExecutor(size) as pool:
+        problems, comparisons = zip(*pool.map(of_rank, range(size)), strict=True)
+    return problems, comparisons[0]
+
+
+@pytest.mark.parametrize("values", [{"power": 6.0}, {"weights": np.zeros(3)}])
+def test_a_rank_that_differs_names_the_parameter(values):
+    problems, comparisons = run([[[], [parameters()], [parameters(**values)]]] * 5)
+    assert problems[:2] == ("", "")
+    assert f"from rank 1 in the {next(iter(values))} of burner" in problems[2]
+    assert comparisons == 1
+
+
+def test_equal_values_need_no_comparison():
+    ranks = [[parameters(power=float("nan"))], [parameters(power=-float("nan"))], []]
+    assert run([ranks]) == (("", "", ""), 0)
+
+
+def test_a_rank_may_lack_an_object_and_is_seldom_asked_again():
+    steps = [[[parameters(power=it)], [parameters(power=it), parameters("fan")]] for it in np.arange(100.0)]
+    assert run(steps) == (("", ""), 6)
+
+
+def test_the_problem_ends_when_the_ranks_agree_again():
+    assert run([[[parameters()], [parameters(power=6.0)]], [[parameters()], [parameters()]]]) == (("", ""), 1)
