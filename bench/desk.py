@@ -145,6 +145,7 @@ class Trial:
 def run_case(system: System, setting: Setting, trial: Trial, step_ms: float, seed: int) -> list[dict[str, Any]]:
     """One run, and a row for each load."""
     cores, phases = setting.cores()["load"], []
+    ranks_per_core = setting.ranks_per_core  # before this process is confined to fewer cores
     rows: list[dict[str, Any]] = [{"load": name} for name in trial.loads]
     base = Load(seed, warm_up_s=max(1.0, 0.003 * step_ms), processes=len(cores), solver=trial.solver)
     cycle = setting.regrid_every if trial.solver == "saltmarsh" else 1
@@ -153,7 +154,7 @@ def run_case(system: System, setting: Setting, trial: Trial, step_ms: float, see
         solver = setting.solver(seed, step_log=folder / "steps", follower=follower.address, pad_ms=setting.pad_ms)
         with system(setting, solver, folder / "run") as served, confined(cores):
             read_steps = partial(Steps.read, folder / "steps")
-            driver = Driver(served.connection, read_steps, folder, base, cycle, cores, follower, setting.ranks_per_core)
+            driver = Driver(served.connection, read_steps, folder, base, cycle, cores, follower, ranks_per_core)
             for row in (row for row in rows if trial.steady_s and row["load"] not in CONTROLS):
                 phases.append((row, phase := driver.steady(row["load"], trial.steady_s, watch := Watch(served))))
                 row |= phase.row | watch.figures(phase.row, trial.steady_s)
