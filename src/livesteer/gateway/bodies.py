@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from livesteer import commands
 from livesteer.commands import reach
 from livesteer.gateway.blob_store import BlobStore
-from livesteer.gateway.command_prices import CommandPrices
+from livesteer.gateway.command_bills import CommandBills
+from livesteer.gateway.command_kinds import guess
 from livesteer.gateway.placing import with_regions_placed
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
@@ -29,8 +30,8 @@ _Args = TypeVar("_Args", bound=Struct)
 
 
 class BodyEncoder:
-    def __init__(self, log: CommandLog, run_state: RunState, blobs: BlobStore, prices: CommandPrices) -> None:
-        self._log, self._run_state, self._blobs, self._prices = log, run_state, blobs, prices
+    def __init__(self, log: CommandLog, run_state: RunState, blobs: BlobStore, bills: CommandBills) -> None:
+        self._log, self._run_state, self._blobs, self._bills = log, run_state, blobs, bills
 
     def make(self, user: str, request: api.Submit) -> tuple[Command, bytes]:
         if self._log.sealed:
@@ -38,7 +39,7 @@ class BodyEncoder:
         call = api.Call(request.object, request.command, request.args, request.incarnation)
         blobs.check_together(list(map(blobs.size_of, request.uploads)))
         command = self._command(call, request.uploads)
-        command = replace(command, cost_us=self._prices.stamp_us(command), format=FORMAT)
+        command = replace(command, format=FORMAT)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
         body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen)))
         if len(body) > ENTRY_BYTES_MAX:
@@ -96,7 +97,8 @@ class BodyEncoder:
         if not schedule.action.object and schedule.action.command != GROUP:
             raise BadRequest("only a command of an object, or a group of those, can be scheduled")
         action = self._command(schedule.action, [])
-        return Command("", SCHEDULE, moment, parts=(replace(action, cost_us=self._prices.stamp_us(action, True)),))
+        cost_us = self._bills.action_us(guess(action, self._run_state.specs))
+        return Command("", SCHEDULE, moment, parts=(replace(action, cost_us=cost_us),))
 
 
 def _within(outer: api.Call, call: api.Call) -> api.Call:

@@ -4,10 +4,8 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable
-from typing import Any
 
 from livesteer.gateway.memory import Allowance, Memory
-from livesteer.grant.queue import Account
 from livesteer.wire import api
 
 Respond = Callable[[api.Response], None]
@@ -20,4 +18,3 @@ class Caller:
         self.gone = False
         self.is_revoked: Callable[[], bool] = bool  # for a request that has waited since its token was checked
         self.reading = asyncio.Lock()  # old parts of the log, so that callers take turns at that
-        self.account: Account[Any] = Account(user)

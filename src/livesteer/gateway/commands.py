@@ -11,13 +11,15 @@ from typing import TYPE_CHECKING
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.bodies import BodyEncoder
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.gateway.command_prices import FREE, CommandPrices
+from livesteer.gateway.command_bills import CommandBills
+from livesteer.gateway.command_kinds import guess
 from livesteer.gateway.command_queue import CommandQueue, Request
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tickets import Tickets
 from livesteer.log import Refusal, Refused, Submission
-from livesteer.model.entries import SCHEDULE
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import CANCEL, SCHEDULE
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api, blobs, codec
 
@@ -43,6 +45,7 @@ def _older_digests(request: api.Submit) -> list[bytes]:
 class Commands:
     def __init__(
         self,
+        cluster: Cluster,
         log: CommandLog,
         run_state: RunState,
         recorder: Recorder,
@@ -50,11 +53,11 @@ class Commands:
         blobs: BlobStore,
         tickets: Tickets,
     ) -> None:
-        self._prices = prices = CommandPrices(run_state)
-        self._bodies, self._tickets = BodyEncoder(log, run_state, blobs, prices), tickets
+        self.bills = bills = CommandBills(cluster, run_state)
+        self._bodies, self._tickets = BodyEncoder(log, run_state, blobs, bills), tickets
         self._log, self._run_state, self._recorder, self._counters = log, run_state, recorder, counters
-        self._queue = CommandQueue(log, run_state, prices)
-        recorder.on_poke, recorder.receipts.on_whole = self._queue.log_changed, prices.learn
+        self._queue = CommandQueue(log, run_state, bills)
+        recorder.on_poke, recorder.receipts.on_whole = self._queue.log_changed, bills.take
         self._refresh: asyncio.Future[None] | None = None
 
     def submit(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
@@ -64,15 +67,13 @@ class Commands:
         if not 0 < len(request.client) <= CLIENT_ID_MAX or not 0 < request.seq < 2**53 or request.born < 0:
             raise BadRequest(f"a command needs a client id of up to {CLIENT_ID_MAX} characters, and a number from 1")
         self._check_log(request)
-        body, refusal, load, quote, action = None, None, 0, FREE, None
+        command = body = refusal = None
         kinds: frozenset[str] = frozenset()
         try:
             if request.void:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
             command, body = self._bodies.make(caller.user, request)
             kinds = command.kinds
-            quote, load = self._prices.quote(command), blobs.load_of(command.uploads)
-            action = self._prices.quote(command.parts[0]) if quote.kind == SCHEDULE else None
         except (BadRequest, Overloaded) as error:
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
         digest, size = _digest(request, request.args | request.untyped, request.uploads)
@@ -95,8 +96,14 @@ class Commands:
 
         if self._log.has_answered(client, request.seq) or (request.void and not self._queue.holds_any_of(caller)):
             enter()  # which gives the ranks nothing to pay for
+        elif not command:
+            self._queue.offer(caller, Request(enter, refuse, client, request.seq, size))
         else:
-            self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, quote, action))
+            own = guess(command, self._run_state.specs)
+            action = guess(command.parts[0], self._run_state.specs) if own.kind == SCHEDULE else None
+            cancels = command.args["index"] if own.kind == CANCEL else 0
+            load = blobs.load_of(command.uploads)
+            self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, own, action, cancels))
 
     def _check_log(self, request: api.Submit) -> None:
         """A log that is behind the tree or a client would give an index out twice."""

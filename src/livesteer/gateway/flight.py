@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+from collections.abc import Hashable
 from operator import attrgetter
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 
+from livesteer.budget.scheduler import Job
+from livesteer.budget.window import Window
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tally
@@ -27,11 +30,27 @@ class Item(Struct, eq=False, gc=False):
     spec: ObjectSpec
     key: str
     path: str
-    kind: object
+    kind: Hashable
     plan: Plan  # of this round
     derives: bool = False  # it calls the simulation's function for a derived field
     number: int = 0
-    timed_s: float = 0.0  # what its answer took
+
+
+class Bill(Struct, eq=False, gc=False):
+    """What one try of a query holds, and what it has been seen to cost."""
+
+    job: Job
+    guessed_bytes: float = 0.0
+    is_open: bool = False  # from when it is let in, until it lands or is stranded
+    sent: bool = False
+    share: tuple[Window, Hashable, float] | None = None  # a window, its user there, and how much of it
+    costs_s: dict[int, float] = {}  # by question, on the busiest node
+    landed_bytes: int = 0
+    is_whole: bool = False  # all nodes' costs are in
+    is_settled: bool = False  # the scheduler has been told of those
+
+
+_NO_BILL = Bill(Job("", None, None, 0.0))
 
 
 class Flight(Struct, eq=False, gc=False):
@@ -47,26 +66,20 @@ class Flight(Struct, eq=False, gc=False):
     name: bytes = b""  # equal for equal queries
     stock: bool = True  # its views can share a batch, and ranks can answer them
     slow: bool = False  # it may take too long for an agent's event loop, so it has a batch and a thread to itself
+    opaque: bool = False  # its plans can't tell what it costs
     needs_frame: bool = False
     followers: list[Flight] = []  # equal queries that will get the same answer
     tally: Tally | None = None
     tries: int = 0
     let_in_at: float = 0.0  # from the queue, the last time
-    put_off_until: float = 0.0  # once it has started again long after that, new ones go first until then
+    held_up: bool = False  # it has started again long after that, so it gives way to new queries
     rounds: int = 0
     losses: int = 0  # of frames
     lost_serial: int = 0  # the newest frame that won't do
     absent: int = 0  # the ranks that an earlier round went ahead without
-    # What it holds, from when it leaves the queue: memory for its reply, a share of the window, and credit.
-    reserved_bytes: int = 0
-    share: float = 0.0
-    cost_s: float = 0.0
-    lent_s: float = 0.0  # of that
-    sent: bool = False  # so that credit has been spent, and perhaps a loan taken
-    part: int = 0  # of the window
-    work_s: float = 0.0  # as estimated then
-    price: float = 1.0  # of a second of that, in its lane
-    worked_s: float = 0.0  # by the agents on a slow one, in all rounds of this try; infinite if they haven't all said
+    bill: Bill = field(default_factory=lambda: _NO_BILL)  # of this try
+    reserved_bytes: int = 0  # for its reply
+    work_s: float = 0.0  # its weight when it was let in
 
     @property
     def reply_bytes(self) -> int:
@@ -88,8 +101,8 @@ class Flight(Struct, eq=False, gc=False):
             plan = view.among(spec, view.plan(spec, question.args, nodes), run_state.everyone.bit_count())
             # A derived field is the simulation's own code, and so is its own view: no plan knows what they cost.
             if view.in_ranks:
-                field, derived = plan.args.get("field"), _derived(spec, plan.args)
-                kind = (key, path, field if type(field) is str else None, wordiness, *_options(question.args), *derived)
+                read, derived = plan.args.get("field"), _derived(spec, plan.args)
+                kind = (key, path, read if type(read) is str else None, wordiness, *_options(question.args), *derived)
                 items.append(Item(spec, key, path, kind, plan, bool(derived)))
                 # Only a mesh's reductions call that function on a few values at a time.
                 self.slow |= bool(derived) and (spec.kind != "mesh" or plan.reply_bytes > _LARGE_BYTES)
@@ -97,6 +110,7 @@ class Flight(Struct, eq=False, gc=False):
                 items.append(Item(spec, key, path, (key, path, self.caller.user), plan))
                 stock, self.needs_frame, self.slow = False, True, True
         self.items, self.stock, self.rounds, self.absent, self.name = items, stock, 0, 0, name
+        self.opaque = not stock or any([it.derives or it.spec.kind == "points" for it in items])
         if (size := self.reply_bytes) > batches.QUERY_BYTES_MAX:
             raise BadRequest(batches.too_large(size, batches.QUERY_BYTES_MAX))
 
@@ -116,7 +130,7 @@ def _options(args: dict[str, Any]) -> tuple[object, ...]:
 
 def _derived(spec: ObjectSpec, args: dict[str, Any]) -> list[str]:
     """The derived fields that a stock view may read."""
-    derived = [name for name, field in spec.fields.items() if field.derive]
+    derived = [name for name, it in spec.fields.items() if it.derive]
     if not derived or (listed := args.get("fields", ())) is None:
         return derived
     return [

@@ -8,19 +8,19 @@ ranks are lacking, it waits while a failover is likely, and then names the gaps.
 from __future__ import annotations
 
 import asyncio
-import math
 from collections import Counter
 from enum import Enum, auto
+from functools import partial
 from typing import Any, Protocol
 
 from msgspec import Raw
 from msgspec.structs import replace
 
+from livesteer.gateway.admission import Admission
 from livesteer.gateway.flight import Flight, Item
 from livesteer.gateway.lanes import Lanes
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies, Tally
-from livesteer.grant.constants import FRESH_S
 from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.view import VIEW_ERRORS, Again
@@ -34,6 +34,7 @@ _QUIET_S, _SLOW_S = 0.05, 0.6
 _STALE_S = 0.1  # an answer from a frame that took longer, and longer than a step, is asked for again, once
 _UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is taken to have been dropped on its way
 _UNANSWERED_STEPS = 4
+_FRESH_S = 0.05  # the time between two frames, if steps are shorter
 _PIN_S = 0.02  # a query that takes longer keeps its frame from the start
 _QUESTIONS_BYTES_MAX = 64 << 10  # of one query for the ranks
 
@@ -46,6 +47,8 @@ class Fate(Enum):
 
 
 class Owner(Protocol):
+    admission: Admission
+
     def respond(self, flight: Flight, response: api.Response) -> None: ...
 
     def fail(self, flight: Flight, error: BaseException) -> None: ...
@@ -53,12 +56,6 @@ class Owner(Protocol):
     def readmit(self, flight: Flight, next_round: bool = False) -> None: ...
 
     def set_aside(self, flight: Flight, held_bytes: int) -> None: ...
-
-    def learn(self, item: Item, answer: batches.Answer) -> None: ...
-
-    def is_timed(self, flight: Flight) -> bool: ...
-
-    def can_spare(self) -> bool: ...
 
     def pump(self) -> None: ...
 
@@ -70,6 +67,7 @@ class Flights:
         self.open: dict[Flight, None] = {}  # oldest first
         self._run_state, self._tallies, self._lanes = run_state, tallies, lanes
         self._counters, self._owner = counters, owner
+        self._admission = owner.admission
         self._clock = asyncio.get_running_loop().time
         self._leaders: dict[bytes, Flight] = {}
         self._slow_until = self._stuck_at = 0.0
@@ -114,7 +112,7 @@ class Flights:
             if flight.name and not flight.rounds:
                 leaders[flight.name] = flight
         if sent:
-            batch = tree.Batch(self._run_state.attempt, serial, b"".join(questions))
+            batch = tree.Batch(self._run_state.attempt, serial, b"".join(questions), short=self._admission.is_short)
             if serial > 0:
                 batch.cost_s, batch.pin = cost_s, pin or cost_s > _PIN_S
             self._send(sent, mark, batch, answers, covers)
@@ -152,7 +150,7 @@ class Flights:
             if flight.followers and min([it.deadline for it in flight.followers]) < now < flight.deadline:
                 self._reply_in_part(flight, tally, [it for it in flight.followers if it.deadline < now])
             self._settle(flight, tally, now)
-            if flight.tally is tally and flight.cost_s and self._is_stranded(flight, tally, now):
+            if flight.tally is tally and flight.bill.is_open and self._is_stranded(flight, tally, now):
                 answers = filter(None, [tally.answers[item.number] for item in flight.items])
                 self._owner.set_aside(flight, sum([answer.size for answer in answers]))
 
@@ -161,7 +159,7 @@ class Flights:
         since = tally.sent_at if tally.serial > 0 else tally.heard_at
         if not tally.mark or now < max(since + _QUIET_S + 3 * flight.work_s, self._slow_until):
             return False
-        return self._tallies.is_stranded(tally, now - _QUIET_S) and (not flight.slow or self._owner.is_timed(flight))
+        return self._tallies.is_stranded(tally, now - _QUIET_S) and (not flight.slow or flight.bill.job.timed)
 
     def _send(
         self,
@@ -183,7 +181,13 @@ class Flights:
             batch.ask = tree.Ask(batch.attempt, mark.serial, item.number, item.key, item.path, args, batch.wanted_s)
         tally = self._tallies.ask(batch, mark if from_frame else None, answers, self._news, covers, flights)
         for flight in flights:
-            flight.tally, flight.sent, self.open[flight] = tally, True, None
+            flight.tally = tally
+            flight.bill.sent = True
+            flight.bill.is_whole = False
+            self.open[flight] = None
+            if flight.opaque or flight.slow:  # It may be given up, and still cost much.
+                for item in flight.items:
+                    self._tallies.watch(item.number, partial(self._admission.note_cost, flight.bill))
         self._counters["batches_for_agents" if from_frame else "batches_for_ranks"] += 1
         if tally.skipped == self._run_state.everyone:
             self._news(tally)
@@ -214,7 +218,7 @@ class Flights:
         if tally.slow:
             return Fate.AGAIN
         if lacking & run_state.heard & ~tally.missed:
-            if tally.lost and not flight.cost_s:  # it is stranded, and lacks another node's part already
+            if tally.lost and not flight.bill.is_open:  # it is stranded, and lacks another node's part already
                 return Fate.AGAIN if flight.tries < _TRIES_MAX else Fate.WAIT
             late = now >= tally.sent_at + _UNANSWERED_S
             return Fate.AGAIN if late and self._is_dropped(flight, tally, now) else Fate.WAIT
@@ -238,7 +242,8 @@ class Flights:
         if flight.tries or took_s < max(_STALE_S, run_state.vitals.step_s) + 3 * flight.work_s:
             return False
         moving = tally.serial > 0 and not (run_state.vitals.ended or run_state.stuck or flight.path)
-        return moving and now + took_s < flight.deadline and self._owner.is_timed(flight) and self._owner.can_spare()
+        can_spare = not (self._admission.is_short or self._admission.lines.size)
+        return moving and now + took_s < flight.deadline and flight.bill.job.timed and can_spare
 
     def _settle(self, flight: Flight, tally: Tally, now: float) -> None:
         try:
@@ -250,7 +255,7 @@ class Flights:
             elif fate is Fate.PART:
                 self._finish_in_part(flight, tally, now)
         except VIEW_ERRORS as error:
-            self._learn(flight, tally)
+            self._bill(flight, tally)
             for it in (flight, *self._land(flight)):
                 self._owner.fail(it, error)
 
@@ -263,11 +268,11 @@ class Flights:
             again = again or type(result) is Again
         if tally.sent_at > self._finished_sent_at:
             self._finished_sent_at = tally.sent_at
-        if not flight.cost_s and not flight.rounds:  # it seemed stranded, but was only behind on a node's own link
+        if not flight.bill.is_open and not flight.rounds:  # it seemed stranded, but was only behind on a node's link
             self._slow_until = tally.heard_at + _SLOW_S
-        elif flight.cost_s and tally.serial > 0 and not flight.slow:
+        elif flight.bill.is_open and tally.serial > 0 and not flight.slow:
             self.trip_s = min(max(tally.heard_at - tally.sent_at, 0.0), _STALE_S)  # any more was a hold-up
-        self._learn(flight, tally)
+        self._bill(flight, tally, whole=True)
         if again:
             return self._next_round(flight, tally, results)
         self._reply(tally, [flight, *self._land(flight)], results, 0, flight)
@@ -351,7 +356,7 @@ class Flights:
             flight.lost_serial, flight.losses = tally.serial, flight.losses + 1
             if not run_state.lasting or run_state.lasting.serial < tally.serial:
                 self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)
-            if flight.needs_frame and flight.losses >= _TRIES_MAX - 1 and tally.heard_at - tally.sent_at > FRESH_S:
+            if flight.needs_frame and flight.losses >= _TRIES_MAX - 1 and tally.heard_at - tally.sent_at > _FRESH_S:
                 run_state.want_frame(slowly=True)
         # If a trip takes about as long as a step, only a frame that has just come will last. And if the answers were
         # held up, so was the news of later steps.
@@ -365,7 +370,7 @@ class Flights:
     def _start_again(self, flight: Flight) -> None:
         self._counters["queries_retried"] += 1
         flight.tries += 1
-        for it in (flight, *self._land(flight, retried=True)):  # or followers would each have to learn the same in turn
+        for it in (flight, *self._land(flight)):  # or followers would each have to learn the same in turn
             it.needs_frame, it.losses = it.needs_frame or flight.needs_frame, max(it.losses, flight.losses)
             it.lost_serial, it.slow = max(it.lost_serial, flight.lost_serial), it.slow or flight.slow
             self._owner.readmit(it)
@@ -378,25 +383,21 @@ class Flights:
             results.append(batches.finish(it.spec, it.path, it.plan, tally.answers[it.number], False, silent))
         return results
 
-    def _learn(self, flight: Flight, tally: Tally) -> None:
+    def _bill(self, flight: Flight, tally: Tally, whole: bool = False) -> None:
+        bill, size = flight.bill, 0
         for item in flight.items:
-            if not flight.rounds and (answer := tally.answers[item.number]):
-                self._owner.learn(item, answer)
+            if answer := tally.answers[item.number]:
+                bill.costs_s[item.number] = answer.cost_s
+                size += answer.size
+            if whole:
+                self._tallies.watched.pop(item.number, None)
+        bill.is_whole = whole
+        bill.is_settled = False
+        self._admission.note_landed(flight, size)
 
-    def _worked_s(self, flight: Flight, tally: Tally, retried: bool) -> float:
-        """Infinite if unknown. A cheap view loses frames while it waits behind a slow one, so its next try decides."""
-        answers = [answer for item in flight.items if (answer := tally.answers[item.number])]
-        excused = retried and flight.tries <= _TRIES_MAX and not flight.caller.gone
-        lacking = self._run_state.everyone & ~(tally.answered | tally.skipped)
-        if (lacking and not excused) or any([it.error for it in answers]):
-            return math.inf
-        return sum([it.cost_s for it in answers])
-
-    def _land(self, flight: Flight, retried: bool = False) -> list[Flight]:
+    def _land(self, flight: Flight) -> list[Flight]:
         """Take it out of its batch, and return its followers."""
         if tally := flight.tally:
-            if flight.slow and tally.serial > 0:
-                flight.worked_s += self._worked_s(flight, tally, retried)
             tally.flights.remove(flight)
             if not tally.flights:
                 self._tallies.close(tally)

@@ -25,7 +25,6 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
-from livesteer.grant import constants
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
@@ -61,7 +60,7 @@ class Gateway:
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
         self._tickets = Tickets(cluster, log, self.recorder)
-        self.commands = Commands(log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
+        self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
         self._log_server = LogServer(cluster, log, self.recorder, self.tallies)
         self._feed = LogFeed(log, self.recorder, self.spawn)
         log.on_change = self._log_changed
@@ -106,12 +105,21 @@ class Gateway:
         return self.children.ranks_at_work() or bool(self.run_state.published and not (closed or self.run_state.dead))
 
     def budget(self) -> float:
-        if (self.log.is_unread or self.log.refusal) and (funds := self.run_state.funds).ballot:
-            return round(funds.income / constants.EARNED_SHARE, 6)  # what the ranks go by
+        if (self.log.is_unread or self.log.refusal) and self.run_state.allowance.period:
+            return self.run_state.allowance.budget  # what the ranks go by
         return self._budgets.chosen or self.cluster.budget
 
     def status(self) -> api.Status:
         return status.describe(self, 0, {})
+
+    def held_back(self) -> dict[str, float]:
+        """The users whose next dear query or command has to wait, and for how many seconds at least."""
+        schedulers = self.queries.admission.scheduler, self.commands.bills.scheduler
+        waits = [it for scheduler in schedulers for it in scheduler.held_back().items()]
+        return {str(user): wait_s for user, wait_s in sorted(waits, key=lambda it: it[1])}
+
+    def is_short(self) -> bool:
+        return self.queries.admission.is_short or self.commands.bills.scheduler.is_short
 
     def traffic(self) -> dict[str, float]:
         """Counts for the links that are open now."""
@@ -148,8 +156,9 @@ class Gateway:
 
     def received(self, child: Child, message: Any) -> None:
         if type(message) is tree.Answers:
-            mark, funds, run_state = message.mark, message.funds, self.run_state
-            news = mark and funds and message.attempt == run_state.attempt and run_state.take_boundary(mark, funds)
+            mark, allowance, run_state = message.mark, message.allowance, self.run_state
+            current = message.attempt == run_state.attempt
+            news = mark and allowance and current and run_state.take_boundary(mark, allowance)
             self.tallies.take(child, message)
             if news:
                 self.queries.run_state_changed()

@@ -6,7 +6,7 @@ import asyncio
 import math
 from functools import lru_cache
 
-from livesteer.grant.grant import Funds
+from livesteer.budget.allowance import Allowance
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import query_key
 from livesteer.model.cluster import Cluster
@@ -34,7 +34,6 @@ class RunState:
         self.newest_attempt = 0  # that the log knows
         self.everyone = self.heard = 0  # sets of ranks
         self.vitals = tree.Vitals()
-        self.price = 1.0  # of an agent's CPU time, as last heard
         self.specs: dict[str, ObjectSpec] = {}  # by name
         self.keys: dict[str, str] = {}  # their query keys
         self.disputed: set[str] = set()
@@ -54,14 +53,15 @@ class RunState:
         self.mark: tree.Mark | None = None  # the newest frame
         self.lasting: tree.Mark | None = None  # the newest that the solver's writes don't spoil
         self.safe: tree.Mark | None = None  # the newest of those that no rank will drop if the run hangs
-        self.step, self.time, self.applied, self.funds = -1, 0.0, 0, Funds()
+        self.step, self.time, self.applied = -1, 0.0, 0
+        self.allowance = Allowance()
         self.shortest_s, self._answered_step = 0.0, -1  # of the steps between recent answers from the ranks
         self.overlapping: set[str] = set()  # the keys of meshes whose patches had more area than the domain
         self.published = False
         self.regular = False  # frames are fresh, so the agents answer
         self._stalls: set[str] = set()
         self.stuck = self.dead = False  # no step finishes; and a rank has died, so none will
-        self.stepped_at = self.funds_at = self.lasting_at = self.answered_at = self._clock()
+        self.stepped_at = self.lasting_at = self.answered_at = self._clock()
 
     @property
     def members(self) -> list[tree.Member]:
@@ -87,6 +87,11 @@ class RunState:
     def held_up_idly(self) -> bool:
         """Whether no step finishes, and no rank is computing either."""
         return self.stuck and (self.dead or not {"answering", "commanded", "working"} & self._stalls)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether no rank is computing, so that there is no step to slow down."""
+        return self.dead or self.vitals.ended or self.held_up_idly
 
     @property
     def held_up_by_itself(self) -> bool:
@@ -238,21 +243,21 @@ class RunState:
             self.safe = safe = self.mark if safe.serial == self.mark.serial else safe
             self._take_lasting(safe, now)
         mark = self.mark
-        if vitals.funds.ballot:  # a station that has just come within reach has not said yet
-            self.price = vitals.price
+        if vitals.allowance.period:  # a station that has just come within reach has not said yet
             self.regular = mark is not None and 0 < vitals.regular_from <= mark.serial
         self.applied = max(self.applied, vitals.applied, mark.index if mark else 0)
-        self.published = bool(self.published or mark or (vitals.funds.ballot > 1 and self._children.catalogue.revision))
-        self._take_step(vitals.step, vitals.time, vitals.funds, now)
+        declared = vitals.allowance.period > 1 and self._children.catalogue.revision
+        self.published = bool(self.published or mark or declared)
+        self._take_step(vitals.step, vitals.time, vitals.allowance, now)
 
-    def take_boundary(self, mark: tree.Mark, funds: Funds) -> bool:
+    def take_boundary(self, mark: tree.Mark, allowance: Allowance) -> bool:
         """Answers from the ranks show how the run stands too. True if they are of a step that is news."""
-        now, news = self._clock(), mark.step > self.step or funds.ballot > self.funds.ballot
+        now, news = self._clock(), mark.step > self.step or allowance.period > self.allowance.period
         if mark.step > self._answered_step:
             step_s = (now - self.answered_at) / (mark.step - self._answered_step)
             self.shortest_s = min(step_s, max(self.shortest_s * _FORGETTING, step_s / 4))
             self.answered_at, self._answered_step = now, mark.step
-        self._take_step(mark.step, mark.time, funds, now)
+        self._take_step(mark.step, mark.time, allowance, now)
         return news
 
     def watch(self, now: float) -> None:
@@ -335,9 +340,9 @@ class RunState:
             self.lasting_at = now if self.lasting or mark.step >= self.vitals.step else -math.inf
             self.lasting = mark
 
-    def _take_step(self, step: int, time: float, funds: Funds, now: float) -> None:
-        if funds.ballot > self.funds.ballot:
-            self.funds, self.funds_at = funds, now
+    def _take_step(self, step: int, time: float, allowance: Allowance, now: float) -> None:
+        if allowance.period > self.allowance.period:
+            self.allowance = allowance
         if self.mark and self.mark.step > step:
             step, time = self.mark.step, self.mark.time
         if step > self.step:

@@ -6,14 +6,14 @@ import asyncio
 from collections import Counter
 from typing import TYPE_CHECKING, Any, Protocol
 
+from livesteer.budget.allowance import KINDS
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
-from livesteer.grant.grant import KINDS, overdraft_s
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.tree.children import Children
-from livesteer.wire import api, tree
+from livesteer.wire import api
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -48,6 +48,10 @@ class Source(Protocol):
     counters: Counter[str]
 
     def budget(self) -> float: ...
+
+    def held_back(self) -> dict[str, float]: ...
+
+    def is_short(self) -> bool: ...
 
     def traffic(self) -> dict[str, float]: ...
 
@@ -95,7 +99,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         run_state.step if run_state.is_current else None,
         run_state.time if run_state.is_current else None,
         vitals.step_s,
-        sum(vitals.shares),
+        run_state.allowance.share,
         gateway.budget(),
         run_state.everyone.bit_count(),
         run_state.heard.bit_count(),
@@ -108,33 +112,35 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         [*filter(None, problems), *run_state.problems()],
         dict(gateway.counters) | gateway.traffic(),
         "frames" if run_state.regular or vitals.ended else "boundary",
-        dict(zip(KINDS, vitals.shares, strict=False)),
-        _advice(run_state),
+        dict(zip(KINDS, run_state.allowance.shares, strict=False)),
+        _advice(gateway),
         pieces_step,
+        gateway.held_back(),
     )
 
 
-def _advice(run_state: RunState) -> str:
-    funds, vitals = run_state.funds, run_state.vitals
-    if vitals.ended:
+def _advice(gateway: Source) -> str:
+    run_state = gateway.run_state
+    if run_state.vitals.ended:
         return ""
-    if (debt_s := -funds.commands_s - overdraft_s(funds.income, vitals.step_s)) > funds.full_s:
+    if gateway.is_short() or run_state.allowance.share > run_state.allowance.budget:
+        return explain_budget(run_state)
+    if waits := gateway.held_back():
+        user = max(waits, key=waits.__getitem__)
         return (
-            f"earlier commands have overdrawn the budget, so only cancel is taken for {debt_s / funds.income:.0f} s "
-            "or more, unless the budget is raised"
+            f"{user}'s dear queries or commands are being paid for, so the next has to wait {waits[user]:.0f} s or "
+            "more, unless the budget is raised; other requests go on"
         )
-    return (
-        explain_budget(vitals) if 2 * funds.queries_s < funds.full_s or sum(vitals.shares) > funds.income * 1.2 else ""
-    )
+    return ""
 
 
-def explain_budget(vitals: tree.Vitals) -> str:
+def explain_budget(run_state: RunState) -> str:
     """Where steering's time is going, and what a user can change about the largest part."""
-    shares = sorted(zip(vitals.shares, KINDS, strict=False), reverse=True)
+    shares = sorted(zip(run_state.allowance.shares, KINDS, strict=False), reverse=True)
     if not shares:
         return "the run's budget is spent"
     parts = ", ".join(f"{share:.1%} on {_WORK[kind]}" for share, kind in shares if share >= 0.001)
-    advice = _ADVICE["spare" if shares[0][1] == "agents" and not vitals.shared else shares[0][1]]
+    advice = _ADVICE["spare" if shares[0][1] == "agents" and not run_state.vitals.shared else shares[0][1]]
     return f"of each step, steering is spending {parts or 'under 0.1%'}; {advice}, or raise the budget"
 
 

@@ -24,6 +24,8 @@ from livesteer.tree.children import Child, Children
 from livesteer.views import batch as batches
 from livesteer.wire import codec, tree
 
+_WATCHED_MAX = 4096
+
 
 class Tally(Struct, eq=False, gc=False):
     """`mark` is the frame that was asked about, or the boundary that has answered. The ints are sets of ranks."""
@@ -54,6 +56,7 @@ class Tallies:
 
     def __init__(self, children: Children, gateway: int) -> None:
         self.question_numbers = itertools.count(int(secrets.token_hex(7), 16))
+        self.watched: dict[int, Callable[[int, float], None]] = {}  # by question
         self._children, self._gateway = children, gateway
         self._loop = asyncio.get_running_loop()
         self._open: dict[int, Tally] = {}
@@ -107,15 +110,24 @@ class Tallies:
         for tally in (*self._open.values(), *self._at_boundary.values()):
             tally.missed |= ranks
 
+    def watch(self, question: int, on_cost: Callable[[int, float], None]) -> None:
+        """Pass on what each node says that the question has cost it, even after its tally has been closed."""
+        self.watched[question] = on_cost
+        if len(self.watched) > _WATCHED_MAX:
+            del self.watched[next(iter(self.watched))]
+
     def take(self, child: Child, message: tree.Answers) -> None:
         first, last = message.asked
         if message.serial == tree.BOUNDARY:
             tallies = [tally for number, tally in self._at_boundary.items() if first <= number <= last]
-            found = batches.split(message.records) if tallies else {}
-            for tally in tallies:
-                self._add(tally, child, message, found)
-        elif last in self._open:
-            self._add(self._open[last], child, message, batches.split(message.records))
+        else:
+            tallies = [self._open[last]] if last in self._open else []
+        found = batches.split(message.records) if tallies or self.watched else {}
+        for question in found if self.watched else ():
+            if on_cost := self.watched.get(question):
+                on_cost(question, found[question].cost_s)
+        for tally in tallies:
+            self._add(tally, child, message, found)
 
     def _add(self, tally: Tally, child: Child, message: tree.Answers, found: dict[int, batches.Answer]) -> None:
         if tally.attempt != message.attempt or tally.serial != message.serial:

@@ -274,6 +274,7 @@ class Status(Message):
     shares: dict[str, float] = {}  # what `overhead` is made of
     advice: str = ""  # while the budget is short
     pieces_step: int | None = None  # at which `pieces` were counted: the newest that is kept and known whole
+    held_back: dict[str, float] = {}  # users whose next dear request has to wait, and for how many seconds at least
 
 
 class SetBudget(Message):

@@ -6,13 +6,19 @@ import math
 
 
 class Fading:
-    """It falls by a factor of e in `over_s`."""
+    """The count falls by a factor of e in `over_s`."""
 
     def __init__(self, over_s: float) -> None:
-        self._over_s, self._count, self._at = over_s, 0.0, -math.inf
+        self._over_s = over_s
+        self._count = 0.0
+        self._at = -math.inf
 
     def read(self, now: float) -> float:
         return self._count * math.exp((self._at - now) / self._over_s)
 
+    def per_s(self, now: float) -> float:
+        return self.read(now) / self._over_s
+
     def add(self, count: float, now: float) -> None:
-        self._count, self._at = self.read(now) + count, now
+        self._count = self.read(now) + count
+        self._at = now

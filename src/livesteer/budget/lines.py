@@ -1,0 +1,151 @@
+"""Where requests wait until there is room for them. Users take turns, and so do each user's connections.
+
+A burst is only delayed. But waiting doesn't help a backlog that goes on growing, so that loses its oldest requests.
+While it does, a connection may queue only as many as it has lately been served in time, and the rest are refused on
+arrival, since queueing a query costs the gateway half as much as answering it.
+"""
+
+from __future__ import annotations
+
+import math
+from collections import deque
+from collections.abc import Callable, Hashable
+from enum import Enum, auto
+from typing import Generic, TypeVar
+
+from livesteer.budget.fading import Fading
+
+WAITING_MAX, CONNECTION_WAITING_MAX = 8192, 1024
+# No more than this many requests make a backlog.
+BACKLOG = 16
+# A backlog that is growing loses a request when its user queues another this long after it, or at the latest after
+# the second time.
+PATIENCE_S, PATIENCE_S_MAX = 0.2, 2.0
+_Item = TypeVar("_Item")
+Line = deque[tuple[float, _Item]]  # with when each was queued
+
+
+class Turn(Enum):
+    GO = auto()
+    WAIT = auto()  # this connection has to wait
+    ALL_WAIT = auto()  # and so do the user's others
+
+
+class _User(Generic[_Item]):
+    def __init__(self, patient: bool) -> None:
+        self.patient = patient  # only their deadlines end the waits
+        self.lines: dict[Hashable, Line[_Item]] = {}  # by connection, the next in turn first
+        self.served = Fading(PATIENCE_S)
+        self.queued_at = -math.inf
+        self.limited_until = -math.inf
+
+
+class Lines(Generic[_Item]):
+    def __init__(self) -> None:
+        self.size = 0
+        self.count = 0  # of lines
+        self._users: dict[Hashable, _User[_Item]] = {}  # the next in turn first
+        self._growth = Fading(PATIENCE_S)
+        self._slack_s = 0.0
+
+    def line(self, user: Hashable, connection: Hashable) -> Line[_Item] | None:
+        return self._users[user].lines.get(connection) if user in self._users else None
+
+    def turns_away(self, user: Hashable, connection: Hashable, now: float) -> bool:
+        """Whether one more from this connection would only lose its place. If so, it counts as having come."""
+        if not (line := self.line(user, connection)):
+            return False
+        if len(line) >= CONNECTION_WAITING_MAX or (self.size >= WAITING_MAX and len(line) * self.count >= self.size):
+            return True
+        own = self._users[user]
+        if now > own.limited_until:
+            return False
+        if len(line) * len(own.lines) < own.served.per_s(now) * (PATIENCE_S / 2 + self._slack_s):
+            return False
+        own.queued_at = now
+        own.limited_until = now + PATIENCE_S
+        self._growth.add(1, now)
+        return True
+
+    def put(self, user: Hashable, connection: Hashable, item: _Item, now: float, patient: bool = False) -> _Item | None:
+        """Returns the item that has lost its place to this one, if any: the newest of the longest line."""
+        own = self._users.get(user) or self._users.setdefault(user, _User(patient))
+        self.count += connection not in own.lines
+        own.lines.setdefault(connection, deque()).append((now, item))
+        own.queued_at = now
+        self.size += 1
+        self._growth.add(not patient, now)
+        if self.size <= WAITING_MAX:
+            return None
+        user = max(self._users, key=lambda it: sum(map(len, self._users[it].lines.values())))
+        lines = self._users[user].lines
+        return self._take(user, max(lines, key=lambda it: len(lines[it])), -1)
+
+    def serve(self, offer: Callable[[Hashable, _Item], Turn], now: float) -> None:
+        """Offer the first of each line, with its user, in turns, until all that are left have to wait."""
+        turns = deque([(user, own, deque(own.lines)) for user, own in self._users.items()])
+        while turns:
+            user, own, connections = turn = turns.popleft()
+            while connections:
+                connection = connections.popleft()
+                if (answer := offer(user, own.lines[connection][0][1])) is Turn.ALL_WAIT:
+                    break
+                if answer is Turn.GO:
+                    own.served.add(1, now)
+                    self._growth.add(-(not own.patient), now)
+                    self._users[user] = self._users.pop(user)
+                    own.lines[connection] = own.lines.pop(connection)
+                    self._take(user, connection)
+                    if connection in own.lines:
+                        connections.append(connection)
+                    turns.append(turn)
+                    break
+
+    def shed(self, now: float, since: float, slack_s: float) -> list[_Item]:
+        """Take out what a growing backlog loses. Call it several times in PATIENCE_S.
+
+        Waits count from `since` at the earliest, and may be `slack_s` longer, if room comes only that often.
+        """
+        self._slack_s = slack_s
+        pressing = {user: own for user, own in self._users.items() if not own.patient}
+        backlog = sum([sum(map(len, own.lines.values())) for own in pressing.values()])
+        if backlog <= BACKLOG or self._growth.read(now) <= 0:
+            return []
+        shed = []
+        for user, own in pressing.items():
+            before = max(own.queued_at - PATIENCE_S, now - PATIENCE_S_MAX) - slack_s
+            for connection, line in list(own.lines.items()) if since < before else ():
+                while line and line[0][0] < before:
+                    shed.append(self._take(user, connection))
+                    own.limited_until = now + PATIENCE_S
+        return shed
+
+    def withdraw(self, chosen: Callable[[_Item], bool]) -> list[_Item]:
+        """Take out these items, wherever they stand."""
+        places = [
+            (user, connection, place)
+            for user, own in self._users.items()
+            for connection, line in own.lines.items()
+            for place, (_, item) in enumerate(line)
+            if chosen(item)
+        ]
+        return [self._take(*it) for it in reversed(places)][::-1]
+
+    def waiting_since(self, before: float) -> list[_Item]:
+        """The first of each line that has waited since before then."""
+        return [line[0][1] for own in self._users.values() for line in own.lines.values() if line[0][0] <= before]
+
+    def take_line(self, user: Hashable, connection: Hashable) -> list[_Item]:
+        return [self._take(user, connection) for _ in range(len(self.line(user, connection) or ()))]
+
+    def _take(self, user: Hashable, connection: Hashable, place: int = 0) -> _Item:
+        lines = self._users[user].lines
+        _, item = lines[connection][place]
+        del lines[connection][place]
+        self.size -= 1
+        if not lines[connection]:
+            self.count -= 1
+            del lines[connection]
+            if not lines:
+                del self._users[user]
+        return item

@@ -1,0 +1,179 @@
+"""Decides which requests a gateway lets in. It has no clock and no I/O: `earn`, `admit` and `done` drive it.
+
+A request is let in at the learned weight of its kind, and charged what it then proves to cost. Charges are counted in
+seconds of income, which is the cost divided by the rate that the ranks allow, so a change of rate acts at once. They
+go on the asker's own account, in one of three ledgers, and time pays the accounts off in equal parts.
+
+- Prompt work is paid off first. `Ledger`'s rule says who may ask for more.
+- Patient work, such as a subscription's, has a ledger of its own with the same rule. It is paid from what is left.
+- Dear work is also paid from what is left. It holds back only the same user's next dear request.
+
+The last two each get an eighth of the income even while prompt work could use it all.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Hashable
+from enum import Enum, auto
+
+from msgspec import Struct
+
+from livesteer.budget.allowance import Allowance
+from livesteer.budget.ledger import Ledger
+from livesteer.budget.weights import Weights
+
+# A request is dear if it takes longer than this, or more than a second's income.
+DEAR_S = 0.02
+# The seconds of income that users may owe for dear work, in all. One who owes nothing may always ask.
+DEAR_DEPTH_S = 10.0
+_FLOOR = 1 / 8
+
+
+class Tier(Enum):
+    PROMPT = auto()
+    PATIENT = auto()
+    DEAR = auto()
+    # It has to wait for the first of its kind to be measured.
+    UNTIMED = auto()
+
+
+class Job(Struct, eq=False, gc=False):
+    """One request, or one try of it."""
+
+    user: Hashable
+    connection: Hashable
+    kind: Hashable
+    guess_s: float
+    # The guess may be wrong by any factor, so only one of the kind goes at a time until it has been measured.
+    opaque: bool = False
+    # The ledger for it, unless it proves to be dear.
+    least_tier: Tier = Tier.PROMPT
+    # `Scheduler.weigh` sets the rest.
+    tier: Tier = Tier.PROMPT
+    timed: bool = False
+    cost_s: float = 0.0  # its weight, and later what it has been charged
+    rate: float = 1.0
+    dear_rate: float = 1.0
+
+
+class Scheduler:
+    def __init__(self, depth_s: float) -> None:
+        self.weights = Weights()
+        self._dear = Ledger(DEAR_DEPTH_S)
+        self._ledgers = {Tier.PROMPT: Ledger(depth_s), Tier.PATIENT: Ledger(depth_s), Tier.DEAR: self._dear}
+        self._on_trial: dict[Hashable, Job] = {}  # by kind
+
+    @property
+    def is_short(self) -> bool:
+        """Whether work is coming faster than it is paid for, though nobody may have had to wait yet."""
+        prompt, patient, _ = self._ledgers.values()
+        return 6 * (prompt.total + patient.total) > prompt.depth
+
+    def earn(self, income_s: float) -> None:
+        prompt, patient, dear = self._ledgers.values()
+        floor_s = _FLOOR * income_s
+        left_s = income_s - 2 * floor_s + patient.pay(floor_s) + dear.pay(floor_s)
+        dear.pay(patient.pay(prompt.pay(left_s)))
+
+    def weigh(self, job: Job, rate: float, dear_rate: float) -> None:
+        """Call it before `admit`. The rates are the seconds of such work that a second of income pays for."""
+        weight_s = self.weights.get(job.kind, job.guess_s)
+        job.timed = weight_s is not None
+        job.cost_s = job.guess_s if weight_s is None else weight_s
+        job.rate = rate
+        job.dear_rate = dear_rate
+        if job.opaque and not job.timed and job.kind in self._on_trial:
+            job.tier = Tier.UNTIMED
+        else:
+            job.tier = Tier.DEAR if _is_dear(job, job.cost_s) else job.least_tier
+
+    def has_room(self, job: Job, on_new_connection: bool = False) -> bool:
+        if job.tier is Tier.UNTIMED:
+            return False
+        if job.tier is Tier.DEAR:
+            return self.wait_s(job) == 0
+        return self._ledgers[job.tier].room(job.user, None if on_new_connection else job.connection) > 0
+
+    def wait_s(self, job: Job) -> float:
+        """The least time until there is room for it."""
+        if job.tier is Tier.DEAR:
+            return self.dear_wait_s(job.user)
+        return 0.0 if job.tier is Tier.UNTIMED else max(-self._ledgers[job.tier].room(job.user, job.connection), 0.0)
+
+    def dear_wait_s(self, user: Hashable) -> float:
+        users = self._dear.users
+        return max(users[user] - DEAR_DEPTH_S / len(users), 0.0) if user in users else 0.0
+
+    def held_back(self) -> dict[Hashable, float]:
+        """The users whose next dear request has to wait, and for how long at least."""
+        return {user: wait_s for user in self._dear.users if (wait_s := self.dear_wait_s(user))}
+
+    def admit(self, job: Job) -> None:
+        """Charge its weight. Call it only if it `has_room`, or if there is reason to let it in all the same."""
+        self._charge(job, job.cost_s)
+        if job.opaque and not job.timed:
+            self._on_trial[job.kind] = job
+
+    def done(self, job: Job, cost_s: float | None = None, whole: bool = False) -> None:
+        """Call it when the job has ended, with what it was seen to cost, and again if more of that is heard later.
+
+        Unless the cost is of the `whole` job, it is only the least that the job has cost.
+        """
+        if self._on_trial.get(job.kind) is job:
+            del self._on_trial[job.kind]
+        if cost_s is None or (cost_s <= job.cost_s and not whole):
+            return
+        self.weights.learn(job.kind, job.guess_s, cost_s)
+        if cost_s > job.cost_s and (_is_dear(job, cost_s) or self._is_overdrawn(job)):
+            job.tier = Tier.DEAR  # A surprise must not use up the room of other users.
+        self._charge(job, cost_s - job.cost_s)
+        job.cost_s = cost_s
+
+    def withdraw(self, job: Job) -> None:
+        """Call it in place of `done` for a job that has caused no work after all."""
+        self.done(job)
+        self._charge(job, -job.cost_s)
+
+    def _is_overdrawn(self, job: Job) -> bool:
+        ledger = self._ledgers[job.tier]
+        return 3 * ledger.users.get(job.user, 0.0) > 2 * ledger.depth
+
+    def _charge(self, job: Job, cost_s: float) -> None:
+        if job.tier is Tier.DEAR:
+            self._dear.add(job.user, None, cost_s / job.dear_rate)
+        else:
+            self._ledgers[job.tier].add(job.user, job.connection, cost_s / job.rate)
+
+
+def _is_dear(job: Job, cost_s: float) -> bool:
+    return cost_s > DEAR_S or cost_s > job.rate
+
+
+class Income:
+    """Follows the ranks' clock, which leaves out time in which the solver runs without steering.
+
+    Reports come once a period. So that income is even, the gateway's own clock may run one period ahead of the last.
+    In a step that goes on and on no report comes, and the gateway's clock counts alone.
+    """
+
+    def __init__(self) -> None:
+        self._heard = Allowance()
+        self._heard_at = 0.0
+        self._period_s = 0.0
+        self._earned_until_s = 0.0  # on the ranks' clock
+
+    def take_s(self, allowance: Allowance, now: float, stalled: bool) -> float:
+        """The seconds that have been earned since the last call."""
+        if allowance.period != self._heard.period:
+            periods = allowance.period - self._heard.period
+            if periods > 0 and self._heard.period:
+                self._period_s = (allowance.clock_s - self._heard.clock_s) / periods
+                self._earned_until_s = min(self._earned_until_s, allowance.clock_s + self._period_s)
+            else:  # An attempt begins, and its clock with it.
+                self._earned_until_s = allowance.clock_s
+            self._heard = allowance
+            self._heard_at = now
+        ahead_s = now - self._heard_at if stalled else min(now - self._heard_at, self._period_s)
+        earned_s = max(allowance.clock_s + ahead_s - self._earned_until_s, 0.0)
+        self._earned_until_s += earned_s
+        return earned_s

@@ -1,0 +1,51 @@
+"""What each kind of request has been seen to cost."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Hashable
+from typing import NamedTuple
+
+_KINDS_MAX = 8192
+_GAIN = 0.25  # of each reading
+_LEAP, _PEAK_KEPT = 3.0, 0.9
+
+
+class _Weight(NamedTuple):
+    """Both are ratios to a request's own guess."""
+
+    usual: float
+    peak: float  # of recent readings
+    first: bool  # there has been only one reading
+
+
+class Weights:
+    """A small request is mostly fixed costs and says little about a large one, so sizes are kept apart by fours."""
+
+    def __init__(self) -> None:
+        self._weights: dict[tuple[Hashable, int], _Weight] = {}
+
+    def get(self, kind: Hashable, guess: float) -> float | None:
+        """None until a request of this kind and size has been measured."""
+        weight = self._weights.get((kind, _size(guess)))
+        return weight.usual * guess if weight else None
+
+    def learn(self, kind: Hashable, guess: float, cost: float) -> None:
+        """A cost is the largest of any rank's, and so is often some hiccup. A leap counts only if another was recent.
+
+        A first call may import or compile, so a second that costs less replaces it.
+        """
+        key, ratio = (kind, _size(guess)), cost / max(guess, 1e-9)
+        known = self._weights.pop(key, None)
+        if not known or (known.first and ratio < known.usual):
+            self._weights[key] = _Weight(ratio, ratio, first=not known)
+        else:
+            believed = min(ratio, max(_LEAP * known.usual, known.peak))
+            usual = known.usual + _GAIN * (believed - known.usual)
+            self._weights[key] = _Weight(usual, max(ratio, _PEAK_KEPT * known.peak), first=False)
+        if len(self._weights) > _KINDS_MAX:
+            del self._weights[next(iter(self._weights))]
+
+
+def _size(guess: float) -> int:
+    return math.frexp(guess)[1] // 2

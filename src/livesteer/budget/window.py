@@ -1,0 +1,43 @@
+"""How much a gateway may have on its way to the agents at once, whatever the budget.
+
+With more, a modest query would wait behind the rest at a node or on a link, and frames would expire before they were
+read. So queries wait in the gateway instead, where they can't go stale. `Ledger`'s rule shares the window out.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Hashable
+
+from livesteer.budget.fading import Fading
+from livesteer.budget.ledger import Ledger
+
+# One user may have this much work in flight, and these bytes, or what the links have lately carried in so long.
+_WORK_S = 0.03
+_BYTES_MIN, _BYTES_AHEAD_S = 2 << 20, 0.05
+_RATE_S, _BLOCKED_S = 0.25, 0.1
+_SHARE_MAX = 0.5  # One slow query leaves room for its user's others.
+
+
+class Window(Ledger):
+    """A query takes a share of the window, for its work or for its bytes, whichever is greater."""
+
+    def __init__(self) -> None:
+        super().__init__(2.0)
+        self._landed_bytes = Fading(_RATE_S)
+        self._landed_at = 0.0
+
+    def take(self, user: Hashable, connection: Hashable, work_s: float, size: float, now: float) -> float:
+        """Returns the share, which `add` gives back."""
+        share = work_s / _WORK_S
+        if size > share * _BYTES_MIN:
+            share = max(share, size / max(self._landed_bytes.per_s(now) * _BYTES_AHEAD_S, _BYTES_MIN))
+        self.add(user, connection, share := min(share, _SHARE_MAX))
+        return share
+
+    def is_blocked(self, now: float) -> bool:
+        """Whether it is full and nothing lands, as in a failover. That is no overload."""
+        return self.total >= _SHARE_MAX and now > self._landed_at + _BLOCKED_S
+
+    def note_landed(self, size: int, now: float) -> None:
+        self._landed_bytes.add(size, now)
+        self._landed_at = now

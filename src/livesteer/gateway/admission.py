@@ -1,0 +1,184 @@
+"""Lets a query go once the budget, the agents' window and the gateway's memory all have room for it."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections.abc import Callable, Hashable
+
+from livesteer.budget.lines import Lines, Turn
+from livesteer.budget.scheduler import Income, Job, Scheduler, Tier
+from livesteer.budget.weights import Weights
+from livesteer.budget.window import Window
+from livesteer.gateway.flight import Bill, Flight
+from livesteer.gateway.run_state import RunState
+from livesteer.gateway.status import explain_budget
+from livesteer.model.errors import Overloaded
+from livesteer.wire import tree
+
+DEPTH_S = 3.0  # of income, so a lone connection may ask for a second's worth at once
+_QUERY_S, _BYTE_S = 5e-5, 5e-10  # Carrying a query and its answer counts as work too.
+_SLOW_S = 0.05  # A query that takes longer gets a thread of an agent's.
+_SPARE_RATE = 0.5  # of a core that an agent has to itself, for dear queries
+_OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
+_EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
+_TOO_MUCH = "more is being asked than can be served"
+
+
+class Admission:
+    def __init__(self, run_state: RunState) -> None:
+        self.scheduler = Scheduler(DEPTH_S)
+        self.lines: Lines[Flight] = Lines()
+        self._run_state = run_state
+        self._clock = asyncio.get_running_loop().time
+        self._income = Income()
+        self._sizes = Weights()  # of answers
+        self._windows = Window(), Window()  # for agents' event loops, and for their threads
+        self._earned_at = self._blocked_at = self._short_at = -math.inf
+        self._explained: tuple[object, str] = None, ""
+
+    @property
+    def is_short(self) -> bool:
+        """Whether a higher rate would be used."""
+        return self._clock() < self._short_at + _SHORT_S
+
+    def earn(self, now: float) -> None:
+        if now >= self._earned_at + _EARN_EVERY_S:
+            self._earned_at = now
+            self.scheduler.earn(self._income.take_s(self._run_state.allowance, now, self._run_state.stuck))
+            if self.scheduler.is_short:
+                self._short_at = now
+
+    def begin(self, flight: Flight, mark: tree.Mark, now: float) -> Hashable:
+        """Start a try's bill, and return the user whose lines it belongs in."""
+        caller, first = flight.caller, flight.items[0]
+        kind = first.kind if len(flight.items) == 1 else tuple([it.kind for it in flight.items])
+        guess_s = size = 0.0
+        for item in flight.items:
+            guess_s += item.plan.cost_s
+            size += item.plan.reply_bytes
+        job = Job(caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque)
+        flight.held_up |= flight.tries > 0 and now > flight.let_in_at + _OLD_S
+        if flight.held_up or flight.path or flight.request.step_min >= 0:
+            job.least_tier = Tier.PATIENT
+        flight.bill = Bill(job, size)
+        return self.weigh(flight, mark)
+
+    def weigh(self, flight: Flight, mark: tree.Mark) -> Hashable:
+        """Bring its weight up to date, and return the user whose lines it now belongs in.
+
+        Each user has lines apart for each tier, so that what has to wait holds up none of the user's other queries.
+        """
+        run_state, job, from_frame = self._run_state, flight.bill.job, mark.serial > 0
+        allowance = run_state.allowance
+        if run_state.is_idle or not allowance.period:
+            rate = dear_rate = math.inf
+        elif from_frame and not run_state.vitals.shared:
+            dear_rate = _SPARE_RATE
+            rate = max(allowance.rate, dear_rate * flight.slow)
+        else:  # The ranks don't cut the rate for what agents' threads take, and leave it to gateways to pace that.
+            dear_rate = allowance.background_rate
+            rate = dear_rate if flight.slow and from_frame else allowance.rate
+        self.scheduler.weigh(job, rate, dear_rate)
+        flight.slow |= job.cost_s > _SLOW_S or (not job.timed and any([it.derives for it in flight.items]))
+        return job.user, job.tier, flight.slow
+
+    def offer(self, flight: Flight, mark: tree.Mark, user: Hashable, now: float) -> Turn:
+        """Take what it needs of all three, or else nothing."""
+        bill, caller, from_frame = flight.bill, flight.caller, mark.serial > 0
+        job, window, scheduler = bill.job, self._windows[flight.slow], self.scheduler
+        if job.tier is Tier.UNTIMED:
+            return Turn.WAIT
+        if not (job.rate == math.inf or scheduler.has_room(job)):
+            return Turn.WAIT if scheduler.has_room(job, on_new_connection=True) else Turn.ALL_WAIT
+        if from_frame and window.room(user, caller) <= 0:
+            return Turn.WAIT if window.room(user) > 0 else Turn.ALL_WAIT
+        if not self.reserve(flight):
+            return Turn.WAIT
+        scheduler.admit(job)
+        bill.is_open = True
+        flight.let_in_at = now
+        flight.work_s = job.cost_s
+        if from_frame:
+            size = self._sizes.get(job.kind, bill.guessed_bytes)
+            share = window.take(user, caller, job.cost_s, bill.guessed_bytes if size is None else size, now)
+            bill.share = window, user, share
+        return Turn.GO
+
+    def reserve(self, flight: Flight) -> bool:
+        """Take memory for its reply, which is all that a query needs if it shares another's answer."""
+        if has_room := flight.caller.memory.reserve(size := int(flight.bill.guessed_bytes), True):
+            flight.reserved_bytes = size
+        return has_room
+
+    def queue(self, flight: Flight, user: Hashable, now: float) -> list[Flight]:
+        """Returns those that are to be refused: this one, or one that has lost its place to it."""
+        job = flight.bill.job
+        in_vain = job.tier is Tier.DEAR and now + self.scheduler.wait_s(job) + job.cost_s > flight.deadline
+        if in_vain or self.lines.turns_away(user, flight.caller, now):
+            return [flight]
+        displaced = self.lines.put(user, flight.caller, flight, now, job.tier in (Tier.PATIENT, Tier.UNTIMED))
+        return [displaced] if displaced else []
+
+    def release(self, flight: Flight) -> None:
+        """It is no longer in flight, or waits only for a node that has fallen silent."""
+        bill = flight.bill
+        if bill.share:
+            window, user, share = bill.share
+            window.add(user, flight.caller, -share)
+            bill.share = None
+        if bill.is_open and not bill.sent:
+            self.scheduler.withdraw(bill.job)
+        elif bill.is_open or bill.costs_s:
+            self._settle(bill)
+        bill.is_open = False
+
+    def note_cost(self, bill: Bill, question: int, cost_s: float) -> None:
+        """What some node has spent on a question. That may be heard long after its query has been given up."""
+        if cost_s > bill.costs_s.get(question, 0.0):
+            bill.costs_s[question] = cost_s
+            bill.is_settled = False
+            if not bill.is_open:
+                self._settle(bill)
+
+    def note_landed(self, flight: Flight, size: int) -> None:
+        bill = flight.bill
+        bill.landed_bytes += size
+        if not flight.rounds:
+            self._sizes.learn(bill.job.kind, bill.guessed_bytes, size)
+        self._windows[flight.slow].note_landed(size, self._clock())
+
+    def shed(self, now: float, is_late: Callable[[Flight], bool]) -> list[Flight]:
+        """Take out the waiting queries that are to be refused."""
+        run_state = self._run_state
+        if any([it.is_blocked(now) for it in self._windows]):
+            self._blocked_at = now
+        if not self.lines.size:
+            return []
+        slack_s = 0.0 if run_state.regular else run_state.vitals.step_s  # Memory is freed only at a boundary.
+        return self.lines.shed(now, self._blocked_at, slack_s) + self.lines.withdraw(is_late)
+
+    def refusal(self, flight: Flight) -> Overloaded:
+        job, allowance = flight.bill.job, self._run_state.allowance
+        wait_s = max(self.scheduler.wait_s(job), _RETRY_S_MIN)
+        if job.tier is Tier.DEAR and wait_s > _RETRY_S_MIN:
+            return Overloaded(explain_debt(job, wait_s), wait_s)
+        if not self.is_short:
+            return Overloaded(f"{_TOO_MUCH}: replies are being asked for faster than they are read", wait_s)
+        if self._explained[0] is not allowance:
+            self._explained = allowance, f"{_TOO_MUCH}: {explain_budget(self._run_state)}"
+        return Overloaded(self._explained[1], wait_s)
+
+    def _settle(self, bill: Bill) -> None:
+        if not bill.costs_s or bill.is_settled:
+            return self.scheduler.done(bill.job)
+        bill.is_settled = True
+        cost_s = sum(bill.costs_s.values()) + _QUERY_S + _BYTE_S * bill.landed_bytes
+        self.scheduler.done(bill.job, cost_s, bill.is_whole)
+
+
+def explain_debt(job: Job, wait_s: float) -> str:
+    return (
+        f"this request is dear, at about {1e3 * job.cost_s:.0f} ms, and {job.user}'s earlier dear requests have not "
+        f"been paid for; try again in {wait_s:.1f} s, make it smaller, or raise the budget"
+    )

@@ -1,0 +1,81 @@
+"""Puts queries that have been let in into batches, one for each lane, and says when those go.
+
+Each batch wakes nodes, and a wake costs more than most answers. So batches are spaced out where there are many nodes,
+or agents share the ranks' cores.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from livesteer.gateway.flight import Flight
+from livesteer.gateway.run_state import RunState
+
+AGENTS, RANKS = LANES = (0, 1)
+_GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN = 2e-5, 0.01, 0.001
+_SHARED_GAP_S, _GAP_S_MAX = 0.004, 0.04
+_FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 8  # in a step
+_SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
+_BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
+_EARLY = 0.55  # of the shortest recent step: no boundary is expected so soon after the last, so nothing is sent
+
+
+class Boarding:
+    def __init__(self, run_state: RunState, nodes: int, send: Callable[[int, list[Flight]], None]) -> None:
+        self._run_state = run_state
+        self._send = send
+        self._nodes_gap_s = min(nodes * _GAP_S_PER_NODE, _GAP_S_LARGE)
+        self._loop = asyncio.get_running_loop()
+        self._flights: list[list[Flight]] = [[] for _ in LANES]
+        self._sent_at = [-math.inf for _ in LANES]
+        self._timers: list[asyncio.Handle | None] = [None for _ in LANES]
+
+    @property
+    def any_waiting(self) -> bool:
+        return any(self._flights)
+
+    @property
+    def is_prompt(self) -> bool:
+        """Whether a query for the agents would have neither company nor a gap to wait for."""
+        return not (self._timers[AGENTS] or self._frame_gap_s())
+
+    def add(self, lane: int, flight: Flight) -> None:
+        self._flights[lane].append(flight)
+        if not self._timers[lane]:
+            self._time_batch(lane)
+
+    def close(self) -> None:
+        for timer in filter(None, self._timers):
+            timer.cancel()
+
+    def _frame_gap_s(self) -> float:
+        vitals, gap_s = self._run_state.vitals, self._nodes_gap_s
+        if vitals.shared:
+            gap_s = max(min(max(vitals.step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX), gap_s)
+        return gap_s if gap_s >= _GAP_S_MIN else 0.0
+
+    def _boundary_due_at(self) -> float:
+        """Any time before the boundary is as good, so a batch for the ranks waits for company."""
+        run_state = self._run_state
+        step_s = run_state.vitals.step_s
+        gap_s = max(min(max(step_s / _BOUNDARY_BATCHES, _SHARED_GAP_S), _GAP_S_MAX), step_s / _BOUNDARY_BATCHES_MAX)
+        return max(self._sent_at[RANKS] + gap_s, run_state.answered_at + _EARLY * min(run_state.shortest_s, step_s))
+
+    def _time_batch(self, lane: int) -> None:
+        due_at = self._boundary_due_at() if lane == RANKS else self._sent_at[AGENTS] + self._frame_gap_s()
+        if due_at < self._loop.time() + _GAP_S_MIN / 2:
+            self._timers[lane] = self._loop.call_soon(self._send_batch, lane)
+        else:
+            self._timers[lane] = self._loop.call_at(due_at, self._time_batch, lane)
+
+    def _send_batch(self, lane: int) -> None:
+        flights, now = self._flights[lane], self._loop.time()
+        self._flights[lane] = []
+        self._timers[lane] = None
+        if lane == AGENTS:
+            gap_s = self._frame_gap_s()
+            now = min(max(self._sent_at[AGENTS] + gap_s, now - _SAVED_TURNS * gap_s), now)
+        self._sent_at[lane] = now
+        self._send(lane, flights)

@@ -1,0 +1,56 @@
+"""Sorts commands into kinds that cost alike, and guesses at each one's cost by its size."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Hashable, Mapping
+from typing import Any, NamedTuple
+
+from livesteer.model.entries import SCHEDULE, Command
+from livesteer.model.region import Region
+from livesteer.model.spec import ObjectSpec, name_in
+from livesteer.views.basis import basis_of
+
+_LEAST_S, _CELL_S, _EDGES = 2e-4, 1e-8, 4  # So many edges of a polygon double what a cell takes.
+
+
+class Guess(NamedTuple):
+    kind: Hashable
+    cost_s: float
+    # The cost leaves out the simulation's own code, or data whose size only the ranks know.
+    opaque: bool = False
+
+
+def guess(command: Command, specs: Mapping[str, ObjectSpec]) -> Guess:
+    if command.key:
+        return _for_object(specs[name_in(command.key)], command)
+    if command.name == SCHEDULE or not command.parts:
+        return Guess(command.name, _LEAST_S)
+    kinds, costs_s, opaque = zip(*[guess(it, specs) for it in command.parts], strict=True)
+    return Guess(frozenset(kinds), sum(costs_s), any(opaque))
+
+
+def _for_object(spec: ObjectSpec, command: Command) -> Guess:
+    args, declared = command.args, spec.commands[command.name].params
+    field = args.get("field") if command.stock and spec.kind != "parameters" else None
+    regions = [args.get(name) for name, it in declared.items() if it.type == "region" and spec.kind != "parameters"]
+    cells = sum([_cells(spec, it) for it in regions]) + sum([math.prod(blob.shape) for blob in command.uploads])
+    opaque = not command.stock or bool(command.effects) or spec.kind == "points"
+    opaque = opaque or (field is not None and spec.fields[field].static)  # which is copied whole
+    kind = command.key, command.name, field, args.get("ids") is None, command.effects
+    return Guess(kind, _LEAST_S + _CELL_S * cells, opaque)
+
+
+def _cells(spec: ObjectSpec, wire: Any) -> float:
+    """How many a region's bounds hold if all are at the finest level, weighted by its edges."""
+    cells = basis_of(spec).grid.area if spec.kind == "mesh" else _LEAST_S / _CELL_S
+    if not wire:
+        return cells
+    region = Region.from_wire(wire)
+    weight = 1.0 if region.is_box else 1 + len(region.edges) / _EDGES
+    return weight * cells * (_share(spec, region.bounds) if spec.kind == "mesh" else 1.0)
+
+
+def _share(spec: ObjectSpec, bounds: tuple[float, ...]) -> float:
+    sides = zip(bounds, bounds[len(bounds) // 2 :], spec.domain, spec.domain[spec.dim :], strict=False)
+    return math.prod([max(min(high, end) - max(low, start), 0.0) / (end - start) for low, high, start, end in sides])
