@@ -5,7 +5,6 @@ from __future__ import annotations
 import pytest
 
 from livesteer.grant.grant import Funds, Grant, Usage
-from livesteer.grant.pacing import Spending
 
 BUDGET, STEP_US, STEPS = 0.05, 25_000, 8
 
@@ -221,43 +220,3 @@ def test_spare_frames_do_not_keep_queries_in_debt_where_upkeep_leaves_little():
         usage = Usage(250_000, 8000, 900, 1100, lasting_us=1000 * kept, watched=1, wanted=1, cramped=1)
         grant.settle(usage, 20, 5, 1)
     assert frames >= 10 and grant.queries_us > 0
-
-
-def test_a_gateway_lets_two_users_borrow_for_untimed_views_and_then_only_small_queries_in(grant):
-    spending = Spending(1)
-
-    def hear(periods):
-        for _ in range(periods):
-            spending.hear(Funds(*settle(grant).funds()), 0.0)
-
-    hear(1)
-    for user in ("ann", "bo"):
-        assert spending.may_try(user, 0.025, 0.0)
-        spending.expect_loan(user)
-        settle(grant, views_us=600_000)
-        hear(10)
-    assert not spending.may_try("cy", 0.025, 0.0)
-    assert spending.may_try("cy", 1e-4, 0.0) and spending.affords(1e-4, spending.saved_s(0.0, 0.02), False)
-    hear(200)
-    assert spending.may_try("cy", 0.025, 0.0)
-
-
-@pytest.mark.parametrize("view_us", [45_000, 600_000])
-def test_slow_views_that_a_gateway_never_times_are_held_to_the_budget(grant, view_us):
-    spending, ran = Spending(1), 0
-    for _ in range(5000):
-        spending.hear(Funds(*grant.funds()), 0.0)
-        runs = not spending.holds_views()
-        ran += runs
-        spending.note_view(view_us * runs / 1e6)
-        assert settle(grant, views_us=view_us * runs).queries_us > 0 and grant.loan_us < 5 * view_us
-    assert 0.5 * BUDGET < ran * view_us / (5000 * STEPS * STEP_US) < BUDGET
-
-
-def test_one_slow_view_that_nodes_finish_in_different_periods_holds_no_others_back(grant):
-    spending = Spending(1)
-    for _ in range(8):
-        settle(grant, views_us=600_000)
-        spending.hear(Funds(*grant.funds()), 0.0)
-    spending.expect_loan("ada")
-    assert not spending.holds_views()

@@ -267,9 +267,9 @@ class Trial:
             or it._flights._tallies._open
             or it._flights._tallies._at_boundary
             or it._parked
-            or it._queue.size
-            or it._window.used
-            or it._spending.in_flight_s
+            or it.any_waiting
+            or any(window.total for window in it.admission._windows)
+            or it.admission.scheduler._on_trial
             for it in queries
         )
         return at_gateways or any(it._relay._open or it._relay._holding for it in stations)

@@ -24,8 +24,10 @@ from livesteer.budget.weights import Weights
 
 # A request is dear if it takes longer than this, or more than a second's income.
 DEAR_S = 0.02
-# The seconds of income that users may owe for dear work, in all. One who owes nothing may always ask.
+# Those who owe for dear work may ask for more while each owes less than an equal part of so many seconds of income.
 DEAR_DEPTH_S = 10.0
+# Others may ask for it until more than this many users owe that much, or many owe as much between them.
+_DEEP_DEBTORS_MAX = 3
 _FLOOR = 1 / 8
 
 
@@ -62,6 +64,7 @@ class Scheduler:
         self._dear = Ledger(DEAR_DEPTH_S)
         self._ledgers = {Tier.PROMPT: Ledger(depth_s), Tier.PATIENT: Ledger(depth_s), Tier.DEAR: self._dear}
         self._on_trial: dict[Hashable, Job] = {}  # by kind
+        self._budget = 0.0
 
     @property
     def is_short(self) -> bool:
@@ -69,8 +72,13 @@ class Scheduler:
         prompt, patient, _ = self._ledgers.values()
         return 6 * (prompt.total + patient.total) > prompt.depth
 
-    def earn(self, income_s: float) -> None:
+    def earn(self, income_s: float, budget: float) -> None:
+        """A raised budget shortens what is owed for dear work."""
         prompt, patient, dear = self._ledgers.values()
+        if budget and budget != self._budget:
+            for user, owed_s in list(dear.users.items()) if self._budget else ():
+                dear.add(user, None, owed_s * (self._budget / budget - 1))
+            self._budget = budget
         floor_s = _FLOOR * income_s
         left_s = income_s - 2 * floor_s + patient.pay(floor_s) + dear.pay(floor_s)
         dear.pay(patient.pay(prompt.pay(left_s)))
@@ -102,7 +110,9 @@ class Scheduler:
 
     def dear_wait_s(self, user: Hashable) -> float:
         users = self._dear.users
-        return max(users[user] - DEAR_DEPTH_S / len(users), 0.0) if user in users else 0.0
+        own_s = users[user] - DEAR_DEPTH_S / len(users) if user in users else 0.0
+        all_s = sum([min(it, DEAR_DEPTH_S) for it in users.values()]) - _DEEP_DEBTORS_MAX * DEAR_DEPTH_S
+        return max(own_s, all_s, 0.0)
 
     def held_back(self) -> dict[Hashable, float]:
         """The users whose next dear request has to wait, and for how long at least."""

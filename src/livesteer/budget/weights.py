@@ -30,6 +30,11 @@ class Weights:
         weight = self._weights.get((kind, _size(guess)))
         return weight.usual * guess if weight else None
 
+    def is_first(self, kind: Hashable, guess: float) -> bool:
+        """Whether there has been just one reading."""
+        weight = self._weights.get((kind, _size(guess)))
+        return bool(weight and weight.first)
+
     def learn(self, kind: Hashable, guess: float, cost: float) -> None:
         """A cost is the largest of any rank's, and so is often some hiccup. A leap counts only if another was recent.
 

@@ -19,7 +19,7 @@ from livesteer.wire import tree
 DEPTH_S = 3.0  # of income, so a lone connection may ask for a second's worth at once
 _QUERY_S, _BYTE_S = 5e-5, 5e-10  # Carrying a query and its answer counts as work too.
 _SLOW_S = 0.05  # A query that takes longer gets a thread of an agent's.
-_SPARE_RATE = 0.5  # of a core that an agent has to itself, for dear queries
+_SPARE = 10.0  # An agent with a core to itself takes only caches from the ranks, so it may do so many times more.
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
 _EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
 _TOO_MUCH = "more is being asked than can be served"
@@ -45,7 +45,8 @@ class Admission:
     def earn(self, now: float) -> None:
         if now >= self._earned_at + _EARN_EVERY_S:
             self._earned_at = now
-            self.scheduler.earn(self._income.take_s(self._run_state.allowance, now, self._run_state.stuck))
+            allowance = self._run_state.allowance
+            self.scheduler.earn(self._income.take_s(allowance, now, self._run_state.stuck), allowance.budget)
             if self.scheduler.is_short:
                 self._short_at = now
 
@@ -74,8 +75,8 @@ class Admission:
         if run_state.is_idle or not allowance.period:
             rate = dear_rate = math.inf
         elif from_frame and not run_state.vitals.shared:
-            dear_rate = _SPARE_RATE
-            rate = max(allowance.rate, dear_rate * flight.slow)
+            dear_rate = _SPARE * allowance.budget
+            rate = _SPARE * allowance.rate
         else:  # The ranks don't cut the rate for what agents' threads take, and leave it to gateways to pace that.
             dear_rate = allowance.background_rate
             rate = dear_rate if flight.slow and from_frame else allowance.rate

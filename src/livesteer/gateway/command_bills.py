@@ -50,13 +50,14 @@ class CommandBills:
         if allowance.commands_s != self._commands_s and allowance.period:
             self._rescale(allowance.commands_s, now)
         earned_s = self._income.take_s(allowance, now, run_state.stuck and not run_state.dead)
-        self.scheduler.earn(earned_s * self._part(now))
+        self.scheduler.earn(earned_s * self._part(now), allowance.budget)
 
     def job(self, caller: Caller, guess: Guess) -> Job:
         """Schedules come a thousand at a time, so they are paid for as dear work is, and hold up no other command."""
         job = Job(caller.user, caller, guess.kind, guess.cost_s)
         job.least_tier = Tier.DEAR if guess.kind == SCHEDULE else Tier.PROMPT
-        self.scheduler.weigh(job, self._budget(), self._budget())
+        rate = self._budget() * (2 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
+        self.scheduler.weigh(job, rate, rate)
         return job
 
     def wait_s(self, job: Job) -> float:

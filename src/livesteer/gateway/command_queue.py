@@ -4,7 +4,7 @@ A command is open from when it is let in until some node has applied it. The sch
 for a scheduled action when that runs. A cancellation needs no credit, since it may be what ends a debt.
 
 The simulation's own code may cost anything, and may run only so often in a step. So commands that call it pace
-themselves: no more of a kind are open than a few, and twice as many as have lately applied at one step.
+themselves: a user may have a few of a kind open, and twice as many as have lately applied at one step.
 
 Large arrays must reach every node before any later command can apply. So only as many are open as agents fetch ahead.
 
@@ -34,13 +34,14 @@ from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded, SteeringError
 from livesteer.wire import blobs
 from livesteer.wire.receipts import ACTIONS
+from livesteer.wire.tree import stall_s
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 # Of one kind that calls the simulation's code: how many may always be open, and how many more if each is the only one
-# of its connection, or while the solver holds the step up, so that none can be timed.
-_FEW_OPEN, _MORE_OPEN = 8, 120
+# of its connection, or while something else holds commands up, so that none can be timed.
+_FEW_OPEN, _MORE_OPEN = 6, 120
 _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # Beyond its own limit, the log refuses for good.
 _ACTION_RECEIPTS_MAX = KEPT[ACTIONS] - 48  # The rest is for what other gateways are logging.
 _UPLOADS_ANY_SIZE = 2  # commands with large arrays that may be open, however large those are
@@ -80,10 +81,11 @@ class CommandQueue:
         self._taken: deque[tuple[Caller, Request, Job | None]] = deque()  # from the lines, for the log
         self._open: deque[tuple[int, Caller, Request]] = deque()  # by index
         # These count the open commands, with those that are being logged.
-        self._open_by: Counter[Hashable] = Counter()  # caller or kind
+        self._open_by: Counter[Hashable] = Counter()  # by caller, and by user and kind
         self._cancelling: set[int] = set()
         self._uploads = self._upload_load = self._plain = self._committing = 0
         self._applied = 0
+        self._moved_at = -math.inf  # when one was last applied, or none was open
         self._timer: asyncio.TimerHandle | None = None
 
     def offer(self, caller: Caller, request: Request) -> None:
@@ -154,7 +156,10 @@ class CommandQueue:
         if request.cancels in self._log.scheduled and request.cancels not in self._cancelling:
             job.tier = Tier.DEAR
             return True
-        return self._bills.scheduler.has_room(job)
+        scheduler = self._bills.scheduler
+        if job.tier is Tier.DEAR and scheduler.weights.is_first(job.kind, job.guess_s):  # That call may have compiled.
+            return scheduler.has_room(job) or (job.user, job.kind) not in self._open_by
+        return scheduler.has_room(job)
 
     def _is_within_bounds(self, caller: Caller, request: Request) -> bool:
         log, guess = self._log, request.guess
@@ -166,16 +171,25 @@ class CommandQueue:
             return len(log.scheduled) + 2 * (unsaved - self._plain) < _ACTION_RECEIPTS_MAX
         if not (guess and guess.opaque):
             return True
-        room = _FEW_OPEN + 2 * self._bills.at_one_step(guess.kind) - self._open_by[guess.kind]
-        if room <= 0 and (self._run_state.held_up_by_itself or not self._run_state.is_whole):
+        room = _FEW_OPEN + 2 * self._bills.at_one_step(guess.kind) - self._open_by[caller.user, guess.kind]
+        if room <= 0 and self._is_held_up():
             return self._bills.is_timed(guess) or room + _MORE_OPEN > 0
         return room + _MORE_OPEN * (caller not in self._open_by) > 0
 
+    def _is_held_up(self) -> bool:
+        """Whether commands wait for something other than commands, such as a frozen rank or a resume's replay."""
+        run_state = self._run_state
+        if run_state.stuck:
+            return run_state.held_up_by_itself
+        return not run_state.is_whole or self._loop.time() > self._moved_at + 2 * stall_s(run_state.vitals.step_s)
+
     def _count(self, caller: Caller, request: Request, change: int) -> None:
+        if change < 0 or not self._open_by:
+            self._moved_at = self._loop.time()
         self._uploads += change * (request.upload_load > 0)
         self._upload_load += change * request.upload_load
         self._plain += change * (not request.action)
-        for key in (caller, request.guess and request.guess.kind):
+        for key in (caller, (caller.user, request.guess and request.guess.kind)):
             self._open_by[key] += change
             if not self._open_by[key]:
                 del self._open_by[key]
