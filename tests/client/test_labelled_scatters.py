@@ -2,6 +2,7 @@
 
 import itertools
 
+import netCDF4
 import numpy as np
 import pandas
 import pyproj
@@ -301,3 +302,67 @@ def test_depths_are_not_taken_for_heights(attrs, crs, agrees):
     else:
         with pytest.raises(BadRequest, match="z of values counts"):
             sent(array, domain=(0, 10, 0, 4, 16, 1), crs=crs)
+
+
+def with_bounds(shift, width=1.0):
+    """RAIN, with x labelled `shift` from its cells' centres."""
+    data = RAIN.assign_coords(x=("x", X + shift, {"bounds": "x_bnds"})).to_dataset(name="rain")
+    return data.assign(x_bnds=(("x", "nv"), X[:, None] + [-width / 2, width / 2]))
+
+
+@pytest.mark.parametrize("shift", [0, -0.5, 0.5])
+@pytest.mark.parametrize("decode_coords", [True, "all"])
+def test_a_files_cell_bounds_say_where_its_cells_lie(tmp_path, shift, decode_coords):
+    assert sent(with_bounds(shift))["region"] == [0, 10, 4, 16]
+    with_bounds(shift).to_netcdf(tmp_path / "rain.nc")
+    with xarray.open_dataset(tmp_path / "rain.nc", decode_coords=decode_coords) as file:
+        file.load()
+    assert sent(file["rain"])["region"] == [0, 10, 4, 16]
+    assert sent(2 * file["rain"][:, 2:0:-1])["region"] == [1, 10, 3, 16]
+    assert sent(file["rain"][:, 3:])["region"] == [3, 10, 4, 16]
+    with netCDF4.Dataset(tmp_path / "rain.nc") as raw:
+        assert sent(raw["rain"])["region"] == [0, 10, 4, 16]
+
+
+def test_bounds_that_are_cut_off_at_the_poles_are_even():
+    lat = np.array([-90.0, 0, 90])
+    data = DataArray(VALUES, {"lat": ("lat", lat, {"bounds": "edges"}), "lon": X}, ("lat", "lon")).to_dataset(name="f")
+    data["edges"] = ("lat", "nv"), (lat[:, None] + [-45, 45]).clip(-90, 90)
+    assert sent(data, domain=(0, -90, 4, 90))["region"] == [0, -135, 4, 135]
+
+
+def in_system(system, **attrs):
+    return RAIN.assign_coords(spatial_ref=((), 0, {"crs_wkt": pyproj.CRS(system).to_wkt()})).assign_attrs(attrs)
+
+
+NAVD88 = {"crs": "EPSG:26918+5703", "mesh": {"fields": {"f": Field("m")}}}
+COARSE = (340 + (np.arange(4) + 0.5) / 1200).astype("f4")
+
+
+@pytest.mark.parametrize(
+    ("values", "declaration", "message"),
+    [
+        (with_bounds(-0.5)["rain"], {}, "edges in x_bnds, which it doesn't carry"),
+        (with_bounds(0, width=0.5), {}, "leave gaps"),
+        (in_system("EPSG:26918+7968"), NAVD88, "above National Geodetic Vertical Datum 1929"),
+        (in_system(pyproj.CRS("EPSG:26918").to_3d()), NAVD88, "above North American Datum 1983"),
+        (in_system("EPSG:26918+6360"), NAVD88, "in units of 0.3048"),
+        (RAIN.assign_coords(y=np.float32(3_000_000.25 + Y)), {"domain": (0, 3e6, 4, 4e6)}, "rounded to 0.25"),
+        (RAIN.assign_coords(x=COARSE), {"domain": (340, 10, 341, 16)}, "4% of a cell"),
+        (
+            RAIN.assign_coords(x=(340.05 + 0.1 * np.arange(4)).astype("f4")),
+            {"domain": (340, 10, 341, 16), "mesh": {"cells": (1200, 3)}},
+            "4% of a cell",
+        ),
+    ],
+)
+def test_a_meaning_that_cannot_be_honoured_is_refused(values, declaration, message):
+    with pytest.raises(BadRequest, match=message):
+        sent(values, **declaration)
+
+
+@pytest.mark.parametrize(
+    "values", [in_system("EPSG:26918+5703"), in_system("EPSG:26918"), in_system("EPSG:26918+6360", units="m")]
+)
+def test_heights_above_the_meshs_datum_are_taken(values):
+    assert (sent(values, **NAVD88)["values"] == VALUES).all()

@@ -114,3 +114,31 @@ def test_ratios_may_differ_by_level(seed, ratios, tmp_path):
             got.to_yt()
     else:
         assert_yt_shows(got, dense)
+
+
+def square(**geometry):
+    cells, units = {"rain": [np.ones((2, 2))]}, {"rain": "mm/h"}
+    return gathered([(0, (0, 0), (2, 2))], cells, units=units, domain=(0, 0, 2, 2), cells=(2, 2), **geometry)
+
+
+@pytest.mark.parametrize(
+    ("declared", "seconds", "metres"),
+    [
+        ({}, 1, 1),
+        ({"time_unit": "h", "unit": "km"}, 3600, 1000),
+        ({"time_unit": "days since 2020-01-01", "crs": "EPSG:2263"}, 86400, 1200 / 3937),
+    ],
+)
+def test_yt_is_given_the_declared_units(declared, seconds, metres):
+    data = square(**declared).to_yt()
+    assert data.current_time.to("s").d == pytest.approx(3.5 * seconds)
+    assert data.domain_width[0].to("m").d == pytest.approx(2 * metres)
+    assert data.all_data()["stream", "rain"].to("mm/day").d == pytest.approx(24)
+    assert square(**declared).to_xarray()["time"].attrs.get("units") == declared.get("time_unit")
+
+
+@pytest.mark.parametrize("declared", [{"time_unit": "tides"}, {"unit": "cubits"}, {"crs": "EPSG:4326"}])
+def test_a_unit_that_yt_lacks_must_be_replaced(declared):
+    with pytest.raises(livesteer.BadRequest, match="give to_yt a"):
+        square(**declared).to_yt()
+    assert square(**declared).to_yt("km", "hr").current_time.to("s").d == 3.5 * 3600

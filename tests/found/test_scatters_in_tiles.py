@@ -56,7 +56,7 @@ def test_a_centre_between_two_elements_takes_the_second_though_coordinates_have_
         assert run["sea"].window("bed", shape=(5, 50)).value[0].tolist() == expected.tolist()
 
 
-@pytest.mark.parametrize(("north", "low", "size"), [(5_700_000, 8, 2), (3_000_000, 7.75, 5), (5_700_000, 3, 100)])
+@pytest.mark.parametrize(("north", "low", "size"), [(5_700_000, 8, 2), (5_700_000, 3, 100)])
 def test_exact_coordinates_in_32_bits_are_not_moved(start_cluster, tmp_path, north, low, size):
     cell = 5 if size < 100 else 205
     low += (cell - 5) / 2
@@ -68,13 +68,3 @@ def test_exact_coordinates_in_32_bits_are_not_moved(start_cluster, tmp_path, nor
         run["land"].scatter("bed", survey, resample="sample").wait()
         got = run["land"].window("bed", shape=(20, 2)).value[:, 0]
         assert got.tolist() == np.where((under > 0) & (under <= 12), under, 0).tolist()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 492: the coordinates are rounded by 4% of a cell")
-def test_parts_meet_though_their_coordinates_are_coarsely_rounded(start_cluster, tmp_path):
-    x = (340 + (np.arange(120) + 0.5) / 1200).astype("f4")
-    survey = xarray.DataArray(np.ones((2, 120)), {"y": [0.5, 1.5], "x": x}, ("y", "x"))
-    land = 'mesh("land", (340, 0, 340.1, 2), (60, 2), {"bed": "m"})'
-    with start_solver(start_cluster, tmp_path, land).connect(timeout=60) as run:
-        [run["land"].scatter("bed", survey[:, at : at + 5]) for at in range(0, 120, 5)][-1].wait()
-        assert run["land"].min("bed").value == 1

@@ -65,6 +65,10 @@ def for_command(
         if args.keys() == {"field", "value"} and "field" not in params and str(args["field"]) in params:
             args = {str(args["field"]): args["value"]}
         return _sendable(spec, params, args)
+    if type(args.get("values")) not in (np.ndarray, list, type(None)):
+        from livesteer.client import put_back  # which loads the exports
+
+        args = put_back.unwrapped(spec, args)
     key, field = "values" if name == "scatter" else "value", spec.fields.get(str(args.get("field")))
     meanings.check(key, args.get(key), field.unit if field else "")
     if "values" in args:

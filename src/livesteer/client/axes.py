@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer.client import meanings
+from livesteer.client import cell_bounds, meanings
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
@@ -30,10 +30,11 @@ class Axis(NamedTuple):
     dim: Any
     centres: Any  # the coordinate, or None if it has none and is stretched
     turn: float = 0.0  # of an x that goes round the globe
+    width: float = 0.0  # of its cells, if the coordinate names their bounds
 
 
-def find(spec: ObjectSpec, array: Any) -> list[Axis] | None:
-    """For x, y and perhaps z. None if the array has no labels at all."""
+def find(spec: ObjectSpec, array: Any, unit: str) -> list[Axis] | None:
+    """For x, y and perhaps z. None if the array has no labels at all. `unit` is that of the field."""
     along = {dim: _coordinates(spec, array, dim) for dim in array.dims}
     axes = {dim: _axis(found[0] if found else array[dim]) for dim, found in along.items()}
     unplaced = not any(along.values())
@@ -47,7 +48,7 @@ def find(spec: ObjectSpec, array: Any) -> list[Axis] | None:
             f"values has the dimensions {tuple(dims)}; rename them to {', '.join('xyz'[: spec.dim])}, {PLAIN}"
         )
     found = [_chosen(array, dim, along[dim]) for dim in sorted(dims, key=lambda dim: axes[dim] or 0)]
-    _check_system(spec, array, found)
+    _check_system(spec, array, found, unit)
     _check_units(spec, found)
     if spec.dim == 3 and found[2].centres is not None:
         _check_direction(spec, found[2].centres)
@@ -99,7 +100,10 @@ def _chosen(array: Any, dim: Any, found: list[Any]) -> Axis:
             raise BadRequest(f"values lies on a curved or turned grid; interpolate it to x and y, {PLAIN}")
         if dim in it.dims and not found:
             raise BadRequest(f"values has the coordinate {it.name} along {dim}; rename it to {dim}, {PLAIN}")
-    return Axis(dim, found[0] if found else None)
+    if not found:
+        return Axis(dim, None)
+    centres, width = cell_bounds.heeded(array, found[0], _in_degrees(found[0]) and _axis(found[0]) == 1)
+    return Axis(dim, centres, width=width)
 
 
 def _is_numbering(coordinate: Any) -> bool:
@@ -116,7 +120,7 @@ def _is_lon_lat(system: str) -> bool:
     return crs.turn(system) == 360 and not found.is_derived and not found.prime_meridian.longitude
 
 
-def _check_system(spec: ObjectSpec, array: Any, found: list[Axis]) -> None:
+def _check_system(spec: ObjectSpec, array: Any, found: list[Axis], unit: str) -> None:
     outline, in_degrees = crs.outline_of(spec), any(_in_degrees(it.centres) for it in found)
     if not spec.crs:
         if in_degrees and not crs.may_be_degrees(outline):
@@ -126,6 +130,9 @@ def _check_system(spec: ObjectSpec, array: Any, found: list[Axis]) -> None:
     for system in named:
         if not crs.coincide(system, spec.crs, outline, crs.grain_of(spec) / 100):
             raise BadRequest(f"values is in {crs.system(system).name}, and {spec.name} in {ours.name}; reproject it")
+        crs.check_same_heights(system, spec)
+        if unit and (heights := crs.heights(system)) and not meanings.units_of(array):
+            meanings.check_height_unit("values", heights[1], unit)
     if in_degrees and not _is_lon_lat(spec.crs) and not (named and ours.is_geographic):
         raise BadRequest(f"values is in longitude and latitude, and {spec.name} in {ours.name}; reproject it")
     if _is_lon_lat(spec.crs) and any(it.centres is not None and _ROTATED.keys() & _names(it.centres) for it in found):

@@ -10,7 +10,7 @@ import numpy as np
 
 from livesteer.export import geotiff, netcdf
 from livesteer.export.files import PathLike
-from livesteer.export.raster import Raster, with_gaps
+from livesteer.export.raster import Raster, time_unit_of, with_gaps
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 from livesteer.model.spec import ObjectSpec
@@ -40,8 +40,8 @@ def to_xarray(reply: ReplyLike) -> Any:
         key: item for key, item in result.items() if key not in _LAYOUT_KEYS and isinstance(item, int | float | str)
     }
     attrs |= {"object": reply.spec.name, "view": reply.view, "attempt": reply.attempt, "complete": int(reply.complete)}
-    when = {"step": reply.step, "time": reply.time}
-    attrs |= when
+    attrs |= {"step": reply.step, "time": reply.time}
+    when = {"step": reply.step, "time": ((), reply.time, time_unit_of(reply.spec, "units"))}
     if isinstance(result.get("value"), dict):
         return xarray.Dataset(_columns(reply), when, attrs)
     value = np.asarray(np.nan if result.get("value") is None else result["value"])
@@ -78,6 +78,7 @@ def _raster(reply: ReplyLike) -> Raster:
     values = {name: with_gaps(name, value, np.broadcast_to(result.get("mask", False), value.shape))}
     crs = reply.spec.crs if _axis(reply) == "z" else ""  # an upright plane is on no map
     facts = {"object": reply.spec.name, "step": reply.step, "time": reply.time, "complete": int(reply.complete)}
+    facts |= time_unit_of(reply.spec)
     return Raster(values, {name: result.get("unit", "")}, result["extent"][:2], spacing, crs, facts | _cut(reply))
 
 

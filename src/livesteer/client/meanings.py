@@ -16,6 +16,7 @@ from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 
+BOUNDS = "livesteer_bounds"  # Under this key a coordinate's attrs may hold some labels, and their cells' edges.
 _MARKERS = ("_FillValue", "missing_value", "nodata", "nodatavals")
 _FLOAT_FILL = 9.969209968386869e36
 _WHOLE_FILLS = {"i2": 1 - 2**15, "i4": 1 - 2**31, "i8": 2 - 2**63, "u2": 2**16 - 1, "u4": 2**32 - 1, "u8": 2**64 - 2}
@@ -47,6 +48,11 @@ def check(name: str, value: Any, unit: str) -> None:
 def has_coords(value: Any) -> bool:
     """As xarray's objects do. The `coords` of a Shapely geometry or a sparse array are something else."""
     return hasattr(value, "dims") and hasattr(value, "coords")
+
+
+def bounds_name(coordinate: Any) -> str:
+    """The variable that holds the edges of a coordinate's cells, if any."""
+    return str(coordinate.attrs.get("bounds") or coordinate.encoding.get("bounds") or "")
 
 
 def is_netcdf(value: Any) -> bool:
@@ -86,6 +92,21 @@ def check_unit(name: str, value: Any, *spellings: str) -> None:
                 f"{name} is in {brief(unit)}, and must be in {spellings[0]!r}; convert it if need be, "
                 f"and set its units to {spellings[0]!r}"
             )
+
+
+def check_height_unit(name: str, metres: float, unit: str) -> None:
+    """Numbers that give no unit are in that of their vertical system, which is so many metres, if they are lengths."""
+    units = library("cf_units", "xarray")
+    try:
+        with units.suppress_errors():
+            wanted = units.Unit(unit).convert(1.0, "m")
+    except ValueError:
+        return
+    if not math.isclose(wanted, metres):
+        raise BadRequest(
+            f"by its coordinate system, {name} is in units of {metres:.9g} m, and must be in {unit!r}; "
+            f"convert it if need be, and set its units to {unit!r}"
+        )
 
 
 def _same_unit(one: str, other: str) -> bool:

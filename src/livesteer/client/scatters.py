@@ -45,6 +45,9 @@ def _from_netcdf(variable: Any) -> Any:
     names = [*dims, *f"{attrs.get('coordinates', '')} {attrs.get('grid_mapping', '')}".replace(":", " ").split()]
     found = [visible[name] for name in names if name in visible and set(visible[name].dimensions) <= set(dims)]
     coords = {it.name: (it.dimensions, np.ma.getdata(it[...]), meanings.netcdf_attrs(it)) for it in found}
+    for _, labels, own in coords.values():
+        if own.get("bounds") in visible:
+            own[meanings.BOUNDS] = labels, np.ma.getdata(visible[own["bounds"]][...])
     return library("xarray", "xarray").DataArray(np.asarray(numbers), coords, dims, attrs=attrs)
 
 
@@ -136,9 +139,12 @@ def in_order(args: dict[str, Any]) -> dict[str, Any]:
 def on_mesh(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
     """`values` is a DataArray, and `region` is in wire form."""
     array, given = args["values"], args.get("region")
-    found = axes.find(spec, array)
+    field = spec.fields.get(str(args.get("field")))
+    found = axes.find(spec, array, field.unit if field else "")
     if found is None:
         return args | {"values": array.values}
+    if args.get("extent") is not None:
+        raise BadRequest(f"values says for itself where it lies; leave out extent, {axes.PLAIN}")
     region = params.check(spec, {"region": spec.commands["scatter"].params["region"]}, {"region": given})["region"]
     box = list(Region.from_wire(region).bounds)
     if len(box) < 2 * spec.dim:

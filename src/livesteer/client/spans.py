@@ -47,15 +47,18 @@ def of(spec: ObjectSpec, array: Any, axes: list[Axis], box: list[float], chosen:
     found = {}
     for axis, it in centres.items():
         low, high, name = box[axis], box[axis + spec.dim], axes[axis].centres.name
-        size = it.size
+        size = it.size or axes[axis].width
         if not size and (chosen or (spec.cells and grid_of(spec).counts[axis] == 1)) and it.lie_on(low, high - low):
             size = high - low
         size = size or _lone_size(spec, array, centres, axis, name)
         span, slack = Span(it.order, float(it.rising[0] - size / 2), float(it.rising[-1] + size / 2)), it.slack(size)
         if turn := axes[axis].turn:
             span = _wrapped(span, low, high, turn, slack if chosen else max(slack, crs.grain_of(spec) / 2.01))
+        rounding = _rounding_shown(axes[axis], it)
+        is_cut = span.low > spec.domain[axis] + slack or span.high < spec.domain[axis + spec.dim] - slack
+        _check_rounding(spec, axis, name, size, rounding, is_cut and not chosen)
         snapped = [
-            end if abs(at - end) <= slack else _on_grid(spec, axis, at, size, _rounding_shown(axes[axis], it))
+            end if abs(at - end) <= slack else _on_grid(spec, axis, at, size, rounding)
             for at, end in ((span.low, low), (span.high, high))
         ]
         found[axis] = Span(span.order, *snapped)
@@ -67,6 +70,16 @@ def _rounding_shown(axis: Axis, centres: _Centres) -> float:
     ends = axis.centres.values[centres.order[[0, 1 % len(centres.order), -1]]]
     exact = len(set(np.diff(centres.rising))) <= 1 and all(float(str(it)) == float(it) for it in ends)
     return 0.0 if exact else centres.rounding
+
+
+def _check_rounding(spec: ObjectSpec, axis: int, name: Any, size: float, rounding: float, is_cut: bool) -> None:
+    """Rounding must not choose a cell's element, nor decide whether a cell is written if the array ends among them."""
+    cell = min(size, float(grid_of(spec).spacing[-1, axis])) if is_cut and spec.cells else size
+    if rounding > _SLACK * cell:
+        raise BadRequest(
+            f"the {name} of values is rounded to {rounding:.2g}, which is {rounding / cell:.0%} of a cell, so its "
+            f"place is in doubt; give it in 64 bits, as in values.assign_coords({name}=first + size * arange(n))"
+        )
 
 
 def _on_grid(spec: ObjectSpec, axis: int, edge: float, size: float, rounding: float) -> float:

@@ -15,9 +15,10 @@ from livesteer.commands.handlers import Staged
 from livesteer.commands.resampling import MEAN, METHODS, SAMPLE
 from livesteer.commands.values import limits
 from livesteer.model import crs, params
-from livesteer.model.coordinates import brief
+from livesteer.model.coordinates import box, brief, coordinates
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
+from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 
@@ -37,6 +38,7 @@ _RESAMPLE = Param(
     nullable=True,
     doc="What a cell takes of the elements over it. By default their mean, but a sample if the field is of integers.",
 )
+_EXTENT = Param(type="array", nullable=True, doc="The box that values covers. By default the region's bounds.")
 _BY_CELL = {"field": _FIELD, "value": _VALUE, "region": _REGION}
 _BY_POINT = {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS}
 
@@ -45,7 +47,7 @@ _STOCK: dict[str, dict[str, tuple[dict[str, Param], Stager]]] = {
         "set": (_BY_CELL, handlers.set_cells),
         "add": (_BY_CELL, handlers.add_to_cells),
         "scatter": (
-            {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE},
+            {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE, "extent": _EXTENT},
             handlers.scatter_cells,
         ),
     },
@@ -118,7 +120,9 @@ def prepare(
         _check_scatter(spec, checked, shapes)
         if "resample" in declared:
             checked |= _resampling(spec, checked["field"], checked["resample"])
-        if isinstance(checked.get("region"), dict):
+        if (extent := checked.pop("extent", None)) is not None:
+            checked["extent"] = _checked_extent(spec, extent, checked["region"])
+        elif isinstance(checked.get("region"), dict):
             _check_stretch(spec, declared["region"], args["region"])
     elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
         raise BadRequest(f"value would be rounded, since it is beyond 2^53; scatter writes {field.dtype} exactly")
@@ -197,6 +201,15 @@ def _resampling(spec: ObjectSpec, name: str, asked: str | None) -> dict[str, Any
     method = asked or (MEAN if is_float else SAMPLE)
     globe = crs.globe_of(spec) if method == MEAN else None
     return {"resample": method} | ({"radians": globe.radians} if globe else {})
+
+
+def _checked_extent(spec: ObjectSpec, extent: np.ndarray, region: Any) -> list[float]:
+    grid, corners = grid_of(spec), box(coordinates(extent, "extent", (2 * spec.dim,)))
+    bounds = np.reshape(grid.box(Region.from_wire(region).bounds), (2, 3))[:, : spec.dim]
+    low, high = np.clip(bounds, grid.low, grid.high)
+    if (low < corners[: spec.dim]).any() or (high > corners[spec.dim :]).any():
+        raise BadRequest("the region reaches beyond extent, where there are no values; give a region within it")
+    return corners
 
 
 def _check_stretch(spec: ObjectSpec, param: Param, region: Any) -> None:

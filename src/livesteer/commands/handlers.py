@@ -78,20 +78,27 @@ def add_to_cells(target: Target, field: str, value: float, region: Region) -> St
 
 
 def scatter_cells(
-    target: Target, field: str, values: np.ndarray, region: Region, resample: str = SAMPLE, radians: float = 0.0
+    target: Target,
+    field: str,
+    values: np.ndarray,
+    region: Region,
+    resample: str = SAMPLE,
+    extent: np.ndarray | None = None,
+    radians: float = 0.0,
 ) -> Staged:
     """Stretch an array over a region's bounds, lowest y first. By default each cell takes its mean over that cell."""
     # Log formats 1 to 3 state no `resample`, and sampled. `radians` is the unit of y, if that is a latitude.
     spec, grid = target.spec, grid_of(target.spec)
     layout, _, stacked = _locate(target, field)
-    array = Stretched(grid, values, grid.box(region.bounds), radians)
-    if resample in EXTREMES and region.is_box:
+    array = Stretched(grid, values, grid.box(region.bounds if extent is None else extent.tolist()), radians)
+    fills_a_box = region.is_box and extent is None
+    if resample in EXTREMES and fills_a_box:
         touched = overlapping(spec, layout, region, stacked)
         return _stage_cells(target, field, touched, partial(_put_extremes, array, resample), lambda block: block)
     found, shortfall = blocks(spec, layout, region, stacked), None
     if resample == SAMPLE:
         return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=not target.old_rules))
-    if resample == MEAN and region.is_box:
+    if resample == MEAN and fills_a_box:
         for block in overlapping(spec, layout, region, stacked):
             if short := array.straddled(block, region):
                 shortfall += short

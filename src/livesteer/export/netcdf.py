@@ -12,7 +12,7 @@ import numpy as np
 
 from livesteer.export.fields import Fields, array_labels, in_memory
 from livesteer.export.files import GIS_SIDECARS, PathLike, same_numbers, write_whole
-from livesteer.export.raster import common_dtype, flatten
+from livesteer.export.raster import common_dtype, flatten, time_unit_of
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
@@ -35,7 +35,7 @@ def check(spec: ObjectSpec) -> None:
 def to_dataset(fields: Fields) -> Any:
     xarray, spec = library("xarray", "xarray"), fields.spec
     labels, axes = array_labels(fields.values, _COORDINATES), "xyz"[: spec.dim]
-    coords: dict[str, Any] = {"step": fields.step, "time": fields.time}
+    coords: dict[str, Any] = {"step": fields.step, "time": ((), fields.time, time_unit_of(spec, "units"))}
     spacing: list[float] = []
     if spec.kind == "points":
         order = np.argsort(fields.patches["id"])

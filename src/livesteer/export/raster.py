@@ -14,6 +14,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.grid import grid_of
 from livesteer.model.memory import available_bytes
 from livesteer.model.region import Region
+from livesteer.model.spec import ObjectSpec
 
 _COPIES = 4  # of a raster, that making and writing it may hold at once
 
@@ -39,7 +40,7 @@ def flatten(fields: Fields) -> Raster:
     if region is not None:
         lo, hi = _around(fields, region, factors, lo, hi)
     shape = (hi - lo)[::-1].tolist()
-    _check_size(fields, shape, finest)
+    check_size(fields, shape, finest)
     values = {name: np.zeros(shape, value.dtype) for name, value in fields.values.items()}
     selected = np.zeros(shape, bool)
     for number in np.argsort(levels, kind="stable").tolist():
@@ -55,8 +56,13 @@ def flatten(fields: Fields) -> Raster:
     crop = _bounding(selected)
     values = {name: with_gaps(name, raster[crop], ~selected[crop]) for name, raster in values.items()}
     low = grid.low + (lo + [it.start for it in crop[::-1]]) * grid.spacing[finest]
-    facts = {"object": fields.spec.name, "step": fields.step, "time": fields.time}
+    facts = {"object": fields.spec.name, "step": fields.step, "time": fields.time} | time_unit_of(fields.spec)
     return Raster(values, fields.units, low.tolist(), grid.spacing[finest].tolist(), fields.spec.crs, facts)
+
+
+def time_unit_of(spec: ObjectSpec, key: str = "time_unit") -> dict[str, str]:
+    """An attribute that gives the unit of the model time, if one is declared."""
+    return {key: spec.time_unit} if spec.time_unit else {}
 
 
 def common_dtype(dtypes: Iterable[Any]) -> np.dtype:
@@ -121,7 +127,7 @@ def _bounding(selected: np.ndarray) -> tuple[slice, ...]:
     return tuple(slice(int(it[0]), int(it[-1]) + 1) for it in used)
 
 
-def _check_size(fields: Fields, shape: list[int], finest: int) -> None:
+def check_size(fields: Fields, shape: list[int], finest: int) -> None:
     size = math.prod(shape) * sum(max(value.dtype.itemsize, 4) for value in fields.values.values())
     if _COPIES * size > available_bytes():
         raise BadRequest(

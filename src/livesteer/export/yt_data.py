@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import math
-import re
 from itertools import pairwise
 from typing import Any
 
 import numpy as np
 
+from livesteer.export import yt_units
 from livesteer.export.blocks import blocks, cells_of
 from livesteer.export.fields import Fields, check_mesh, check_whole, in_memory
 from livesteer.export.raster import converted
@@ -20,13 +20,14 @@ _FLOAT = np.dtype(np.float64)
 _SPACING_MIN = 2.0**-40  # of the largest coordinate, since yt finds cells by their positions
 
 
-def load_in_yt(fields: Fields, length_unit: str | None) -> Any:
+def load_in_yt(fields: Fields, length_unit: str | None, time_unit: str | None) -> Any:
     check_mesh(fields.spec, "yt")
     check_whole(fields, "a yt data set")
     yt, fields, spec = library("yt", "yt"), in_memory(fields), fields.spec
     grid, flat = grid_of(spec), 3 - spec.dim
     refine_by, levels = _levels(grid, int(fields.patches["level"].max()))
-    units, found = {name: _unit(yt, unit) for name, unit in fields.units.items()}, blocks(fields, refine_by)
+    units = {name: yt_units.of_field(yt, unit) for name, unit in fields.units.items()}
+    found = blocks(fields, refine_by)
     grids = []
     for block in found:
         low, high = grid.low + np.array([block.lo, block.hi]) * grid.spacing[block.level]
@@ -42,7 +43,8 @@ def load_in_yt(fields: Fields, length_unit: str | None) -> Any:
         [*spec.cells, *[1] * flat],
         bbox=np.array([*zip(grid.low, grid.high, strict=True), *[(0.0, 1.0)] * flat]),
         sim_time=fields.time,
-        length_unit=length_unit or _length_unit(yt, spec.unit),
+        length_unit=length_unit or yt_units.of_length(yt, spec),
+        time_unit=time_unit or yt_units.of_time(yt, spec),
         periodicity=(False, False, False),
         refine_by=refine_by,
         dataset_name=f"{spec.name}_{fields.step}",
@@ -67,18 +69,3 @@ def _levels(grid: Grid, finest: int) -> tuple[int, list[int]]:
         if [base**level for level in levels] == refinements:
             return base, levels
     raise BadRequest(f"yt needs refinement ratios that are powers of one number, and {ratios} are not; use VTKHDF")
-
-
-def _length_unit(yt: Any, declared: str) -> str:
-    unit = _unit(yt, declared)
-    return unit if yt.units.Unit(unit).same_dimensions_as(yt.units.Unit("m")) else "m"
-
-
-def _unit(yt: Any, unit: str) -> str:
-    """Never empty, since yt would then give a field such as density a unit of its own."""
-    powers = re.sub(r"(?<=[A-Za-z])(-?\d+)\b", r"**\1", unit.strip())  # as in m3 and s-1
-    try:
-        found = yt.units.Unit(re.sub(r"(?<=\w) +(?=[A-Za-z])", "*", powers))
-    except library("unyt.exceptions", "yt").UnitParseError:  # a simulation may name any unit
-        return "dimensionless"
-    return "dimensionless" if unit == "C" else str(found)  # which is more often Celsius than coulombs

@@ -47,6 +47,25 @@ def same(one: str, other: str) -> bool:
     return one == other or system(one).to_2d().equals(system(other).to_2d(), ignore_axis_order=True)
 
 
+def heights(text: str) -> tuple[Any, float] | None:
+    """The datum of a system's heights and their unit in metres, if it has heights."""
+    found = system(text)
+    upright = next((it for it in found.sub_crs_list if it.is_vertical), found)
+    upright = upright.source_crs if upright.is_bound else upright
+    axes = [it for it in upright.axis_info if it.direction in ("up", "down")]
+    return (upright.datum, axes[0].unit_conversion_factor) if axes else None
+
+
+def check_same_heights(text: str, spec: ObjectSpec) -> None:
+    """Raises BadRequest if some values' system and an object's both say what heights count from, and differ."""
+    theirs, ours = heights(text), heights(spec.crs)
+    if theirs and ours and theirs[0] != ours[0] and theirs[0].name != ours[0].name:
+        raise BadRequest(
+            f"values has heights above {theirs[0].name}, and {spec.name} above {ours[0].name}; convert them, "
+            "or if they are no heights, give values only its horizontal system"
+        )
+
+
 @lru_cache(32)
 def transformer(source: str, target: str) -> Any:
     """A pyproj.Transformer for x and y. It never passes over a change of datum, which can be hundreds of metres."""

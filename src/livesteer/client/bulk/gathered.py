@@ -21,7 +21,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api, bulk
 
 FORMATS = (1, 2)  # for one field, and for several
-_GEOMETRY = ("name", "kind", "domain", "cells", "levels", "ratio", "nested", "crs", "unit")
+_GEOMETRY = ("name", "kind", "domain", "cells", "levels", "ratio", "nested", "crs", "unit", "time_unit")
 
 
 def describe(manifest: bulk.Manifest) -> dict[str, Any]:
@@ -116,9 +116,9 @@ class Gathered(Fields):
         """A Dataset: a mesh's selected cells on a regular grid at their finest level, or the points by id."""
         return export.to_dataset(self)
 
-    def to_yt(self, length_unit: str | None = None) -> Any:
-        """A yt data set, with each field as ("stream", name). Lengths are in the mesh's `unit`, or else in metres."""
-        return export.load_in_yt(self, length_unit)
+    def to_yt(self, length_unit: str | None = None, time_unit: str | None = None) -> Any:
+        """A yt data set, with each field as ("stream", name). Lengths and time are in the mesh's units by default."""
+        return export.load_in_yt(self, length_unit, time_unit)
 
 
 class Sink:
