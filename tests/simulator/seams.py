@@ -43,7 +43,20 @@ from tests.simulator import ranks
 if TYPE_CHECKING:
     from tests.simulator.world import World
 
-_SIMULATED = ("agent", "client", "frames", "front", "gateway", "log", "model", "rank", "station", "tree", "wire")
+_SIMULATED = (
+    "agent",
+    "budget",
+    "client",
+    "frames",
+    "front",
+    "gateway",
+    "log",
+    "model",
+    "rank",
+    "station",
+    "tree",
+    "wire",
+)
 _CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
 _LANE_TURN_S = 0.7
 _BULK = ("agent.agent.BulkPort", "gateway.gateway.BlobStore")
@@ -131,17 +144,16 @@ def installed(world: World) -> Iterator[None]:
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
         patch("os.sched_setaffinity", lambda pid, cores: here.__setitem__(0, min(cores))),
-        *(patch(f"livesteer.{name}.current_core", lambda: here[0]) for name in ("agent.slack", "rank.costs")),
+        patch.multiple("livesteer.budget.clock", core=lambda: here[0], queued_s=lambda: None),
         patch.object(Cores, "_busy_threads", lambda *_: [frozenset(range(8))]),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
-        patch("livesteer.rank.clock._queued_s", float),
         patch("livesteer.agent.agent.Listener", _NoListener),
         patch.multiple("livesteer.agent.portions", _PORTION_BYTES=100, _WHOLE_BYTES_MAX=400),  # for toy answers
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),
-        patch("livesteer.rank.costs._LANE_TURN_S", _LANE_TURN_S),
+        patch("livesteer.rank.accounts._LANE_TURN_S", _LANE_TURN_S),
         *_descriptors(world),
         *_processes(world),
         *_marks(world),

@@ -132,10 +132,10 @@ def _claim_all(board, gateway, first, last, questions=Board.questions):
     return first, last, questions(board, gateway, first, last)[2]
 
 
-def _due_but_for_questions(boundary, is_due=Boundary._is_due):
+def _look_but_for_questions(boundary, look=Boundary._look):
     due, boundary._lane.due = boundary._lane.due, False
-    found, boundary._lane.due = is_due(boundary), due
-    return found
+    look(boundary)
+    boundary._lane.due = due
 
 
 async def _one_by_one(run, questions, **options):
@@ -162,7 +162,7 @@ PLANTED = {
 }
 PLANTED_IN_LANES = {
     "a rank claims batches that it lacks": ((Board, "questions", _claim_all), {"wrong answer"}),
-    "questions don't make the library look": ((Boundary, "_is_due", _due_but_for_questions), {"wrong answer"}),
+    "questions don't make the library look": ((Boundary, "_look", _look_but_for_questions), {"wrong answer"}),
     "an old frame is shown after a change of lane": ((Flight, "accepts", lambda *_: True), {"backwards", "stale"}),
     "several views are asked one by one": ((aio.Run, "query_all", _one_by_one), {"two steps"}),
 }

@@ -141,9 +141,6 @@ class Agent:
             if frames.readers and not self.meter.free:
                 self.meter.place(frames.readers)
         self._reporter.watch(now, self._bulk.problem)
-        self.meter.choose_who_answers()
-        if link := self._uplink.link:
-            self.meter.charge_traffic(link)
 
     def _look(self, in_full: bool = False) -> None:
         """Catch up with the ranks."""
@@ -169,7 +166,7 @@ class Agent:
             if not reported:
                 return self._look(in_full)
         self._want()
-        self.meter.charge(board.AGENT_S if answers else board.AGENT_UPKEEP_S)
+        self.meter.charge()
 
     def _want(self) -> None:
         stager, frames = self._stager, self.frames
@@ -192,7 +189,7 @@ class Agent:
         elif isinstance(message, tree.Keep):
             if self._ranks.board:
                 if message.slowly:
-                    self.meter.hand_over()
+                    self._ranks.note_frames_missed()
                 self._ranks.board.ints[board.WANTED] += 1
                 self._ranks.note_watched()
         elif isinstance(message, Rewind):
@@ -218,7 +215,7 @@ class Agent:
         elif not message.more and message.after >= self._asked:
             self._wanted = None
         self._want()
-        self.meter.charge(board.AGENT_COMMANDS_S)
+        self.meter.charge()
 
     def _resume(self, link: Link, batch: tree.Batch, later: Later, _: object) -> None:
         for message in self.answerer.resume(batch, later):
@@ -226,6 +223,8 @@ class Agent:
 
     def _take_batch(self, link: Link, batch: tree.Batch) -> None:
         ranks = self._ranks
+        if batch.short:
+            ranks.note_short()
         if batch.serial == tree.BOUNDARY:
             if ranks.board and batch.attempt == ranks.attempt:
                 ranks.board.stage(batch.gateway, batch.number, batch.questions)
@@ -265,7 +264,6 @@ class Agent:
             "ranks_running": count_running(self.frames.readers),
             "step": self._ranks.state().step,
             "shared_cores": self.meter.shared,
-            "price": self.meter.price,
             "answered": self.answerer.answered,
             "frames_lost": self.answerer.lost,
             "dials": self._uplink.dials,

@@ -27,7 +27,6 @@ _CPUS, _CGROUPS = Path("/sys/devices/system/cpu"), Path("/sys/fs/cgroup")
 class Cores:
     def __init__(self) -> None:
         self.spare = False
-        self.rival_agents = 1  # of the nodes whose ranks may use this agent's cores, which may all work at once
         self.own = frozenset(os.sched_getaffinity(0))
         self._threads_s: dict[int, float] = {}
 
@@ -42,8 +41,6 @@ class Cores:
         self.spare = min(busy.total(), len(frozenset().union(*busy))) + agents <= cpu_quota() and any(
             _is_left_over(core, busy, agents) for core in _physical(self.own)
         )
-        allowed = dict(zip(chain(pids, *neighbours), [frozenset().union(*it) for it in by_rank], strict=True))
-        self.rival_agents = 1 + sum([any([allowed[pid] & self.own for pid in node]) for node in neighbours])
         return [frozenset().union(*threads) for threads in by_rank[: len(pids)]]
 
     def _busy_threads(self, pid: int, before: dict[int, float]) -> list[frozenset[int]]:

@@ -5,12 +5,11 @@ from __future__ import annotations
 import contextlib
 from pathlib import Path
 from time import monotonic
-from typing import NamedTuple
 
 from livesteer.agent.portions import in_portions
 from livesteer.budget.allowance import Allowance
 from livesteer.frames import board, outbox
-from livesteer.frames.board import Board
+from livesteer.frames.board import Board, LastBoundary
 from livesteer.frames.outbox import Outbox
 from livesteer.frames.reader import RankReader
 from livesteer.grant.grant import Funds
@@ -20,24 +19,14 @@ from livesteer.views import batch as batches
 from livesteer.wire import codec, tree
 
 _decode_catalogue = codec.decoder(Catalogue).decode
-_FUNDS = slice(5, 5 + len(Funds.__struct_fields__))
+_SHORT_S = 0.5
+_FRAMELESS_S = 10.0
 
 
-class LastBoundary(NamedTuple):
-    """The ranks' last boundary that had a ballot. Frames from `regular_from` on are fresh, if that isn't 0."""
-
-    step: int = -1
-    time: float = 0.0
-    step_s: float = 0.0
-    counted_at: float = 0.0
-    regular_from: int = 0
-    funds: Funds = Funds()
-    shares: tuple[float, ...] = ()
-
-    @property
-    def allowance(self) -> Allowance:
-        budget = round(self.funds.income / 0.85, 6)
-        return Allowance(self.funds.ballot, budget, 2 * budget, self.shares, budget / 2, budget / 4, self.counted_at)
+def funds_of(allowance: Allowance) -> Funds:
+    """For gateways, until they spend the allowance itself."""
+    income = 0.85 * allowance.budget
+    return Funds(allowance.period, income, income, income, income, 0.0, 2e-4)
 
 
 class NodeRanks:
@@ -85,11 +74,17 @@ class NodeRanks:
         if self.board:
             self.board.floats[board.FOLLOWED_UNTIL] = monotonic() + tree.FOLLOWED_S
 
+    def note_short(self) -> None:
+        if self.board:
+            self.board.floats[board.SHORT_UNTIL] = monotonic() + _SHORT_S + self.state().step_s
+
+    def note_frames_missed(self) -> None:
+        """Have the ranks answer for a while, so that each frame that they keep lasts longer."""
+        if self.board:
+            self.board.floats[board.FRAMELESS_UNTIL] = monotonic() + _FRAMELESS_S
+
     def state(self) -> LastBoundary:
-        words = self.board.read_state() if self.board else ()
-        if not words or not words[3]:
-            return LastBoundary()
-        return LastBoundary._make((*words[:5], Funds(*words[_FUNDS]), words[_FUNDS.stop :]))
+        return self.board.read_state() if self.board else LastBoundary()
 
     def catalogue(self) -> Catalogue:
         if self.board and (word := self.board.ints[board.CATALOGUE]) != self._catalogue_word:
@@ -112,7 +107,7 @@ class NodeRanks:
                     _, _, ranks, buffers = groups.setdefault((*label[:6], label[7]), (label[6], label[8], [], []))
                     ranks.append(rank)
                     buffers.append(data)
-        funds, messages = self.state().funds if groups else None, []
+        funds, messages = funds_of(self.state().allowance) if groups else None, []
         for (gateway, *numbers, step, index), (time, ordinal, ranks, buffers) in groups.items():
             asked, answered = (numbers[0], numbers[1]), (numbers[2], numbers[3])
             mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), bits.pack(bits.of(ranks))

@@ -1,4 +1,4 @@
-"""Where an agent with no core of its own runs, and how much of its time the step has to wait for.
+"""Where an agent with no core of its own runs.
 
 All ranks but the slowest wait in the reduction, and mostly the same ones from step to step. That wait is their core's
 slack, and what the agent takes within it delays nobody. So it runs on a core that has slack left in this step. When
@@ -12,8 +12,6 @@ import os
 from collections.abc import Iterable
 from time import monotonic
 
-from livesteer.model.cores import current_core
-
 _VISIT_S = 1e-3  # a move takes a tenth of this, so shorter visits cost more than they spread
 
 
@@ -22,7 +20,7 @@ class Slack:
 
     def __init__(self, cores: frozenset[int]) -> None:
         self._slack_s = self._left_s = dict.fromkeys(cores, 0.0)
-        self._step_s = self._step_ends_at = self._overdrawn_s = 0.0
+        self._step_s = self._step_ends_at = 0.0
 
     def hear(self, waits: Iterable[tuple[int, float]], step_s: float) -> None:
         """Each rank's core and usual wait. A core on which none was seen may have a thread of the slowest."""
@@ -30,19 +28,17 @@ class Slack:
         least_s = min(by_core.values(), default=0.0)
         self._slack_s, self._step_s = {core: by_core.get(core, least_s) for core in self._slack_s}, step_s
 
-    def use(self, cpu_s: float) -> float:
-        """Count the calling thread's time, and move it on if that is due. Returns how much longer the step is now."""
+    def use(self, core: int, cpu_s: float) -> None:
+        """Count the calling thread's time on this core, and move it on if that is due."""
         if (now := monotonic()) >= self._step_ends_at:
-            self._step_ends_at, self._left_s, self._overdrawn_s = now + self._step_s, dict(self._slack_s), 0.0
-        left_s, core = self._left_s, current_core()
+            self._step_ends_at = now + self._step_s
+            self._left_s = dict(self._slack_s)
+        left_s = self._left_s
         if core not in left_s:  # somebody else has moved it
-            return cpu_s
+            return
         left_s[core] = here_s = left_s[core] - cpu_s
         if here_s < _VISIT_S and here_s < (most_s := max(left_s.values())) - _VISIT_S:
             move([core for core, it in left_s.items() if it > most_s - _VISIT_S / 2])
-        longer_s = max(-here_s - self._overdrawn_s, 0.0)
-        self._overdrawn_s += longer_s
-        return longer_s
 
 
 def move(cores: Iterable[int]) -> None:

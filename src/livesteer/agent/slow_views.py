@@ -101,7 +101,7 @@ class SlowViews:
             if frame.reads.reused():
                 raise Abort
 
-        answer, charge = None, partial(self._meter.charge_view, bool(batch.ask))
+        answer, charge = None, self._meter.charge_view
         try:
             charge()
             try:

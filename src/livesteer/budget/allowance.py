@@ -26,6 +26,8 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     # Running totals for the attempt: the time that has passed, and what commands have added to it.
     clock_s: float = 0.0
     commands_s: float = 0.0
+    # Seconds a second for which each agent may work on gathers and uploads on its ranks' cores.
+    pace: float = 0.0
 
     @property
     def share(self) -> float:

@@ -1,8 +1,9 @@
 """The board: what a node's ranks and its agent tell each other at every boundary, for one attempt.
 
-It holds a few words, a mark for each rank that shows how far it has come, and a ring of staged questions for each
-gateway. Batches of questions are numbered, and a ring holds an unbroken run of them end to end, so a rank takes all
-that a boundary answers in one slice. It checks afterwards that the agent has not written over that slice meanwhile.
+It holds a few words, a mark for each rank that shows how far it has come, the budget's table of cores, and a ring of
+staged questions for each gateway. Batches of questions are numbered, and a ring holds an unbroken run of them end to
+end, so a rank takes all that a boundary answers in one slice. It checks afterwards that the agent has not written over
+that slice meanwhile.
 """
 
 from __future__ import annotations
@@ -11,9 +12,13 @@ import mmap
 import os
 import struct
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
 from zlib import crc32
 
+from msgspec.structs import astuple
+
+from livesteer.budget import cores
+from livesteer.budget.allowance import KINDS, Allowance
 from livesteer.frames.fence import fence
 
 RANKS_MAX = 1024  # on one node; any further ranks ring for themselves
@@ -23,17 +28,14 @@ BATCHES = 1024
 # Integer words. The agent says how many ranks have a place, and counts requests for a frame. A rank whose list of
 # objects has changed writes a number that has never been there before.
 PLACES, WANTED, CATALOGUE = range(3)
-# Float words, all the agent's. Its CPU times are running totals, at the price that the step pays for them.
-WATCHED_UNTIL, BUDGET, AGENT_S, AGENT_COMMANDS_S, AGENT_UPKEEP_S = range(3, 8)
-# The ranks' state at their last ballot: the step, the time, the step's length, when the ballot was counted, and the
-# serial from which all frames are fresh (or 0). Then come the fields of Funds, and the shares of the grant's KINDS.
-# A checksum follows: any rank may write them until the agent has chosen one, and may be stopped or die halfway.
-STATE, _CHECKSUM = struct.Struct("qdddqq9d5d"), struct.Struct("I")
-_STATE_BYTES = slice(64, 64 + STATE.size + _CHECKSUM.size)
-# More integer words of the agent's: its listener for late bells, if it wants them, and whether the ranks should answer.
-LISTENER, HANDED_OVER = 32, 33
-FOLLOWED_UNTIL, AGENT_LENT_S = 34, 35  # more of its float words; the second is the total of views beyond the savings
-COSTS = 2  # running totals for each group of ranks that share cores
+LISTENER = 3  # the agent's listener for late bells, if it wants them
+# Float words, all the agent's: the budget, and until when each of the budget's signals holds.
+BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, SHORT_UNTIL, PRESSED_UNTIL = range(8, 14)
+# The ranks' state, with the shares of its allowance last. A checksum follows: any rank may write it until the agent has
+# chosen one, and may be stopped or die halfway.
+_STATE = struct.Struct(f"qddqq7d{len(KINDS)}d")
+_CHECKSUM = struct.Struct("I")
+_STATE_BYTES = slice(128, 128 + _STATE.size + _CHECKSUM.size)
 
 _WORDS = 64
 _FIRST, LAST, _RESERVED, _ENDS = range(4)  # the words of a ring
@@ -45,11 +47,25 @@ def numbered(budget: float | None, changes: int) -> float:
     return 2 * changes + budget if budget else 0.0
 
 
+def unnumbered(word: float) -> float:
+    return round(word % 2, 9)
+
+
+class LastBoundary(NamedTuple):
+    """The last boundary that the ranks have shown. Frames from `regular_from` on are fresh, if that isn't 0."""
+
+    step: int = -1
+    time: float = 0.0
+    step_s: float = 0.0
+    regular_from: int = 0
+    allowance: Allowance = Allowance()
+
+
 class Board:
     """Either side may come first, and creates it. Raises OSError if shared memory is full."""
 
     def __init__(self, folder: Path, attempt: int, gateways: int) -> None:
-        sizes = [8 * _WORDS, 8 * RANKS_MAX, 8 * RANKS_MAX, 8 * COSTS * RANKS_MAX]
+        sizes = [8 * _WORDS, 8 * RANKS_MAX, 8 * RANKS_MAX, cores.BYTES]
         sizes += [8 * _RING_WORDS, QUESTIONS_BYTES] * gateways
         fd = os.open(folder / f"board-{attempt}", os.O_RDWR | os.O_CREAT, 0o600)
         try:
@@ -59,21 +75,26 @@ class Board:
             os.close(fd)
         starts = [sum(sizes[:at]) for at in range(len(sizes))]
         parts = [memoryview(self._memory)[start : start + size] for start, size in zip(starts, sizes, strict=True)]
-        self._state: tuple[Any, ...] = ()
+        self._state = LastBoundary()
+        self._state_bytes = b""
         self.ints, self.floats = parts[0].cast("q"), parts[0].cast("d")
         self.voted, self.finished = parts[1].cast("q"), parts[2].cast("q")  # by place
-        self.costs = parts[3].cast("d")
+        self.cores = parts[3].cast("d")
         self.rings, self._starts = [it.cast("q") for it in parts[4::2]], starts[5::2]
 
-    def write_state(self, *state: float) -> None:
-        data = STATE.pack(*state)
+    def write_state(self, step: int, time: float, step_s: float, regular_from: int, allowance: Allowance) -> None:
+        period, budget, rate, shares, *rates = astuple(allowance)
+        data = _STATE.pack(step, time, step_s, regular_from, period, budget, rate, *rates, *shares)
         self._memory[_STATE_BYTES] = data + _CHECKSUM.pack(crc32(data))
 
-    def read_state(self) -> tuple[Any, ...]:
-        """The last that this side has seen whole, or nothing."""
+    def read_state(self) -> LastBoundary:
+        """The last that this side has seen whole."""
         data = self._memory[_STATE_BYTES]
-        if _CHECKSUM.pack(crc32(data[: STATE.size])) == data[STATE.size :]:
-            self._state = STATE.unpack_from(data)
+        if data != self._state_bytes and _CHECKSUM.pack(crc32(data[: _STATE.size])) == data[_STATE.size :]:
+            step, time, step_s, regular_from, period, budget, rate, *rest = _STATE.unpack_from(data)
+            allowance = Allowance(period, budget, rate, tuple(rest[-len(KINDS) :]), *rest[: -len(KINDS)])
+            self._state = LastBoundary(step, time, step_s, regular_from, allowance)
+            self._state_bytes = data
         return self._state
 
     def staged(self) -> list[int]:

@@ -16,10 +16,10 @@ from livesteer.frames.fence import fence
 BYTES_MAX = 48 << 20
 _LABELS, _FIRST_BYTES = 64, 64 << 10
 
-# Integer words. The agent writes the first five: how many labels it has taken, and the rank's place on the board
-# plus 1. If ranks outnumber their cores, it adds its group's place plus 1, and the group's cores and ranks.
+# Integer words. The agent writes the first four: how many labels it has taken, and the rank's place on the board
+# plus 1. It adds how many cores the rank may run on, and how many of the node's ranks have just those.
 # The rank says how many labels it has written, how long it has lately waited in each reduction, and where it runs.
-TAKEN, PLACE, GROUP, CORES, SHARERS, WRITTEN, SLACK_US, CORE = range(8)
+TAKEN, PLACE, CORES, SHARERS, WRITTEN, SLACK_US, CORE = range(7)
 # The gateway; the batches that the boundary was to answer; those that this rank did; the step, time, index and ordinal.
 Label = tuple[int, int, int, int, int, int, float, int, int]
 _LABEL_WORDS, _TIME = 11, 6  # the last two say where the answers are

@@ -1,170 +1,165 @@
 """What a rank does between two steps: the ballot, a batch of commands, and then a frame or answers.
 
 A ballot settles the next boundary's work, alike on all ranks: the last command to apply, the frame to keep and the
-questions to answer. `apply` takes that over, since a solver may call `agree` again before `publish`. Work that a
-boundary has not done, because the solver didn't publish there, stays due.
+questions to answer (`due.py`). `apply` takes that over, since a solver may call `agree` again before `publish`. Work
+that a boundary has not done, because the solver didn't publish there, stays due.
 
-If steps are too short to pay for a ballot each, the grant says how many boundaries to skip after each one.
+A boundary is of one of three kinds.
+
+- A quiet one has nothing due. It only notes its step, which the rest of the rank is told of later, and it wakes nobody.
+- A working one applies commands, answers questions, keeps a frame or shows the accounts.
+- A skipped one has no ballot, since steps are too short to pay for one each. It is quiet unless work has stayed due.
+
+The sensor times every call. Those with nothing to do are timed by the wall clock alone, which is the cheapest.
 """
 
 from __future__ import annotations
 
-import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from enum import IntEnum
-from time import monotonic, thread_time
 from typing import Any
 
 import numpy as np
 
+from livesteer.budget import clock
+from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, UPKEEP, Sensor
 from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED
 from livesteer.frames.fence import fence
 from livesteer.frames.writer import FrameWriter
+from livesteer.rank.accounts import Accounts
 from livesteer.rank.catalogue import Objects
-from livesteer.rank.clock import CALL_S_MAX, held_s
-from livesteer.rank.comm import Communicator
+from livesteer.rank.comm import Timed
 from livesteer.rank.commands import NOTHING, Commands
-from livesteer.rank.costs import Costs
+from livesteer.rank.due import Frame, Standing, choose_frame, choose_last
+from livesteer.rank.effects import Effects
 from livesteer.rank.node import Node
 from livesteer.rank.opening import AttemptStart
 from livesteer.rank.publisher import Publisher
 from livesteer.rank.schedules import Pace
 from livesteer.rank.voter import Voter
 
-# The least that `apply` and `publish` are charged when they have nothing to do. Skipped ones aren't timed, since that
-# would double their cost. It is less, but more the longer the step has had to push them out of the caches.
-_CALLS_S, _SKIPPED_S, _COOLING = 1e-5, 2.5e-6, 0.003
-_FIRST_FRAMES = 3  # they fault their pages in, which is part of starting up, and says nothing of those to come
-
-
-class Frame(IntEnum):
-    """The two kinds differ only for arrays that are read in place, which a lasting frame copies."""
-
-    NONE = 0
-    FRESH = 1
-    LASTING = 2
-
-
 _NONE, _FRESH, _LASTING = Frame
+_FIRST_FRAMES = 3  # they fault their pages in, which says nothing of those to come
+_BATCH_S = 1.0  # a batch of handlers ends once it has taken the budget of so many seconds
+_AT_QUERIES, _AT_COMMANDS = 1, 2  # for the word ANSWERING
 
 
 class Boundary:
     """`looking` says whether the next `apply` or `publish` may use the objects. It is the same on all ranks."""
 
     __slots__ = (
-        *("_agreed", "_announced", "_answering", "_applied_at", "_attempt", "_comm", "_commanding", "_commands"),
-        *("_frame", "_gateways", "_grant", "_idle", "_keeping", "_lane", "_last", "_ledger", "_words"),
-        *("_kept", "_reopened"),
-        *("_node", "_objects", "_passed", "_passed_before", "_publisher", "_regular_from", "_settled", "_shown"),
-        *("_skips", "_unframed_steps", "_voter", "_writer", "costs", "looking"),
-        *(
-            "_met",
-            "_plain_s",
-            "_returned_at",
-            "_ordinal",
-            "_counted",
-            "excused",
-            "lazy",
-        ),
+        *("_agreed", "_announced", "_answering", "_attempt", "_binding_clock", "_binding_s", "_bindings", "_comm"),
+        *("_commanding", "_commands", "_effects", "_frame", "_gateways", "_keeping", "_kept", "_lane", "_last"),
+        *("_ledger", "_minimum", "_node", "_objects", "_ordinal", "_passed", "_passed_before", "_publisher"),
+        *("_regular_from", "_reopened", "_rhythm", "_sensor", "_settled", "_shown", "_skips", "_unfinished"),
+        *("_unframed_steps", "_voter", "_words", "_writer", "accounts", "excused", "looking"),
     )
 
     def __init__(
         self,
-        comm: Communicator,
+        comm: Timed,
         opening: AttemptStart,
         writer: FrameWriter | None,
         publisher: Publisher,
         commands: Commands,
         objects: Objects,
     ) -> None:
-        self._comm, self._writer, self._publisher, self._commands = comm, writer, publisher, commands
-        self._objects, self._ledger, self._attempt = objects, commands.ledger, opening.attempt
+        self._comm = comm
+        self._minimum = comm.untimed.minimum  # the solver would have waited in its own reduction as well
+        self._writer = writer
+        self._publisher = publisher
+        self._bindings = publisher.bindings
+        self._commands = commands
+        self._ledger = commands.ledger
+        self._objects = objects
+        self._attempt = opening.attempt
         self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
-        self.costs = Costs(opening.budget, comm.rank, comm.size)
-        self._voter = Voter(commands, comm, writer, self.costs, objects, self._gateways)
-        self._grant, self._lane = self.costs.grant, self._voter.lane
-        self.looking = True
-        self.excused = False  # since the last `apply`, the solver has been told that it is not
-        self._reopened = False  # since then, one `agree` has found that it is not, and a later one that it is
-        self.lazy = False  # it asks, and so is taken to bind its arrays for the sake of whatever is due
-        self._ordinal, self._counted = 0, -math.inf  # how many steps have been published, and the last
-        self._kept = 0  # the serial of the last frame for which there was room
-        self._commanding = True  # `apply` may have more to do than to note what is due
         self._node: Node | None = None
-        self._agreed = False  # since the last `apply`
-        self._returned_at = 0.0  # from `apply`
-        self._plain_s = 0.0  # that it took, if it had no commands to see to
-        self._met = True  # the ranks were in step at the last batch of commands, so none waited for another's lag
-        self._settled = False  # the accounts have been, since the last `publish`
-        self._last, self._frame = self._ledger.applied, _NONE  # as the last ballot settled
-        self._keeping, self._answering = _NONE, False  # from `apply` to `publish`
-        self._applied_at: tuple[float, float, bool] | None = None  # by two clocks, and whether commands had run
-        self._shown = 0  # the commands' changes, as the last frame had them
-        self._regular_from = self._announced = self._unframed_steps = 0
-        self._skips = 0  # boundaries until the next with a ballot
-        self._idle = 0  # how many were left when it was found that nothing is due at them, or 0
-        self._passed: tuple[int, float | None] | None = None  # the last of those, until the rest of the rank is told
-        self._passed_before: tuple[int, float | None] | None = None
         self._words: Any = writer.ints if writer else [0] * (ANSWERING + 1)  # for the agent to see
+
+        self._sensor: Sensor = comm.sensor
+        self.accounts = Accounts(opening.budget, self._sensor)
+        self._rhythm = self.accounts.rhythm
+        self._effects = Effects(self._sensor)
+        self._binding_clock: Callable[[], float] | None = None
+        self._binding_s = 0.0
+        self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
+        self._lane = self._voter.lane
+
+        # What the solver has been told since the last `apply`.
+        self.looking = True
+        self.excused = False  # that nothing is looking
+        self._reopened = False  # one `agree` has found that nothing is looking, and a later one that something is
+        self._agreed = False
+
+        # What is due, as the last ballot settled.
+        self._last = self._ledger.applied
+        self._frame = _NONE
+        self._commanding = True  # `apply` has commands, schedules or declarations to see to
+        self._settled = False  # the accounts have been settled, and not yet shown
+        self._skips = 0  # boundaries until the next with a ballot
+
+        # This boundary's work, from `apply` to `publish`.
+        self._keeping = _NONE
+        self._answering = False
+
+        # The last two quiet boundaries, each as a step and a time, until the rest of the rank is told of them.
+        self._passed: tuple[int, float | None] | None = None
+        self._passed_before: tuple[int, float | None] | None = None
+
+        self._ordinal = 0  # how many steps have been published
+        self._kept = 0  # the serial of the last frame for which there was room
+        self._shown = 0  # the commands' changes, as the last frame had them
+        self._regular_from = 0  # the serial from which frames have been fresh
+        self._announced = 0
+        self._unframed_steps = 0
+        self._unfinished = 0  # batches in a row that have ended with entries left over
         self._join_node()
 
     def agree(self, value: float, step: int) -> float:
-        voter, self._agreed = self._voter, True
-        if self._skips and not voter.under_way:
-            return self._skip(value)
-        if self._idle:
-            self.catch_up()
+        voter, sensor = self._voter, self._sensor
+        self._agreed = True
         if voter.under_way:
             voter.finish()
-            self._settle()
-        started = thread_time()
-        votes = voter.cast(value, step)
-        cast_s = thread_time() - started
-        self._comm.minimum(votes)
-        started = thread_time()
+            self._decide()
+        elif self._skips:
+            return self._agree_without_ballot(value)
+        began = clock.now_s()
+        self._take_outside_time()
+        voter.cast(value, step, began)
+        sensor.add_quick(began)
+        self._minimum(voter.votes)
+        sensor.left_at = began = clock.now_s()
         value = voter.count()
-        self._settle()
-        self._look(self._is_due())
-        self.costs.upkeep_s += thread_time() - started + cast_s + _CALLS_S
+        self._decide()
+        self._look()
+        sensor.add_quick(began)
         return value
 
     def apply(self, step: int, time: float | None) -> frozenset[str]:
         waits = self._reopened and self._keeps_its_word()
-        self.excused = False
-        if self._idle and self._skips:
-            self._skips -= 1
-            self._words[BALLOTS] += 1
-            if (passed := self._passed) and passed[1] is None and self._passed_before:
-                passed = passed[0], self._passed_before[1]  # the last time that was given
-            self._passed_before, self._passed, self._agreed, self.looking = passed, (step, time), False, True
-            return NOTHING
-        if self._idle:
-            self.catch_up()
-        voter = self._voter
-        self.costs.steps += 1
-        self._unframed_steps += 1
+        alone = not (self._agreed or self._skips) and self._vote_alone(step)
+        began = clock.now_s()
         if self._skips:
             self._skips -= 1
             self._words[BALLOTS] += 1
-            self.costs.upkeep_s += _CALLS_S
+        elif self._agreed or alone:
+            self._skips = self._rhythm.skipped_steps
+        self._sensor.steps += 1
+        self._unframed_steps += 1
+        self.looking = True
+        self.excused = self._agreed = False
+        if self._commanding or self._settled or self._lane.due or self._frame is not _NONE:
+            effects = self._begin_work(step, time, waits, began)
         else:
-            if not self._agreed:
-                self._vote_alone(step)
-            self._skips = self._grant.skipped_steps if voter.voted else 0
-        voter.voted, self._agreed, began_s, plain = False, False, monotonic(), not self._commanding
-        self.looking, self._keeping, self._answering = (
-            True,
-            _NONE if waits else self._frame,
-            self._lane.due and not waits,
-        )
-        if self._answering:
-            self._lane.begin()
-        self._commands.reach(step, time)
-        effects = NOTHING if plain else self._apply_commands(self._ledger.applied if waits else self._last)
-        self._applied_at = (held_s(), thread_time(), bool(effects)) if self._settled or effects else None
-        self._returned_at = monotonic()
-        self._plain_s = (self._returned_at - began_s) * plain
+            effects = NOTHING
+            if (passed := self._passed) and passed[1] is None and self._passed_before:
+                passed = passed[0], self._passed_before[1]  # the last time that was given
+            self._passed_before = passed
+            self._passed = step, time
+            self._sensor.add_quick(began)
+        if alone and not self._skips:
+            self._voter.start_next(step)
         return effects
 
     def prepare_last(self) -> None:
@@ -177,34 +172,45 @@ class Boundary:
             self._keeping = _LASTING
 
     def publish(self, step: int, time: float) -> None:
-        self._voter.note_publish(step)
-        if step != self._counted:
-            self._ordinal, self._counted = self._ordinal + 1, step
-        if self._passed:
+        began = clock.now_s()
+        self._ordinal += self._voter.note_publish(step)
+        if self._passed and not (self._publisher.redeclared or self._objects.unshown or self._settled):
             self._passed = step, time
+            self._sensor.add_quick(began)
         else:
-            self._publish(step, time)
-        if self._publisher.bindings.bounded:
-            self._publisher.bindings.end_bounds()
+            self.catch_up()
+            self._finish_work(step, time)
+        if self._bindings.bounded:
+            self._bindings.end_bounds()
 
     @contextmanager
     def upkeep(self) -> Iterator[None]:
-        """Charge for a call between boundaries that no request has caused."""
-        started = thread_time()
-        yield
-        self.costs.calls_s += (thread_time() - started) * (self.costs.counts_calls and not self._commands.applying)
+        """Time a call between boundaries that no request has caused."""
+        if self._commands.applying:
+            yield
+        else:
+            with self._sensor.aside(UPKEEP):
+                yield
+
+    def follow_binding(self, spent_s: Callable[[], float]) -> None:
+        """`spent_s` gives the seconds that a binding to another language has used."""
+        self._binding_clock = spent_s
+        self._binding_s = spent_s()
+
+    def stop_clock(self) -> None:
+        self._sensor.stop()
+        self._words[BALLOTS] += 1
+
+    def start_clock(self) -> None:
+        self._sensor.start()
 
     def catch_up(self) -> None:
-        """Tell the rest of the rank about the boundaries at which nothing was due."""
+        """Tell the rest of the rank about the quiet boundaries."""
         if self._passed_before:
             self._commands.reach(*self._passed_before)
         if self._passed:
             self._commands.reach(*self._passed)
-            steps = self._idle - self._skips
-            self.costs.steps += steps
-            self.costs.upkeep_s += steps * min(_SKIPPED_S + _COOLING * self._grant.step_us / 1e6, _CALLS_S)
-            self._unframed_steps += steps
-        self._idle, self._passed, self._passed_before = 0, None, None
+        self._passed = self._passed_before = None
 
     def close(self, step: int, time: float) -> None:
         """Keeps no frame, since the solver may have changed its objects since the last `publish`. Collective."""
@@ -220,193 +226,189 @@ class Boundary:
             self._show_state(step, time)
             steered = writer.announce(self._ledger.applied)  # before the end, or commands would seem not applied
             fence()
-            writer.ints[PROVED], writer.ints[ENDED] = -int(last[0]), 1
+            writer.ints[PROVED] = -int(last[0])
+            writer.ints[ENDED] = 1
             if steered:
                 writer.folder.ring()
         if self._node:
             self._node.close()
 
-    def _take_binding_s(self) -> float:
-        """Returns what was for the sake of the work that is due. Anything else is upkeep."""
-        binding_s = self._publisher.take_binding_s() * self.costs.counts_calls
-        self.costs.calls_s += binding_s * (not self.lazy)
-        return binding_s * self.lazy
-
-    def _publish(self, step: int, time: float) -> None:
-        began_at, objects = monotonic(), self._objects
-        aftermath_s, self._words[ANSWERING] = 0.0, 0
-        commanded = self._applied_at is not None and self._applied_at[2]
-        own_s = self.costs.habit.explain(step, began_at - self._returned_at, commanded)
-        if self._applied_at:
-            (began_s, began_cpu_s, _), self._applied_at = self._applied_at, None
-            spent_s = max(held_s() - began_s - own_s, 0.0)
-            cpu_s = max(thread_time() - began_cpu_s, 0.0)  # another thread may have called `apply`
-            aftermath_s = self.costs.note_aftermath(spent_s, cpu_s, commanded, self._met)
-        entered_at = monotonic()
-        if news := self._commands.publish(time, aftermath_s):
-            self._commanding = self._has_commands()
-        elif self._commanding:
-            self._voter.note_expecting(monotonic() - entered_at)
-        else:
-            entered_at = monotonic()
-        if (plain_s := self._plain_s + entered_at - began_at) > _CALLS_S:
-            self.costs.upkeep_s += min(plain_s, CALL_S_MAX) - _CALLS_S
-        if self._publisher.redeclared:
-            self._publisher.redeclared = False
-            objects.check()
-        if self._answering or self._keeping is not _NONE or news or self._settled or objects.unshown:
-            with self._publisher.bindings:
-                self._show(step, time, news)
-        elif self._publisher.binding_s:
-            binding_s = self._take_binding_s()
-            self.costs.calls_s += binding_s
-        if self._skips and not self._commanding and not self._is_due():
-            self._idle = self._skips
-
-    def _skip(self, value: float) -> float:
-        value, overdue = self._voter.skip(value)
+    def _agree_without_ballot(self, value: float) -> float:
+        began = clock.now_s()
+        votes = self._voter.cast_short(value, began)
+        self._sensor.add_quick(began)
+        self._minimum(votes)
+        began = clock.now_s()
+        value, overdue = self._voter.count_short()
         if overdue:  # steps have grown longer, so the last frame is no longer fresh
-            self.catch_up()
-            self._skips, self._frame = 0, self._frame or (_FRESH if self._grant.regular else _NONE)
-        self._look(not self._idle and self._is_due())
+            self._skips = 0
+            self._frame = self._frame or (_FRESH if self._rhythm.regular else _NONE)
+        self._look()
+        self._sensor.add_quick(began)
         return value
 
-    def _look(self, due: bool) -> None:
-        self._reopened, self.looking = self._reopened or (due and not self.looking), due
-
-    def _keeps_its_word(self) -> bool:
-        """Whether some rank was told that nothing is looking, so that the work must stay due. Collective."""
-        self._comm.minimum(votes := np.array([-float(self.excused)]))
-        self.costs.collectives += 1
-        self._reopened, self.looking = False, self.looking and not votes[0]
-        return bool(votes[0])
-
-    def _vote_alone(self, step: int) -> None:
-        self.costs.upkeep_s += _CALLS_S
+    def _vote_alone(self, step: int) -> bool:
+        """True if a ballot has been counted."""
+        self._take_outside_time()
         if self._voter.vote_alone(step):
-            self._settle(self._voter.holds_commands)
-        elif self._voter.in_step and self._grant.regular and self._frame is _NONE:
-            self._frame = _FRESH if self._unframed_steps >= self._grant.frame_steps else _NONE
-
-    def _is_due(self) -> bool:
-        if self._lane.due or self._frame is not _NONE:
+            self._decide()
             return True
-        return self._commanding and (self._last > self._ledger.applied or self._commands.may_use_objects)
+        if self._voter.in_step and self._rhythm.regular and self._unframed_steps + 1 >= self._rhythm.frame_steps:
+            self._frame = self._frame or _FRESH
+        return False
 
-    def _settle(self, holding_commands: bool = False) -> None:
+    def _decide(self) -> None:
         """After a ballot."""
-        grant, voter, applied = self._grant, self._voter, self._ledger.applied
+        voter, rhythm, applied = self._voter, self._rhythm, self._ledger.applied
         if voter.eventful:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
-        if voter.ballot.frontier > applied and grant.is_overdrawn and self._commands.may_wait(voter.ballot.frontier):
-            self._last, holding_commands = applied, True
-        if waiting := voter.ballot.frontier > applied and not holding_commands:
-            self._last, self._commanding = min(voter.ballot.frontier, applied + grant.commands_affordable), True
-        if grant.lasting_due:
-            self._frame = _LASTING if self._gateways else _NONE
-        elif grant.regular and (
-            self._unframed_steps + 1 >= grant.frame_steps
-            or ((waiting or self._commands.changes != self._shown) and grant.rich)
-        ):
-            self._frame = _FRESH
+        frontier = voter.ballot.frontier
+        if not (rhythm.regular or rhythm.copy_due or frontier > applied):
+            return
+        unframed_commands = self._commands.changes != self._shown
+        standing = Standing(applied, frontier, self._unfinished, self._unframed_steps, unframed_commands)
+        self._last = choose_last(standing, rhythm)
+        self._commanding |= self._last > applied
+        if (frame := choose_frame(standing, rhythm)) is not _LASTING or self._gateways:
+            self._frame = frame or self._frame
+
+    def _look(self) -> None:
+        due = self._lane.due or self._frame is not _NONE
+        if self._commanding and not due:
+            due = self._last > self._ledger.applied or self._commands.may_use_objects
+        if due and not self.looking:
+            self._reopened = True
+        self.looking = due
+
+    def _keeps_its_word(self) -> bool:
+        """Whether some rank was told that nothing is looking, so that the work must stay due. Collective."""
+        with self._sensor.aside(UPKEEP):
+            self._comm.minimum(votes := np.array([-float(self.excused)]))
+        self._reopened = False
+        self.looking = self.looking and not votes[0]
+        return bool(votes[0])
+
+    def _take_outside_time(self) -> None:
+        """What the solver's calls to bind, borrow and edit arrays have taken since the last boundary."""
+        publisher = self._publisher
+        if publisher.binding_s or publisher.lending_s:
+            spent_s = publisher.take_binding_s() + publisher.take_lending_s()
+            if not self._binding_clock:
+                self._sensor.add(UPKEEP, spent_s)
+            if editing_s := publisher.take_editing_s():
+                self._sensor.add(FRAMES, editing_s)
+        if self._binding_clock:
+            before, self._binding_s = self._binding_s, self._binding_clock()
+            self._sensor.add(UPKEEP, self._binding_s - before)
+
+    def _forget_outside_time(self) -> None:
+        """Such calls from a handler or a binding's function are part of the time of whatever has called that."""
+        publisher = self._publisher
+        publisher.binding_s = publisher.lending_s = 0.0
+        publisher.take_editing_s()
+
+    def _begin_work(self, step: int, time: float | None, waits: bool, began: float) -> frozenset[str]:
+        """The part of a working boundary that is in `apply`. If it `waits`, the work stays due."""
+        self.catch_up()
+        self._keeping = _NONE if waits else self._frame
+        self._answering = self._lane.due and not waits
+        if self._answering:
+            self._lane.begin()
+        self._commands.reach(step, time)
+        self._sensor.add_quick(began)
+        effects = self._apply_commands(self._ledger.applied if waits else self._last) if self._commanding else NOTHING
+        if effects or self._settled:
+            self._effects.begin(bool(effects))
+        return effects
 
     def _apply_commands(self, last: int) -> frozenset[str]:
-        commands, voter = self._commands, self._voter
-        if voter.compare_due:
-            voter.compare_due = False
-            started = thread_time()
+        commands, sensor, budget = self._commands, self._sensor, self.accounts.controller.allowance.budget
+        self._take_outside_time()
+        sensor.begin()
+        if self._voter.compare_due:
+            self._voter.compare_due = False
             self._objects.compare(self._comm, self._attempt > 0)
-            self.costs.calls_s += (thread_time() - started) * (self._grant.ballots > 1)
-        began_s = monotonic()
-        changes, reductions_max = commands.changes, math.inf
-        untaken = self._publisher.binding_s, self._publisher.lending_s
-        if last > self._ledger.applied:
-            self.costs.frames_s += self._publisher.take_editing_s()
-            reductions_max = max(self._grant.commands_us, 0) / (1e6 * voter.collective_s + 1)
-        commands.pace = Pace(
-            self._grant.budget * (self._attempt > 0), self._grant.step_us / 1e6, self._grant.untimed_us
-        )
-        self._words[ANSWERING] = 2
-        with self._publisher.bindings:
-            effects = commands.apply(last, reductions_max, self._grant.commands_left_us)
-        self._words[ANSWERING] = 2 * bool(effects)
-        self.costs.upkeep_s += voter.collective_s * commands.timed
-        if commands.changes != changes:
-            self._publisher.take_editing_s()  # what commands copied or bound is in their own time
-            self._publisher.binding_s, self._publisher.lending_s = untaken
-            if self._keeping is _NONE:
-                self.costs.add_commands(self._node, self._take_binding_s())
-            self._charge_commands()
-        else:
-            voter.note_expecting(monotonic() - began_s)
+            sensor.end(UPKEEP)
+        changes, due = commands.changes, last > self._ledger.applied
+        commands.pace = Pace(budget * (self._attempt > 0), self._rhythm.step_s)
+        self._words[ANSWERING] = _AT_COMMANDS
+        with self._bindings:
+            effects = commands.apply(last, _BATCH_S * budget)
+        self._words[ANSWERING] = _AT_COMMANDS * bool(effects)
+        if due:
+            self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied)
         self._commanding = self._has_commands()
+        self._forget_outside_time()
+        sensor.end(COMMANDS if commands.changes != changes else UPKEEP)
         return effects
 
     def _has_commands(self) -> bool:
         return self._commands.busy or self._last > self._ledger.applied or self._voter.compare_due
 
-    def _charge_commands(self) -> None:
-        costs, spent = self.costs, self._commands.take_spent()
-        costs.commands += spent.commands
-        self._grant.note_commands(spent.commands)
-        if spent.commands:
-            self._met = self._voter.in_step or spent.reductions > 0
-        costs.add_commands(self._node, spent.cpu_s)
-        costs.add_held(max(spent.cpu_s, spent.held_s * self._voter.in_step), spent.cpu_s)
-        costs.collectives += spent.reductions
-        self._voter.commands_blocked_s += spent.blocked_s
-
-    def _show(self, step: int, time: float, news: bool) -> None:
-        """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
-        costs, writer, node, keeping, started = self.costs, self._writer, self._node, self._keeping, thread_time()
-        started -= (binding_s := self._take_binding_s()) * (keeping is _NONE)
-        if news:
-            self._charge_commands()
-        if self._answering:
-            self._show_state(step, time)  # so that every gateway hears of a step that a client may have seen
-            self._words[ANSWERING] = 1
-            self._lane.answer(node, int(step), time, self._ledger.applied, self._ordinal)
-            self._words[ANSWERING] = 0
-            news = True
-        listed = self._show_objects()  # first, since an agent may report a frame as soon as it is finished
-        if keeping is not _NONE:
+    def _finish_work(self, step: int, time: float) -> None:
+        """The part of a working boundary that is in `publish`. Its time goes to whatever has caused it."""
+        sensor, objects = self._sensor, self._objects
+        self._words[ANSWERING] = 0
+        effects_s = self._effects.end()
+        self._take_outside_time()
+        sensor.begin()
+        cause = UPKEEP
+        if news := self._commands.publish(time, effects_s):
+            self._commanding = self._has_commands()
+            sensor.end(cause := COMMANDS)
+        if self._publisher.redeclared:
+            self._publisher.redeclared = False
+            objects.check()
+        with self._bindings:
             if self._answering:
-                answering_s = thread_time() - started
-                costs.add_answers(node, answering_s)
-                started += answering_s
-            aside_s = self._keep_frame(keeping, step, time)
-            news, node = True, self._node
-        if self._settled:
-            costs.calls_s += self._publisher.take_lending_s() * costs.counts_calls
-        changed = False
-        if self._grant.regular != (self._regular_from > 0) and (self._regular_from or keeping):
-            self._regular_from, changed = self._voter.published * self._grant.regular, True
-        if self._settled or changed or listed or self._objects.unshown:
+                self._answer(step, time)
+                cause = ANSWERS
+            listed = self._show_objects()  # first, since an agent may report a frame as soon as it is finished
+            if self._keeping is not _NONE:
+                if self._answering:
+                    sensor.end(ANSWERS)
+                cause = COPIES if self._keeping is _LASTING else FRAMES
+                aside_s = self._keep_frame(step, time)
+        self._announce(step, time, news or cause != UPKEEP, listed)
+        self._forget_outside_time()
+        spent_s = sensor.end(cause)
+        if self._keeping is not _NONE:
+            self._note_frame(spent_s, aside_s)
+        self._settled = self._answering = False
+        self._keeping = _NONE
+
+    def _answer(self, step: int, time: float) -> None:
+        self._show_state(step, time)  # so that every gateway hears of a step that a client may have seen
+        self._words[ANSWERING] = _AT_QUERIES
+        self._lane.answer(self._node, int(step), time, self._ledger.applied, self._ordinal)
+        self._words[ANSWERING] = 0
+
+    def _announce(self, step: int, time: float, news: bool, listed: bool) -> None:
+        """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
+        writer, node, regular = self._writer, self._node, self._rhythm.regular
+        new_lane = regular != (self._regular_from > 0) and bool(self._regular_from or self._keeping)
+        if new_lane:
+            self._regular_from = self._voter.published * regular
+        if self._settled or new_lane or listed or self._objects.unshown:
             self._show_state(step, time)
             listed |= self._show_objects()
-        if news := news or changed:
+        if news := news or new_lane:
             self._announced += 1
         if writer and (news or listed) and writer.announce(self._ledger.applied):
             if node and news:
                 node.finish(self._announced)
             if listed or not node:
                 writer.folder.ring()
-        if keeping is not _NONE:
-            self._charge_frame(keeping is _LASTING, thread_time() - started + binding_s, aside_s + binding_s)
-        elif self._answering:
-            costs.add_answers(node, thread_time() - started)
-        else:
-            costs.upkeep_s += thread_time() - started
-        self._settled, self._keeping, self._answering = False, _NONE, False
 
     def _show_state(self, step: int, time: float) -> None:
-        node, grant = self._node, self._grant
-        if node:
-            node.follow_agent()
-        if node and node.speaks:
-            now, step_s = monotonic(), grant.step_us / 1e6
-            node.board.write_state(int(step), time, step_s, now, self._regular_from, *grant.funds(), *grant.shares)
+        if not (node := self._node):
+            return
+        node.follow_agent()
+        self._sensor.table = node.board.cores
+        if node.speaks:
+            allowance = self.accounts.controller.allowance
+            node.board.write_state(int(step), time, self._rhythm.step_s, self._regular_from, allowance)
 
     def _show_objects(self) -> bool:
         """True if the list of objects has changed."""
@@ -417,34 +419,35 @@ class Boundary:
         self._objects.show(self._node, self._commands.step)
         return self._node is not None
 
-    def _keep_frame(self, kind: Frame, step: int, time: float) -> float:
+    def _keep_frame(self, step: int, time: float) -> float:
         """Returns the part of its time that does not recur with every frame."""
-        voter, pool, lasting = self._voter, self._writer.pool if self._writer else None, kind is _LASTING
+        voter, pool, lasting = self._voter, self._writer.pool if self._writer else None, self._keeping is _LASTING
         allocating_s = pool.allocating_s if pool else 0.0
         voter.published += 1
-        self.costs.cramped = not self._publisher.publish(
+        kept = self._publisher.publish(
             voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting, self._ordinal
         )
-        self._shown, self._frame, self._unframed_steps = self._commands.changes, _NONE, 0
-        self._kept = self._kept if self.costs.cramped else voter.published
+        self.accounts.cramped = not kept
+        self._kept = voter.published if kept else self._kept
+        self._shown = self._commands.changes
+        self._frame = _NONE
+        self._unframed_steps = 0
         if lasting:
-            self._grant.note_lasting_frame()
+            self.accounts.note_copy()
         if not self._node:
             self._join_node()
         return pool.allocating_s - allocating_s if pool else 0.0
 
-    def _charge_frame(self, lasting: bool, spent_s: float, aside_s: float) -> None:
-        """`aside_s` of its time doesn't choose the lane. That includes binding, which answers would need as well."""
-        costs, publisher, objects = self.costs, self._publisher, self._objects.own
-        spent_s += publisher.take_editing_s()
+    def _note_frame(self, spent_s: float, aside_s: float) -> None:
+        """Learn what frames take. The first ones, and rare ones, find everything changed and cold, so are no guide."""
+        sensor, objects = self._sensor, self._objects.own.values()
         early = self._voter.published <= _FIRST_FRAMES
-        if early or (lasting and not self._grant.regular):  # a rare frame finds everything changed, and cold
-            costs.note_frame(publisher.estimate_s(objects.values()), early)
-        elif not lasting or publisher.estimate_s(objects.values()) == publisher.estimate_s(objects.values(), True):
-            costs.note_frame(spent_s - aside_s, first=False)
-            costs.frames_s, spent_s = costs.frames_s + spent_s, 0.0
-        if lasting:
-            costs.add_lasting_frame(0.0 if early else spent_s)
+        if early or (self._keeping is _LASTING and not self._rhythm.regular):
+            sensor.note_frame(self._publisher.estimate_s(objects), afresh=early)
+        elif self._keeping is _FRESH:
+            sensor.note_frame(spent_s - aside_s)
+        if self._keeping is _LASTING:
+            sensor.copy_s = self._publisher.estimate_s(objects, lasting=True) if early else spent_s
 
     def _join_node(self) -> None:
         writer, comm = self._writer, self._comm
@@ -453,4 +456,5 @@ class Boundary:
                 self._node = self._voter.node = Node(writer, self._attempt, comm.rank, comm.size, self._gateways)
             except OSError:
                 return
+            self._sensor.table = self._node.board.cores
             self._objects.unshown = bool(self._objects.own)

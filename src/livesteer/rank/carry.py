@@ -17,14 +17,14 @@ from livesteer.model.entries import Entry, chain, short_hash
 from livesteer.rank.ledger import may_have_blobs
 
 WORDS_MAX = 256
-_ROOM = ((100_000, WORDS_MAX), (10_000, 64))  # from a step's microseconds; a stock write takes about 30 words
+_ROOM = ((0.1, WORDS_MAX), (0.01, 64))  # from a step's seconds; a stock write takes about 30 words
 _HEAD, _BYTES = 3, 7
 _TOP = b"\x40"  # with this highest byte, any seven others make a positive, normal float
 
 
-def room(step_us: int) -> int:
+def room(step_s: float) -> int:
     """The words that every ballot has for entries. Where steps are short, the next boundary comes soon enough."""
-    return next((words for from_us, words in _ROOM if step_us >= from_us), 0)
+    return next((words for from_s, words in _ROOM if step_s >= from_s), 0)
 
 
 def write(words: np.ndarray, entries: Iterable[Entry]) -> None:

@@ -5,11 +5,12 @@ from __future__ import annotations
 import atexit
 import ctypes
 from collections.abc import Callable
-from time import monotonic, thread_time
 from typing import Any, Protocol
 
 import numpy as np
 
+from livesteer.budget import clock
+from livesteer.budget.sensor import Sensor
 from livesteer.model.errors import UsageError
 
 # MPI writes to a request's array even if steering has been dropped. A request that has ended is false.
@@ -111,24 +112,41 @@ class Mpi:
             self._comm = self._solvers
 
 
+class Timed:
+    """Tells the sensor how long each blocking collective waits. It offers whatever else the communicator does."""
+
+    def __init__(self, comm: Communicator) -> None:
+        self.rank, self.size = comm.rank, comm.size
+        self.untimed = comm
+        self.sensor = Sensor(comm.rank, comm.size)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.untimed, name)
+
+    def minimum(self, values: np.ndarray) -> None:
+        held_s, cpu_s = clock.held_s(), clock.cpu_s()
+        self.untimed.minimum(values)
+        self.sensor.note_wait(clock.held_s() - held_s, clock.cpu_s() - cpu_s)
+
+    def broadcast(self, data: bytes | None, root: int) -> bytes:
+        held_s, cpu_s = clock.held_s(), clock.cpu_s()
+        data = self.untimed.broadcast(data, root)
+        self.sensor.note_wait(clock.held_s() - held_s, clock.cpu_s() - cpu_s)
+        return data
+
+
 class Counting:
-    """Counts and times the reductions that go through it."""
+    """Adds up the time of the reductions that go through it."""
 
     def __init__(self, comm: Communicator) -> None:
         self.rank, self.size, self.broadcast = comm.rank, comm.size, comm.broadcast
-        self.reductions = 0
-        self.blocked_s = self.cpu_s = 0.0  # MPI spins while it waits
+        self.blocked_s = 0.0
         self._comm = comm
 
     def minimum(self, values: np.ndarray) -> None:
-        blocked_at, started = monotonic(), thread_time()
+        blocked_at = clock.now_s()
         self._comm.minimum(values)
-        self.count(monotonic() - blocked_at, thread_time() - started)
-
-    def count(self, blocked_s: float, cpu_s: float) -> None:
-        self.reductions += 1
-        self.blocked_s += blocked_s
-        self.cpu_s += cpu_s
+        self.blocked_s += clock.now_s() - blocked_at
 
 
 def adapt(comm: Any) -> Communicator:

@@ -14,16 +14,15 @@ import logging
 import math
 from binascii import crc_hqx
 from collections.abc import Callable, Sequence
-from itertools import islice
-from time import monotonic, perf_counter, thread_time
-from typing import Any, NamedTuple
+from time import perf_counter
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
 from livesteer import _native
+from livesteer.budget import clock
 from livesteer.frames.writer import FrameWriter
-from livesteer.grant.constants import UNTIMED_S
 from livesteer.model.entries import (
     CANCEL,
     GROUP,
@@ -42,7 +41,6 @@ from livesteer.model.errors import UsageError
 from livesteer.model.failing import says_otherwise
 from livesteer.model.spec import name_in
 from livesteer.rank.applier import PRESENT_RULES, Applier, Arrays, Result, is_librarys_refusal, met_no_refusal
-from livesteer.rank.clock import held_s
 from livesteer.rank.comm import Communicator, Counting
 from livesteer.rank.doubts import Doubts, with_keys
 from livesteer.rank.ending import Sealer, cannot_pass
@@ -51,7 +49,7 @@ from livesteer.rank.fates import Fates
 from livesteer.rank.ledger import Ledger, decode_command
 from livesteer.rank.model_times import ModelTimes
 from livesteer.rank.opening import AttemptStart, LogSource
-from livesteer.rank.overruns import Stopwatch, runs_handler
+from livesteer.rank.overruns import Stopwatch
 from livesteer.rank.payloads import Payloads
 from livesteer.rank.repeats import FINAL, Repeats, is_declared
 from livesteer.rank.schedules import Moment, Pace, Schedules
@@ -60,17 +58,6 @@ from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt, may_have_raised
 
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
-_UNTIMED_US = math.ceil(1e6 * UNTIMED_S)
-
-
-class Spent(NamedTuple):
-    """What commands have cost this rank, with the simulation's reactions."""
-
-    cpu_s: float  # outside reductions
-    held_s: float  # the same with its waits
-    reductions: int  # that made the ranks meet; the same on all of them
-    blocked_s: float  # in those reductions
-    commands: int  # the same on all ranks
 
 
 class Commands:
@@ -118,9 +105,9 @@ class Commands:
         self.applying = self._batch_full = self._closing = self._outlived = False
         self._draining = False  # the log has been sealed, and no batch stops short of its end
         self._published = False  # at this boundary
-        self._actions = self._count = 0
-        self._cpu_s = self._held_s = self._lapped_at = 0.0
-        self.pace, self._waits = Pace(), ((-1, -1), False)
+        self._actions = 0
+        self._lapped_at = 0.0
+        self.pace = Pace()
         self._payloads.skipped = frozenset(script.skipped)
         self._payloads.expect_script(resumed.index + len(script.entries))
         if not self.ledger.take(script.entries):
@@ -182,11 +169,10 @@ class Commands:
             self._repeated_at = step
         self._step_before, self._step, self._time, self._published = self._step, step, time, False
 
-    def apply(self, last: int, reductions_max: float = math.inf, cost_us_max: float = math.inf) -> frozenset[str]:
+    def apply(self, last: int, allowed_s: float = math.inf) -> frozenset[str]:
         """Run what is due, and the entries up to `last`, and return their effects. Collective.
 
-        It stops short of `last` once checks have taken more than `reductions_max`, the entries' prices have come to
-        `cost_us_max`, handlers have taken far longer than that, or a reaction has had its turns.
+        It stops short of `last` once handlers have taken `allowed_s`, or a reaction has had its turns.
         """
         if self._step > self._repeats.closing_step:
             self._astray = cannot_pass(self._repeats.next_closing())
@@ -195,27 +181,14 @@ class Commands:
         if fates.unwritten:
             fates.write(None)
         if fates.under_way:
-            started = thread_time()
             fates.settle(self.ledger.batches_everywhere)
-            self._cpu_s += thread_time() - started
         self._compare_times()
         if self._has_next(last) or self._due_actions():
-            self._run_batch(last, reductions_max, cost_us_max)
+            self._run_batch(last, allowed_s)
             self._raise_held()
         if self._schedules.waiting:
             self._revise_actions(self._step)
         return self.take_effects()
-
-    def may_wait(self, frontier: int) -> bool:
-        """Whether the next entry may cost far more than its gateway allowed for, and no cancellation is behind it."""
-        ledger = self.ledger
-        if self._waits[0] != (span := (ledger.applied, frontier)):
-            bodies = [it.body for it in islice(ledger.pending, frontier - ledger.applied)]
-            named = [decode_command(it) for it in bodies if CANCEL.encode() in it]
-            cancels = any([not it.key and it.name == CANCEL for it in named])
-            first = decode_command(bodies[0])
-            self._waits = span, (first.cost_us == _UNTIMED_US or runs_handler(first)) and not cancels
-        return self._waits[1]
 
     def take_effects(self) -> frozenset[str]:
         if not self._effects:
@@ -245,19 +218,8 @@ class Commands:
             self._raise_held()
         if not self._fates.unwritten:
             return False
-        started = thread_time()
         self._fates.write(time)
-        self._cpu_s += thread_time() - started
         return True
-
-    def take_spent(self) -> Spent:
-        """Since the last call."""
-        comm = self._comm
-        cpu_s = max(self._cpu_s - comm.cpu_s, 0.0)
-        spent = Spent(cpu_s, self._held_s - comm.blocked_s, comm.reductions, comm.blocked_s, self._count)
-        self._cpu_s = self._held_s = comm.cpu_s = comm.blocked_s = 0.0
-        self._count = comm.reductions = 0
-        return spent
 
     def checkpoint(self, values: dict[str, dict[str, Any]]) -> bytes:
         if self.applying:
@@ -374,42 +336,36 @@ class Commands:
         self._uncounted.minimum(votes := np.array([-float(here)]))
         return bool(votes[0])
 
-    def _run_batch(self, last: int, reductions_max: float = math.inf, cost_us_max: float = math.inf) -> None:
-        started, began_s, ledger, comm = thread_time(), held_s(), self.ledger, self._comm
+    def _run_batch(self, last: int, allowed_s: float = math.inf) -> None:
+        began_s, ledger = clock.held_s(), self.ledger
         ledger.batches += 1
         self.changes += 1
         self._reacted.clear()
         self._applier.doubt_bindings()
         self.applying, self._batch_full = True, False
         try:
-            _native.without_traps(self._run_all, (last, reductions_max, cost_us_max))
+            _native.without_traps(self._run_all, (last, allowed_s))
             if self._reacted:
                 self.failures.share()
-            blocked_at, compared_at = monotonic(), thread_time()
-            if self._fates.compare(ledger.batches, at_once=bool(self._repeated)):
-                comm.count(monotonic() - blocked_at, thread_time() - compared_at)
+            self._fates.compare(ledger.batches, at_once=bool(self._repeated))
         finally:
             self.applying = False
             self.failures.end_batch()
         self._revise()
-        self._cpu_s += thread_time() - started
-        self._held_s += (batch_s := held_s() - began_s)
+        batch_s = clock.held_s() - began_s
         for receipt in self._fates.unwritten:  # its own clock has run on while other processes had the core
             receipt.cost_s = min(receipt.cost_s, batch_s)
 
-    def _run_all(self, last: int, reductions_max: float, cost_us_max: float) -> None:
+    def _run_all(self, last: int, allowed_s: float) -> None:
         comm = self._comm
-        reductions_max += comm.reductions
         self._lapped_at = perf_counter() - comm.blocked_s
         while self._repeats.is_overdue(self._step):
             self._apply_entry(overdue=True)
         self._run_actions()
-        watch = Stopwatch(comm, cost_us_max) if last > self.ledger.applied + 1 and cost_us_max < math.inf else None
+        watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
         while self._has_next(last):
             command = self._apply_entry()
-            cost_us = command.cost_us if command else 0
-            cost_us_max -= self.pace.untimed_us if cost_us == _UNTIMED_US else cost_us
-            if (self._batch_full and not self._draining) or comm.reductions > reductions_max or cost_us_max < 0:
+            if self._batch_full and not self._closing:
                 last = 0
             if command and not self._draining and self._outruns_pace(command):
                 last = 0
@@ -448,7 +404,6 @@ class Commands:
         else:
             arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
-        self._count += 1
         self._repeated_at = self._step if saved else self._repeated_at
         receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *result)
         if saved and saved.closing and saved.status in FINAL and not self._repeats.is_old_closing(saved):
@@ -620,7 +575,6 @@ class Commands:
     def _run_actions(self, moment: Moment | None = None) -> None:
         for index in self._schedules.due(moment) if moment else self._due_actions():
             if schedule := self._schedules.remove(index):
-                self._count += 1
                 saved, rules = self._repeats.actions.get(index), self._rules_of(index, schedule)
                 action = schedule.parts[0]
                 if saved:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 
 from livesteer._native import arrive
-from livesteer.frames.board import AGENT_LENT_S, AGENT_S, AGENT_UPKEEP_S, CATALOGUE, LISTENER, PLACES, Board
+from livesteer.frames.board import CATALOGUE, LISTENER, PLACES, Board
 from livesteer.frames.late_bell import LateBell
 from livesteer.frames.outbox import PLACE, Outbox
 from livesteer.frames.writer import FrameWriter
@@ -32,11 +32,9 @@ class Node:
         self._writer.follow_agent(self._move)
 
     def _move(self) -> None:
-        old_board, old_outbox = self.board, self.outbox
+        old_outbox = self.outbox
         self._open()
         old_outbox.close()
-        for total in (*range(AGENT_S, AGENT_UPKEEP_S + 1), AGENT_LENT_S):  # the accounts take differences of these
-            self.board.floats[total] = max(self.board.floats[total], old_board.floats[total])
         self.show(self._catalogue)
 
     @property

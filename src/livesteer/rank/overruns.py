@@ -4,10 +4,9 @@ from __future__ import annotations
 
 import numpy as np
 
-from livesteer.grant.constants import UNTIMED_S
+from livesteer.budget import clock
 from livesteer.model.entries import GROUP, Command
-from livesteer.rank.clock import held_s
-from livesteer.rank.comm import Counting
+from livesteer.rank.comm import Communicator
 
 _FIRST, _EVERY = 2, 4  # the handlers after which the ranks meet to compare their clocks
 
@@ -17,11 +16,12 @@ def runs_handler(command: Command) -> bool:
 
 
 class Stopwatch:
-    """For one batch, which may take `allowed_us` and as much as an untimed command."""
+    """For one batch, which may take `allowed_s`."""
 
-    def __init__(self, comm: Counting, allowed_us: float) -> None:
-        self._comm, self._handlers = comm, 0
-        self._until_s = self._own_s() + max(allowed_us / 1e6, 0.0) + UNTIMED_S
+    def __init__(self, comm: Communicator, allowed_s: float) -> None:
+        self._comm = comm
+        self._handlers = 0
+        self._until_s = clock.held_s() + allowed_s
 
     def is_up_after(self, command: Command) -> bool:
         """Collective."""
@@ -30,8 +30,5 @@ class Stopwatch:
         self._handlers += 1
         if self._handlers > _FIRST and self._handlers % _EVERY:
             return False
-        self._comm.minimum(left_s := np.array([self._until_s - self._own_s()]))
+        self._comm.minimum(left_s := np.array([self._until_s - clock.held_s()]))
         return bool(left_s[0] < 0)
-
-    def _own_s(self) -> float:
-        return held_s() - self._comm.blocked_s

@@ -12,12 +12,12 @@ from typing import Any
 import numpy as np
 from msgspec import Raw, msgpack
 
+from livesteer.budget.sensor import QUICK_S_MAX
 from livesteer.frames.head import Block, ContentsIndex, Head, Share
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
 from livesteer.rank.binding import Bindings
-from livesteer.rank.clock import CALL_S_MAX
 from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Steerable
 from livesteer.rank.parameters import Parameters
@@ -67,7 +67,7 @@ class Publisher:
                 except OSError as error:
                     self._lack_room(error)
                 finally:
-                    self.lending_s += spent_s if (spent_s := monotonic() - began_at) < CALL_S_MAX else CALL_S_MAX
+                    self.lending_s += spent_s if (spent_s := monotonic() - began_at) < QUICK_S_MAX else QUICK_S_MAX
         array = np.empty(shape, dtype)
         if in_place and self._pool:
             self._pool.stand_ins[id(array)] = array
@@ -78,7 +78,7 @@ class Publisher:
             began_at = monotonic()
             with self._lock:
                 self._pool.give_back(array)
-                self.lending_s += spent_s if (spent_s := monotonic() - began_at) < CALL_S_MAX else CALL_S_MAX
+                self.lending_s += spent_s if (spent_s := monotonic() - began_at) < QUICK_S_MAX else QUICK_S_MAX
 
     def share(self, array: np.ndarray) -> np.ndarray:
         if hasattr(array, "mask"):
@@ -122,7 +122,7 @@ class Publisher:
                 self._note_announcement(began_at + self._editor.spent_s)
 
     def _note_announcement(self, began_at: float) -> None:
-        self.lending_s += min(max(monotonic() - began_at, 0.0), CALL_S_MAX)
+        self.lending_s += min(max(monotonic() - began_at, 0.0), QUICK_S_MAX)
 
     def take_editing_s(self) -> float:
         """The CPU time that copy on write and the checks in `writing` have taken since this was last called."""

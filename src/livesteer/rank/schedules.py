@@ -6,11 +6,11 @@ import math
 from operator import itemgetter
 from typing import NamedTuple
 
-from livesteer.grant import constants
-from livesteer.grant.grant import overdraft_s
+from livesteer.budget.controller import RECENT_S, TARGET
 from livesteer.model.entries import SCHEDULES_MAX, Command
 
 _ROUNDING, _SINGLE_ROUNDING, _OF_A_STEP = 1e-9, 2**-21, 1e-3
+_AHEAD_STEPS = 40  # long steps hold few actions, whose costs vary widely
 
 
 def _is_rounded_to_single(time: float) -> bool:
@@ -45,7 +45,6 @@ class Pace(NamedTuple):
 
     budget: float = 0.0
     step_s: float = 0.0  # from one boundary to the next
-    untimed_us: int = 0  # what to allow for a command that its gateway had not timed
 
 
 def _sets_parameters(action: Command) -> bool:
@@ -69,11 +68,13 @@ class Schedules:
     def overload(self, schedule: Command, first: Moment | None, before: Moment, step: int, pace: Pace) -> str:
         """Why the budget could not pay for it with the others, if the run goes on as it has since `first`.
 
-        An action can't wait for credit, so those that come close together may run up only one loan and a small debt.
+        An action can't wait for credit, so those that come close together may be only a few seconds ahead of it.
         """
-        if not (pace.budget and pace.step_s and schedule.parts[0].cost_us):
+        most_s = pace.budget * max(RECENT_S, _AHEAD_STEPS * pace.step_s)
+        cost_s = schedule.parts[0].cost_us / 1e6
+        if not (pace.budget and pace.step_s and cost_s) or self._cost_us / 1e6 + cost_s <= most_s:
             return ""
-        income, number_s, time_s = pace.budget * constants.EARNED_SHARE, pace.step_s / max(step - before.step, 1), 0.0
+        income, number_s, time_s = pace.budget * TARGET / 2, pace.step_s / max(step - before.step, 1), 0.0
         if first and first.time is not None and before.time is not None and before.time > first.time:
             time_s = number_s * (before.step - first.step) / (before.time - first.time)
 
@@ -83,12 +84,9 @@ class Schedules:
             return float(time_s * (it.args["at_time"] - before.time))
 
         planned = [it for it in (*self.waiting.values(), schedule) if time_s or "at_step" in it.args]
-        most_s = income * max(constants.PLANNED_S, constants.SAVED_STEPS * pace.step_s) + overdraft_s(
-            income, pace.step_s
-        )
         debt_s, largest_s, last_s, involved = 0.0, 0.0, -math.inf, False
         for at_s, it in sorted([(due_s(it), it) for it in planned], key=itemgetter(0)):
-            if (debt_s := debt_s - (at_s - last_s) * income * constants.COMMANDS_SHARE) <= 0:
+            if (debt_s := debt_s - (at_s - last_s) * income) <= 0:
                 debt_s, largest_s, involved = 0.0, 0.0, False
             cost_s, involved = it.parts[0].cost_us / 1e6, involved or it is schedule
             debt_s, largest_s, last_s = debt_s + cost_s, max(largest_s, cost_s), at_s
@@ -96,15 +94,14 @@ class Schedules:
                 cost_s = schedule.parts[0].cost_us / 1e6
                 return (
                     f"the actions around that moment would cost more than the budget: this one is put at "
-                    f"{1e3 * cost_s:.1f} ms, which allows one in {cost_s / income / constants.COMMANDS_SHARE:.2g} s; "
+                    f"{1e3 * cost_s:.1f} ms, which allows one in {cost_s / income:.2g} s; "
                     "space them out, send such a command once so that it is timed, or raise the budget"
                 )
         return ""
 
     def may_overload(self, pace: Pace) -> bool:
         """Whether the budget could not pay for them if they came all at once."""
-        cost_us = sum([it.parts[0].cost_us for it in self.waiting.values()])
-        return cost_us > 1e6 * pace.budget * constants.EARNED_SHARE * constants.PLANNED_S
+        return self._cost_us / 1e6 > pace.budget * RECENT_S
 
     def add(self, index: int, schedule: Command) -> None:
         self.waiting[index] = schedule
@@ -129,5 +126,6 @@ class Schedules:
         moments = [self._order(index) for index in self.waiting]
         self._next_step = min([it[0] for it in moments], default=math.inf)
         self.next_time = min([it[1] for it in moments], default=math.inf)
+        self._cost_us = sum([it.parts[0].cost_us for it in self.waiting.values()])
         self.any_for_fields = not all([_sets_parameters(it.parts[0]) for it in self.waiting.values()])
         self.timed = self.next_time < math.inf  # some wait for a model time

@@ -20,7 +20,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, Param, name_in
 from livesteer.rank.boundary import Boundary
 from livesteer.rank.catalogue import Objects
-from livesteer.rank.comm import Communicator, adapt, release
+from livesteer.rank.comm import Communicator, Timed, adapt, release
 from livesteer.rank.commands import Commands
 from livesteer.rank.declare import declaring, model_time, spatial_spec
 from livesteer.rank.objects import Mesh, Points, Steerable
@@ -78,9 +78,10 @@ class Steering:
         self._comm, self._source, self._run_id = comm, source, opening.script.run_id
         self._writer = self._open_writer(opening, node)
         self._publisher, self._objects = Publisher(self._writer), Objects(comm.rank)
-        self._commands = Commands(comm, opening, source, self._writer)
+        timed = Timed(comm)
+        self._commands = Commands(timed, opening, source, self._writer)
         self._ledger, progress = self._commands.ledger, self._commands.resumed
-        self._boundary = Boundary(comm, opening, self._writer, self._publisher, self._commands, self._objects)
+        self._boundary = Boundary(timed, opening, self._writer, self._publisher, self._commands, self._objects)
         self.step, self.attempt = progress.step, opening.attempt
         self._incarnations = self._commands.incarnations
         self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
@@ -120,7 +121,6 @@ class Steering:
         It is the same on all ranks. The last boundary always uses them, so write `if last or steering.looking`.
         """
         self._boundary.excused |= not self._boundary.looking
-        self._boundary.lazy = True
         return self._boundary.looking
 
     def mesh(
@@ -333,7 +333,15 @@ class Steering:
 
     def charge_binding(self, clock: Callable[[], float]) -> None:
         """For a binding to another language: `clock` gives the seconds it has used, which count as upkeep."""
-        self._boundary.costs.follow_binding(clock)
+        self._boundary.follow_binding(clock)
+
+    def stop_clock(self) -> None:
+        """Leave what follows out of the budget, as steps that a benchmark runs unsteered. Call it on every rank."""
+        self._boundary.stop_clock()
+
+    def start_clock(self) -> None:
+        """End what `stop_clock` began, before the next `agree` or `apply`."""
+        self._boundary.start_clock()
 
     def _has_anywhere(self, name: str) -> bool:
         votes = np.array([-float(name in self._objects.own)])

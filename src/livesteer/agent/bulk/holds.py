@@ -123,11 +123,11 @@ class Holds:
         """In a thread, since a polygon may take seconds."""
         began = thread_time()
         try:
-            self._meter.charge()
+            self._meter.charge_view()
             if hold.ended:
                 raise FrameLost
             result = items()
-            self._meter.charge()
+            self._meter.charge_view()
             found.set_result(result)
         except BaseException as error:
             found.set_exception(error)

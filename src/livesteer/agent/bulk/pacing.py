@@ -11,8 +11,6 @@ from livesteer.wire.splice import send_some
 # Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
 SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 256 << 10
 _BUFFERS_MAX = 512
-_BYTE_S = 5e-10  # the upper end of what was measured: bytes that are sent with no copy still cross the memory bus
-_ALLOCATED_BYTE_S = 1e-10  # the time that it takes to clear
 _NAP_S, _SHARED_NAP_S = 0.004, 0.02  # each waking is charged, and frequent ones could take all of a small income
 _PAUSE_S_MAX = 1.0
 
@@ -20,9 +18,7 @@ _PAUSE_S_MAX = 1.0
 class Pacer:
     def __init__(self, meter: Meter, uploads: bool = False) -> None:
         self._meter = meter
-        self._charge_s = meter.charge_upload if uploads else meter.charge_bulk
-        self._pause_s = meter.upload_pause_s if uploads else meter.bulk_pause_s
-        self._owed_s = 0.0  # an amount that is lost or repeated in a race does no harm
+        self._uploads = uploads
 
     @property
     def shared(self) -> bool:
@@ -36,17 +32,14 @@ class Pacer:
     def wait(self) -> None:
         """Blocks until a slice is affordable. The wait is bounded, so that the reader can tell it from silence."""
         until = time.monotonic() + _PAUSE_S_MAX
-        self._charge_s()
-        while (pause_s := min(self._pause_s(), until - time.monotonic())) > 0:
+        self._meter.charge_bulk(self._uploads)
+        while (pause_s := min(self._meter.bulk_pause_s(self._uploads), until - time.monotonic())) > 0:
             time.sleep(max(pause_s, _SHARED_NAP_S if self.shared else _NAP_S))
 
-    def allocated(self, size: int) -> None:
-        """On a spare core this is paid for with the next bytes sent, and by size: a virtual machine's host can take
-        forty times as long as the clearing does, and spreading that out only gets in the way of more regrids."""
+    def allocated(self) -> None:
+        """On a spare core there is no wait, since spreading the work out only gets in the way of more regrids."""
         if self.shared:
             self.wait()
-        else:
-            self._owed_s += size * _ALLOCATED_BYTE_S
 
     def send(self, stream: socket.socket, buffers: list[memoryview]) -> None:
         """Send all of them, a slice at a time."""
@@ -62,12 +55,8 @@ class Pacer:
                     break
             sent = send_some(stream, batch)
             room -= sent
-            self._charge(sent)
+            self._meter.charge_bulk(self._uploads)
             while pending and sent >= len(pending[-1]):
                 sent -= len(pending.pop())
             if sent:
                 pending[-1] = pending[-1][sent:]
-
-    def _charge(self, sent: int) -> None:
-        owed_s, self._owed_s = self._owed_s, 0.0
-        self._charge_s(0.0 if self.shared else sent * _BYTE_S + owed_s)

@@ -72,7 +72,7 @@ class Reserves:
                 while (have := pages[slot]) < size and monotonic() < self._until:
                     end = min(have - have % HUGE_BYTES + HUGE_BYTES, size)
                     pages[slot] = max(arena.commit(reader.control.offsets[slot], have, end), pages[slot])
-                    self._pacer.allocated(end - have)
+                    self._pacer.allocated()
         except OSError as error:
             logger.info("gathers go ahead with no buffers in reserve: %s", error)
             self._failed_until = monotonic() + _LEASE_S

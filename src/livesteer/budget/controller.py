@@ -1,0 +1,88 @@
+"""Turns each period's reading into rates of work. It is pure, and every rank holds an equal copy.
+
+Steering aims at a target a little under the budget. Upkeep and fresh frames come off that first, since no request can
+be refused to save them. What is left goes to quick queries, then commands, then background work, but the last two each
+have a floor. So a dear command or a slow view takes no more than its floor from other people's queries.
+
+A gateway knows what it admits only in the seconds that answers report, and one of those can cost the step nothing, or
+four seconds. So the rate of queries is found by feedback: it falls in proportion while their share is over its aim, and
+rises while it is under. It rises past its resting value only while a gateway is short, so it never winds up.
+An agent's pace for gathers is found in the same way.
+
+Only addition, multiplication and division are used, so that different machines get the same bits.
+"""
+
+from __future__ import annotations
+
+from livesteer.budget.allowance import Allowance
+from livesteer.budget.reading import Reading, Spent
+
+TARGET = 0.8  # of the budget; the rest is a margin for what no clock shows, such as the solver's caches going cold
+LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
+COMMANDS_FLOOR = 1 / 3  # of what is left
+BACKGROUND_FLOOR = 1 / 6
+RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
+RECENT_S = 4.0  # shares are means over about this long
+RESPONSE_S = 1.0  # a rate corrects its error in about this long
+_FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
+_RANGE = 100.0  # a rate stays within this factor of its resting value
+
+
+def follow(rate: float, resting: float, load: float, elapsed_s: float, short: bool) -> float:
+    """The next value of a rate whose work has taken `load` times its aim for `elapsed_s`."""
+    gain = min(elapsed_s / RESPONSE_S, 0.5)
+    moved = rate / min(1 + gain * (load - 1), _FALL_MAX)
+    if not short:
+        moved = min(moved, max(resting, rate * (1 - min(elapsed_s / RECENT_S, 0.5))))
+    return min(max(moved, resting / _RANGE), resting * _RANGE)
+
+
+def shares_of(spent: Spent, elapsed_s: float) -> Spent:
+    """Overhead is a share of the time that the solver would have taken alone."""
+    own_s = max(elapsed_s - sum(spent), elapsed_s / _RANGE)
+    return Spent._make([it / own_s for it in spent]) if own_s > 0 else Spent()
+
+
+class Controller:
+    """`recent` has the shares of step time that steering has lately added."""
+
+    def __init__(self, budget: float) -> None:
+        self.allowance = Allowance(0, budget, RESTING_RATE * budget, Spent().shown, pace=TARGET * budget)
+        self.recent = Spent()
+        self._recent_spent = Spent()
+        self._recent_s = 0.0
+
+    def settle(self, reading: Reading, budget: float) -> None:
+        """End a period."""
+        before, elapsed_s, signals = self.allowance, reading.elapsed_s, reading.signals
+        kept = RECENT_S / (RECENT_S + elapsed_s)
+        self._recent_s = kept * self._recent_s + elapsed_s
+        self._recent_spent = Spent._make([kept * a + b for a, b in zip(self._recent_spent, reading.spent, strict=True)])
+        self.recent = recent = shares_of(self._recent_spent, self._recent_s)
+
+        target = TARGET * budget
+        # A rank that was paused in a call raises the mean for long, so that counts only while periods bear it out.
+        now = shares_of(reading.spent, elapsed_s)
+        fixed = min(recent.upkeep + recent.frames, 2 * (now.upkeep + now.frames))
+        left = max(target - fixed, LEFT_MIN * target)
+        for_background = min(recent.background + recent.copies, BACKGROUND_FLOOR * left)
+        quick_aim = left - min(recent.commands, COMMANDS_FLOOR * left) - for_background
+        command_rate = max(left - recent.quick - for_background, COMMANDS_FLOOR * left)
+        background_rate = max(left - recent.quick - recent.commands, BACKGROUND_FLOOR * left)
+
+        # A regrid makes its period longer, and must not make the queries in it seem a greater share.
+        own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
+        quick_load = reading.spent.quick / own_s / quick_aim
+        background_load = (reading.spent.background / own_s + recent.copies) / background_rate
+        scale = budget / before.budget
+        self.allowance = Allowance(
+            period=before.period + 1,
+            budget=budget,
+            rate=follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short),
+            shares=recent.shown,
+            command_rate=command_rate,
+            background_rate=background_rate,
+            clock_s=before.clock_s + elapsed_s,
+            commands_s=before.commands_s + reading.spent.commands,
+            pace=follow(scale * before.pace, background_rate, background_load, elapsed_s, signals.pressed),
+        )

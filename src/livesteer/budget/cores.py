@@ -1,0 +1,26 @@
+"""A table, shared by a node's ranks and its agent, of the CPU time that steering has used on each core.
+
+Each word is a running total. It is written only by whoever is running on that core, so two additions hardly ever race,
+and one that is lost does no harm.
+"""
+
+from __future__ import annotations
+
+from livesteer.budget import clock
+
+# The words of a row: the ranks' time in the library, and that of the agent's event loop and of its threads.
+RANKS, AGENT, BACKGROUND = range(3)
+# The first row has the agent's time that slows the ranks although it is on none of their cores.
+ELSEWHERE = 0
+
+_ROW_WORDS = 8  # a cache line
+_CORES = 512
+BYTES = 8 * _ROW_WORDS * (1 + _CORES)
+
+
+def row_of(core: int) -> int:
+    return _ROW_WORDS * (1 + core % _CORES)
+
+
+def own_row() -> int:
+    return _ROW_WORDS * (1 + clock.core() % _CORES)

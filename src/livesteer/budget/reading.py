@@ -1,0 +1,53 @@
+"""What the ranks have measured in one period. They agree on it in a ballot, so all of them hold the same numbers."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+
+class Spent(NamedTuple):
+    """Step time that steering has added, by its cause: in seconds, or as shares of the solver's own time."""
+
+    upkeep: float = 0.0  # ballots, and calls that no request has caused
+    commands: float = 0.0  # with their reactions and effects
+    frames: float = 0.0  # the fresh ones
+    copies: float = 0.0  # lasting frames
+    answers: float = 0.0  # the ranks' own
+    agents: float = 0.0  # their event loops: quick answers, staging and reports
+    background: float = 0.0  # their threads: slow views, gathers and uploads
+
+    @property
+    def quick(self) -> float:
+        """The part that follows the rate of queries."""
+        return self.answers + self.agents
+
+    @property
+    def shown(self) -> tuple[float, ...]:
+        """By the Allowance's KINDS."""
+        return self.upkeep, self.commands, self.frames + self.copies, self.answers, self.agents + self.background
+
+
+class Signals(NamedTuple):
+    """Each is true if it is so on any node."""
+
+    watched: bool = False  # somebody has used the run lately
+    followed: bool = False  # somebody has lately asked for a particular step, as a subscription does
+    wanted: bool = False  # a request is waiting for a lasting frame
+    frameless: bool = False  # a rank has no room for frames, or they are gone before queries reach them
+    short: bool = False  # a gateway is holding queries back for want of rate
+    pressed: bool = False  # an agent is holding a gather or an upload back
+
+
+class Reading(NamedTuple):
+    elapsed_s: float
+    steps: int = 1
+    spent: Spent = Spent()
+    signals: Signals = Signals()
+    # What one of each takes of the busiest core. These choose how often there is one, and are not charged.
+    ballot_s: float = 0.0
+    frame_s: float = 0.0
+    copy_s: float = 0.0
+    # With no `agree`: the share of its time that every rank has lately waited for ballots, and the most that one has
+    # waited in this period.
+    drift: float = 0.0
+    drift_s_max: float = 0.0

@@ -1,0 +1,123 @@
+"""How often the ranks do what no single request asks for: vote, keep a frame, or copy the state.
+
+Each has a share of the budget, and is done as often as its measured time fits into that. The rules are pure, and every
+rank holds an equal copy, so they decide alike with no further collective.
+"""
+
+from __future__ import annotations
+
+import math
+
+from livesteer.budget.controller import RECENT_S, TARGET, Controller
+from livesteer.budget.reading import Reading
+
+PERIOD_S = 0.25  # the ranks compare their readings this often, and at most once a ballot
+FRESH_S = 0.05  # ballots and frames are never further apart than this, unless one step is longer
+# Shares of the budget.
+BALLOTS_SHARE = 0.1
+FRAMES_SHARE = 0.4
+FOLLOWED_SHARE = 0.6  # for a frame at each short step, while somebody subscribes
+UNWATCHED_SHARE = 0.02  # for frames that nobody has asked for, so that a hung or dead run can be inspected
+STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile code and fault pages in
+
+_FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
+_BALLOT_GAP_S_MAX = 0.02  # unless steering is at its target
+_SPARE_COPY_GAP_S = 0.5
+_FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
+_HYSTERESIS = 1.25
+_STEPS_MAX = 200  # that are skipped, or that one ballot spans
+_SPAN_S_MAX = 2.0
+
+
+class Rhythm:
+    def __init__(self) -> None:
+        self.step_s = 0.0
+        self.skipped_steps = 0  # after each step that has a ballot
+        self.span_steps = 0  # with no `agree`: a ballot is counted this many steps after it is cast
+        self.regular = True  # fresh frames are kept, so agents answer; otherwise the ranks do
+        self.frame_steps = 1  # how many steps apart fresh frames are
+        self.copy_due = True  # the next boundary keeps a lasting frame
+        self.frugal = False  # steering is at its target, so steps shorter than FRESH_S share a ballot and a frame
+        self.overdrawn = False  # commands have taken far more than their rate
+        self._handed_over = False  # the agents take too much of the ranks' cores
+        self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
+        self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
+        self._uncopied_s = 0.0
+        self._copies = 0
+        self._copy_credit_s = 0.0
+        self._copy_was_wanted = False
+        self._commands_debt_s = 0.0
+
+    def note_copy(self) -> None:
+        self.copy_due = False
+        self._uncopied_s = 0.0
+        self._copies += 1
+
+    def settle(self, reading: Reading, controller: Controller) -> None:
+        """End a period, after the controller has."""
+        allowance = controller.allowance
+        self._follow_steps(reading)
+        # Steps that have grown longer count at once, so that none of them is left out.
+        step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
+        load = allowance.share / (TARGET * allowance.budget)
+        self.frugal = load > (0.5 if self.frugal else 0.95)
+        if allowance.period >= STARTING_PERIODS:
+            self._plan_ballots(reading, allowance.budget, step_s)
+        self._choose_lane(reading, controller)
+        self._plan_frames(reading, allowance.budget, step_s)
+        self._plan_copies(reading, allowance.budget, allowance.background_rate)
+        most_s = RECENT_S * allowance.budget
+        debt_s = self._commands_debt_s - allowance.command_rate * reading.elapsed_s
+        self._commands_debt_s = max(debt_s + reading.spent.commands, 0.0)
+        self.overdrawn = self._commands_debt_s > most_s
+
+    def _follow_steps(self, reading: Reading) -> None:
+        """A period counts as only a few steps longer than usual, since it may have had a pause."""
+        if not self.step_s:  # setting up is part of no step
+            self.step_s = reading.elapsed_s / reading.steps if reading.steps else 0.0
+            return
+        self._stepless_s += min(reading.elapsed_s, max(_HYSTERESIS * (reading.steps + 3) * self.step_s, PERIOD_S))
+        if reading.steps:
+            self.step_s += (self._stepless_s / reading.steps - self.step_s) / 3
+            self._stepless_s = 0.0
+
+    def _plan_ballots(self, reading: Reading, budget: float, step_s: float) -> None:
+        share = BALLOTS_SHARE * budget
+        gap_s = FRESH_S if self.frugal else min(reading.ballot_s / share, _BALLOT_GAP_S_MAX)
+        self.skipped_steps = min(max(int(gap_s / step_s) - 1, 0), _STEPS_MAX)
+        span = self.span_steps
+        if reading.drift > share and reading.drift_s_max > share * reading.elapsed_s:
+            span += 1 + span // 2
+        elif reading.drift < share / 8:
+            span -= 1 + span // 8
+        self.span_steps = max(min(span, int(_SPAN_S_MAX / step_s) + 1, _STEPS_MAX), 0)
+
+    def _choose_lane(self, reading: Reading, controller: Controller) -> None:
+        budget, recent = controller.allowance.budget, controller.recent
+        if self._handed_over:
+            self._handed_over = recent.quick > BALLOTS_SHARE * budget
+        else:
+            self._handed_over = self.frugal and recent.agents > FRAMES_SHARE * budget
+        if reading.signals.watched:
+            affordable_s = FRAMES_SHARE * budget * max(self.step_s, FRESH_S)
+        else:
+            affordable_s = UNWATCHED_SHARE * budget * self.step_s
+        affordable = reading.frame_s <= affordable_s * (_HYSTERESIS if self.regular else 1)
+        self.regular = affordable and not reading.signals.frameless and not self._handed_over
+
+    def _plan_frames(self, reading: Reading, budget: float, step_s: float) -> None:
+        """After a request has had to wait for a frame they are far apart, so that each outlasts a slow network."""
+        self._unwanted_s = 0.0 if reading.signals.wanted else self._unwanted_s + reading.elapsed_s
+        affordable_s = (FOLLOWED_SHARE if reading.signals.followed else FRAMES_SHARE) * budget * step_s
+        every = reading.frame_s <= affordable_s and step_s >= _FRAME_GAP_S and self._unwanted_s >= 1.0
+        self.frame_steps = 1 if every and not self.frugal else math.ceil(FRESH_S / step_s)
+
+    def _plan_copies(self, reading: Reading, budget: float, rate: float) -> None:
+        """A copy that is asked for is made as soon as the earlier ones have been paid for."""
+        spent_s = reading.spent.copies if self._copy_was_wanted else 0.0
+        self._copy_credit_s = min(self._copy_credit_s + rate * reading.elapsed_s - spent_s, budget)
+        self._uncopied_s += reading.elapsed_s
+        wanted = reading.signals.wanted and self._copy_credit_s >= 0
+        spare = self._uncopied_s >= max(_SPARE_COPY_GAP_S, reading.copy_s / (UNWATCHED_SHARE * budget))
+        self._copy_was_wanted = wanted or (self._copy_was_wanted and self.copy_due)
+        self.copy_due = self.copy_due or wanted or spare or (self._copies < _FIRST_COPIES and not self.regular)

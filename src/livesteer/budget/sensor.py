@@ -1,0 +1,237 @@
+"""Measures the time that steering takes from one rank, and from the ranks' votes, what that adds to the step.
+
+Steering takes a rank's time in two ways. The rank spends some in the library's calls, computing or blocked, which is
+timed from entry to exit, less the waits in collectives. And it waits for its core while the agent, or another rank's
+library call, has it. That part is the lesser of two readings: the CPU time that steering has used on the core, and the
+kernel's count of how long the rank has waited for it. So neither another rank's solver nor unrelated load is counted,
+and nor is an agent that works while the solver sleeps.
+
+A step ends when its slowest rank does. So at each ballot the ranks vote how long they were busy, and how long they
+would have been without steering. The difference of the two maxima is what steering added, if ranks wait for each other
+only in that reduction. But a late rank also holds up its neighbours, so a part of the greatest time that was taken from
+any rank counts whatever its slack.
+
+Once a period they also vote what the time went on, which only divides that total.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+from livesteer.budget import clock, cores
+from livesteer.budget.controller import RECENT_S
+from livesteer.budget.cores import AGENT, BACKGROUND, ELSEWHERE, RANKS
+from livesteer.budget.reading import Reading, Signals, Spent
+
+# The kinds of a rank's own work, as they are placed in `Spent`.
+UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, _AGENTS, _BACKGROUND = range(len(Spent._fields))
+NEIGHBOURS = 8  # that a late rank holds up; the slowest rank is among them by chance
+# A call with nothing to do is timed by the wall clock alone. If it seems to take longer, the rank has lost its core.
+QUICK_S_MAX = 3e-4
+
+
+class Sensor:
+    """A call with work is timed from `begin` to `end`. A quick one is given to `add_quick`."""
+
+    WIDTH = 6 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+
+    __slots__ = (
+        *("_aside_until", "_ballots", "_began", "_blocked_s", "_commanded_s", "_cpu_s", "_delay_s", "_drift_s"),
+        *("_first", "_mates_s", "_most_s", "_neighbourly", "_queued_s", "_quick_s", "_recent", "_row", "_seen"),
+        *("_slack_s", "_spent_s", "_stopped_at", "_waits", "cast_at", "copy_s", "elapsed_s", "frame_s", "left_at"),
+        *("steps", "table"),
+    )
+
+    def __init__(self, rank: int, size: int) -> None:
+        self.table: Any = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
+        self._first = float(rank == 0)
+        self._neighbourly = min(NEIGHBOURS / size, 1.0)
+        self._stopped_at: float | None = None
+
+        # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
+        self._began = (0.0, 0.0)
+        self._waits = (0.0, 0.0)
+        self._aside_until = 0.0
+
+        # This rank's, since its last ballot.
+        self._quick_s = 0.0
+        self.cast_at = self.left_at = clock.now_s()  # when it entered that ballot's reduction, and left it
+        self._cpu_s = 0.0
+        self._blocked_s = 0.0
+        self._row = cores.own_row()
+        self._seen: tuple[float, ...] = self._look()  # the table's words for that core, then the agent's elsewhere
+        self._queued_s = 0.0
+
+        # This rank's, in this period.
+        self._spent_s = [0.0] * len(Spent._fields)
+        self._mates_s = 0.0  # that other ranks' calls have taken of its core
+        self._slack_s = 0.0  # that it has waited in the solver's reductions
+        self._commanded_s = 0.0  # in commands, with their waits for other ranks
+        self._drift_s = 0.0  # in other waits that the solver alone would not have had
+        self._recent = (0.0, 0.0)  # time passed and such waits, both fading
+        self.frame_s = 0.0
+        self.copy_s = 0.0
+
+        # The same on all ranks, in this period.
+        self.steps = 0
+        self._ballots = 0
+        self.elapsed_s = 0.0
+        self._delay_s = 0.0  # that steering would have added if ranks waited for each other only in ballots
+        self._most_s = 0.0  # the sum, over ballots, of the most that was taken from any rank
+
+    @property
+    def slack_s(self) -> float:
+        """This rank's mean wait in the period's ballots."""
+        return self._slack_s / (self._ballots or 1)
+
+    def add_quick(self, began: float) -> None:
+        spent_s = clock.now_s() - (began if began > self._aside_until else self._aside_until)
+        self._quick_s += spent_s if spent_s < QUICK_S_MAX else QUICK_S_MAX
+
+    def begin(self) -> None:
+        self._began = clock.held_s(), clock.cpu_s()
+        self._waits = 0.0, 0.0
+
+    def peek(self) -> tuple[float, float]:
+        """The time since `begin`, by `held_s` and `cpu_s`."""
+        return clock.held_s() - self._began[0], clock.cpu_s() - self._began[1]
+
+    def end(self, kind: int) -> float:
+        """Returns the rank's own time since `begin`, and begins again."""
+        (began_s, began_cpu_s), (waited_s, spun_s) = self._began, self._waits
+        self.begin()
+        held_s, cpu_s = self._began[0] - began_s, self._began[1] - began_cpu_s
+        if kind == COMMANDS:
+            self._commanded_s += held_s
+        else:
+            self._drift_s += waited_s
+        return self.add(kind, max(cpu_s - spun_s, 0.0), held_s - waited_s)
+
+    @contextmanager
+    def aside(self, kind: int) -> Iterator[None]:
+        """Time some work by itself, and leave it out of any call that it is in."""
+        (began_s, began_cpu_s), waits = self._began, self._waits
+        self.begin()
+        from_s, from_cpu_s = self._began
+        try:
+            yield
+        finally:
+            self.end(kind)
+            self._began = began_s + self._began[0] - from_s, began_cpu_s + self._began[1] - from_cpu_s
+            self._waits = waits
+            self._aside_until = clock.now_s()
+
+    def add(self, kind: int, cpu_s: float, held_s: float = 0.0) -> float:
+        blocked_s = max(held_s - cpu_s, 0.0)
+        self._spent_s[kind] += cpu_s + blocked_s
+        self._cpu_s += cpu_s
+        self._blocked_s += blocked_s
+        self.table[self._row + RANKS] += cpu_s
+        return cpu_s + blocked_s
+
+    def add_effects(self, held_s: float, cpu_s: float) -> None:
+        """For the solver's response to commands, in which its collectives can't be told from its work."""
+        self._commanded_s += held_s
+        self.add(COMMANDS, cpu_s)
+
+    def note_wait(self, held_s: float, cpu_s: float) -> None:
+        """For a collective. MPI spins while it waits."""
+        self._waits = self._waits[0] + held_s, self._waits[1] + cpu_s
+
+    def note_frame(self, frame_s: float, afresh: bool = False) -> None:
+        """What a fresh frame takes. One slow frame says little."""
+        usual_s = self.frame_s
+        self.frame_s = frame_s if afresh or not usual_s else usual_s + (min(frame_s, 3 * usual_s) - usual_s) / 6
+
+    def stop(self) -> None:
+        if self._stopped_at is None:
+            self._stopped_at = clock.now_s()
+            self._seen = tuple([now - then for now, then in zip(self._look(), self._seen, strict=True)])
+
+    def start(self) -> None:
+        """Go on as if no time had passed since `stop`, and steering had done nothing."""
+        if self._stopped_at is not None:
+            stopped_s, self._stopped_at = clock.now_s() - self._stopped_at, None
+            self.cast_at += stopped_s
+            self.left_at += stopped_s
+            self._seen = tuple([now - owed for now, owed in zip(self._look(), self._seen, strict=True)])
+
+    def cast(self, now: float) -> tuple[float, float, float]:
+        """As a rank enters a ballot: the time since the last, its busy time in that, and what steering took of it."""
+        quick_s, self._quick_s = self._quick_s, 0.0
+        self.table[self._row + RANKS] += quick_s
+        self._spent_s[UPKEEP] += quick_s
+        cpu_s, blocked_s = self._cpu_s + quick_s, self._blocked_s
+        self._cpu_s = self._blocked_s = 0.0
+        seen, self._seen = self._seen, self._look()
+        mates_s = self._seen[0] - seen[0] - cpu_s
+        taken_s = cpu_s + blocked_s
+        if mates_s > 1e-9 or self._seen[1:] != seen[1:]:
+            taken_s += self._others_s(max(mates_s, 0.0), blocked_s, seen)
+        if (row := cores.own_row()) != self._row:
+            self._row = row
+            self._seen = self._look()
+        since_s, self.cast_at = now - self.cast_at, now
+        return since_s * self._first, now - self.left_at, taken_s  # one rank's times add up to the clock
+
+    def count(self, since_s: float, busy_s: float, unsteered_s: float, taken_s: float) -> None:
+        """After a ballot, with the greatest of each that any rank has voted."""
+        self._ballots += 1
+        self.elapsed_s += since_s
+        self._delay_s += busy_s - unsteered_s
+        self._most_s += taken_s
+        if self.left_at > self.cast_at:
+            self._slack_s += self.left_at - self.cast_at
+
+    def cast_period(self, signals: Signals, sharers: float) -> list[float]:
+        """Votes, to be combined by minimum. `sharers` is how many ranks take turns on a core."""
+        spent_s, self._spent_s = self._spent_s, [0.0] * len(Spent._fields)
+        ballot_s = spent_s[UPKEEP] / (self._ballots + 1)
+        crowding = 1 + self._mates_s / (sum(spent_s[:_AGENTS]) or math.inf)
+        spent_s[:_AGENTS] = [crowding * it for it in spent_s[:_AGENTS]]
+        kept = RECENT_S / (RECENT_S + self.elapsed_s)
+        self._recent = kept * self._recent[0] + self.elapsed_s, kept * self._recent[1] + self._drift_s
+        least = [self._commanded_s, self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
+        most = [sharers * self.frame_s, sharers * self.copy_s, self._drift_s, *spent_s, *signals]
+        self._mates_s = self._slack_s = self._commanded_s = self._drift_s = 0.0
+        return least + [-float(it) for it in most]
+
+    def count_period(self, votes: Sequence[float], in_step: bool) -> Reading:
+        """`in_step` says that the ballots were in the solver's own reductions, so that they show its ranks' slack."""
+        commanded_s, drift, ballot_s = votes[:3]
+        frame_s, copy_s, drift_s_max, *most = [-it for it in votes[3:]]
+        kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
+        unslackened = self._neighbourly if in_step else 1.0
+        added_s = unslackened * self._most_s + (1 - unslackened) * self._delay_s
+        spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
+        # Where ranks must meet, the run loses the time of the one that is held for least.
+        spent_s[COMMANDS] = max(spent_s[COMMANDS], commanded_s)
+        spent_s[UPKEEP] += min(drift * self.elapsed_s, drift_s_max)
+        spent = Spent._make(spent_s)
+        reading = Reading(self.elapsed_s, self.steps, spent, signals, ballot_s, frame_s, copy_s, drift, drift_s_max)
+        self.steps = self._ballots = 0
+        self.elapsed_s = self._delay_s = self._most_s = 0.0
+        return reading
+
+    def _look(self) -> tuple[float, ...]:
+        table, row = self.table, self._row
+        elsewhere = table[ELSEWHERE + AGENT], table[ELSEWHERE + BACKGROUND]
+        return table[row + RANKS], table[row + AGENT], table[row + BACKGROUND], *elsewhere
+
+    def _others_s(self, mates_s: float, blocked_s: float, before: tuple[float, ...]) -> float:
+        """What other processes' steering work has taken. A total goes back if the rank has moved to a new board."""
+        _, agent_s, background_s, far_s, far_background_s = [
+            now - then if now > then else 0.0 for now, then in zip(self._seen, before, strict=True)
+        ]
+        mates_s = max(mates_s - blocked_s, 0.0)  # they may have worked while this rank was blocked
+        felt = 1.0
+        if (here_s := mates_s + agent_s + background_s) and (queued_s := clock.queued_s()) is not None:
+            felt = min(max(queued_s - self._queued_s, 0.0) / here_s, 1.0)
+            self._queued_s = queued_s
+        self._mates_s += felt * mates_s
+        self._spent_s[_AGENTS] += felt * agent_s + far_s
+        self._spent_s[_BACKGROUND] += felt * background_s + far_background_s
+        return felt * here_s + far_s + far_background_s

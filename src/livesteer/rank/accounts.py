@@ -1,0 +1,74 @@
+"""One rank's copy of the budget: its sensor, and the controller and rhythm that all ranks hold alike."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Sequence
+
+from livesteer.budget import clock
+from livesteer.budget.controller import Controller
+from livesteer.budget.reading import Signals, Spent
+from livesteer.budget.rhythm import PERIOD_S, STARTING_PERIODS, Rhythm
+from livesteer.budget.sensor import Sensor
+from livesteer.frames import board, outbox
+from livesteer.rank.node import Node
+
+_LANE_TURN_S = 3.0
+
+
+class Accounts:
+    """They are settled once a period, by votes that ride in a ballot."""
+
+    WIDTH = 1 + Sensor.WIDTH
+
+    def __init__(self, budget: float, sensor: Sensor) -> None:
+        self.sensor = sensor
+        self.controller = Controller(budget)
+        self.rhythm = Rhythm()
+        # The next ballot settles the accounts once the sensor's period is this long.
+        self.due_s = 0.0
+        # True if this rank could not keep its last frame.
+        self.cramped = False
+        # The agent's count of requests for a lasting frame: as last seen, and when the last one was kept.
+        self.wanted = 0
+        self._served = 0
+        self._lane = os.environ.get("LIVESTEER_LANE", "")
+
+    def note_copy(self) -> None:
+        self._served = self.wanted
+        self.rhythm.note_copy()
+
+    def cast(self, node: Node | None) -> list[float]:
+        """Votes, to be combined by minimum."""
+        now = clock.now_s()
+        if not node:
+            return [0.0, *self.sensor.cast_period(Signals(frameless=self.cramped or self._keeps_no_frames(now)), 1.0)]
+        floats, words = node.board.floats, node.outbox.ints
+        self.wanted = node.board.ints[board.WANTED]
+        signals = Signals(
+            watched=floats[board.WATCHED_UNTIL] > now,
+            followed=floats[board.FOLLOWED_UNTIL] > now,
+            wanted=self.wanted != self._served,
+            frameless=self.cramped or floats[board.FRAMELESS_UNTIL] > now or self._keeps_no_frames(now),
+            short=floats[board.SHORT_UNTIL] > now,
+            pressed=floats[board.PRESSED_UNTIL] > now,
+        )
+        words[outbox.SLACK_US] += (int(1e6 * self.sensor.slack_s) - words[outbox.SLACK_US]) // 2
+        words[outbox.CORE] = clock.core()
+        sharers = max(words[outbox.SHARERS] / (words[outbox.CORES] or 1), 1.0)
+        # The newest budget counts, since a node whose agent is lost hears of no change.
+        return [-floats[board.BUDGET], *self.sensor.cast_period(signals, sharers)]
+
+    def count(self, votes: Sequence[float], in_step: bool) -> None:
+        controller, rhythm = self.controller, self.rhythm
+        reading = self.sensor.count_period(votes[1:], in_step and not rhythm.skipped_steps)
+        if starting := controller.allowance.period < STARTING_PERIODS:
+            reading = reading._replace(spent=Spent(commands=reading.spent.commands))
+        controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget)
+        rhythm.settle(reading, controller)
+        ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1))
+        self.due_s = 0.0 if starting else PERIOD_S - 1.5 * ballots_apart_s
+
+    def _keeps_no_frames(self, now: float) -> bool:
+        """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""
+        return self._lane == "boundary" or (self._lane == "both" and now // _LANE_TURN_S % 2 == 1)
