@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
-from livesteer.agent.meter import Meter
+from livesteer.agent.reports import Reporter
 from livesteer.client.follow import Follower
 from livesteer.gateway import status
 from livesteer.gateway.recorder import Recorder
@@ -73,10 +73,10 @@ def test_a_link_that_ends_as_soon_as_it_opens_is_not_dialled_flat_out(boot):
 
 def test_an_agents_timer_outlives_an_error(boot):
     world, ticks = boot(nodes=1, stations=1), []
-    with patch.object(Meter, "choose_who_answers", side_effect=ZeroDivisionError), pytest.raises(Violation):
+    with patch.object(Reporter, "watch", side_effect=ZeroDivisionError), pytest.raises(Violation):
         world.run(2)
     world.scheduler.failure = None
-    with watch(Meter, "choose_who_answers", before=ticks.append):
+    with watch(Reporter, "watch", before=ticks.append):
         world.run(2)
     assert ticks
 

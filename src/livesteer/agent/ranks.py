@@ -7,12 +7,10 @@ from pathlib import Path
 from time import monotonic
 
 from livesteer.agent.portions import in_portions
-from livesteer.budget.allowance import Allowance
 from livesteer.frames import board, outbox
 from livesteer.frames.board import Board, LastBoundary
 from livesteer.frames.outbox import Outbox
 from livesteer.frames.reader import RankReader
-from livesteer.grant.grant import Funds
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue, newest
 from livesteer.views import batch as batches
@@ -21,12 +19,6 @@ from livesteer.wire import codec, tree
 _decode_catalogue = codec.decoder(Catalogue).decode
 _SHORT_S = 0.5
 _FRAMELESS_S = 10.0
-
-
-def funds_of(allowance: Allowance) -> Funds:
-    """For gateways, until they spend the allowance itself."""
-    income = 0.85 * allowance.budget
-    return Funds(allowance.period, income, income, income, income, 0.0, 2e-4)
 
 
 class NodeRanks:
@@ -107,14 +99,14 @@ class NodeRanks:
                     _, _, ranks, buffers = groups.setdefault((*label[:6], label[7]), (label[6], label[8], [], []))
                     ranks.append(rank)
                     buffers.append(data)
-        funds, messages = funds_of(self.state().allowance) if groups else None, []
+        allowance, messages = self.state().allowance if groups else None, []
         for (gateway, *numbers, step, index), (time, ordinal, ranks, buffers) in groups.items():
             asked, answered = (numbers[0], numbers[1]), (numbers[2], numbers[3])
             mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), bits.pack(bits.of(ranks))
             records = [memoryview(batches.join(batches.fit(buffers)))]
-            message = tree.Answers(gateway, self.attempt, tree.BOUNDARY, asked, answered, members, records, mark, funds)
-            message.allowance = self.state().allowance
-            messages.append(message)
+            messages.append(
+                tree.Answers(gateway, self.attempt, tree.BOUNDARY, asked, answered, members, records, mark, allowance)
+            )
         for box, count in taken:
             box.take(count)
         return in_portions(messages, self.board) if messages and self.board else messages

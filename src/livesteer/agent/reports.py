@@ -6,7 +6,7 @@ from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
 from livesteer.agent.outcomes import ReceiptReader
 from livesteer.agent.processes import rank_state
-from livesteer.agent.ranks import NodeRanks, funds_of
+from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.staging import Stager
 from livesteer.frames import control
 from livesteer.model.catalogue import Catalogue
@@ -77,17 +77,13 @@ class Reporter:
             bool(ended),
             bool(first.ints[control.FORKED]),
             self._meter.shared,
-            1.0 if self._meter.shared else 0.05,
             state.step,
             state.time,
             state.step_s,
             state.regular_from,
             safe,
             frames.most(control.REVISED),
-            funds_of(state.allowance),
-            state.allowance.shares,
             self._ranks.board.staged() if self._ranks.board else [],
-            any([reader.ints[control.ANSWERING] > 1 for reader in frames.readers]),
             state.allowance,
         )
         if urgent or vitals != before:

@@ -15,6 +15,7 @@ PERIOD_S = 0.25  # the ranks compare their readings this often, and at most once
 FRESH_S = 0.05  # ballots and frames are never further apart than this, unless one step is longer
 # Shares of the budget.
 BALLOTS_SHARE = 0.1
+DRIFT_SHARE = 0.6  # for the waits of ranks that drift apart, before ballots grow longer than a few seconds
 FRAMES_SHARE = 0.4
 FOLLOWED_SHARE = 0.6  # for a frame at each short step, while somebody subscribes
 UNWATCHED_SHARE = 0.02  # for frames that nobody has asked for, so that a hung or dead run can be inspected
@@ -90,7 +91,10 @@ class Rhythm:
             span += 1 + span // 2
         elif reading.drift < share / 8:
             span -= 1 + span // 8
-        self.span_steps = max(min(span, int(_SPAN_S_MAX / step_s) + 1, _STEPS_MAX), 0)
+        # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
+        if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:
+            span = min(span, self.span_steps - (reading.drift < share))
+        self.span_steps = max(min(span, _STEPS_MAX), 0)
 
     def _choose_lane(self, reading: Reading, controller: Controller) -> None:
         budget, recent = controller.allowance.budget, controller.recent

@@ -42,7 +42,7 @@ class Sensor:
         *("_aside_until", "_ballots", "_began", "_blocked_s", "_commanded_s", "_cpu_s", "_delay_s", "_drift_s"),
         *("_first", "_mates_s", "_most_s", "_neighbourly", "_queued_s", "_quick_s", "_recent", "_row", "_seen"),
         *("_slack_s", "_spent_s", "_stopped_at", "_waits", "cast_at", "copy_s", "elapsed_s", "frame_s", "left_at"),
-        *("steps", "table"),
+        *("_period_s", "steps", "table"),
     )
 
     def __init__(self, rank: int, size: int) -> None:
@@ -67,6 +67,7 @@ class Sensor:
 
         # This rank's, in this period.
         self._spent_s = [0.0] * len(Spent._fields)
+        self._period_s = 0.0
         self._mates_s = 0.0  # that other ranks' calls have taken of its core
         self._slack_s = 0.0  # that it has waited in the solver's reductions
         self._commanded_s = 0.0  # in commands, with their waits for other ranks
@@ -175,6 +176,7 @@ class Sensor:
             self._row = row
             self._seen = self._look()
         since_s, self.cast_at = now - self.cast_at, now
+        self._period_s += since_s
         return since_s * self._first, now - self.left_at, taken_s  # one rank's times add up to the clock
 
     def count(self, since_s: float, busy_s: float, unsteered_s: float, taken_s: float) -> None:
@@ -192,11 +194,11 @@ class Sensor:
         ballot_s = spent_s[UPKEEP] / (self._ballots + 1)
         crowding = 1 + self._mates_s / (sum(spent_s[:_AGENTS]) or math.inf)
         spent_s[:_AGENTS] = [crowding * it for it in spent_s[:_AGENTS]]
-        kept = RECENT_S / (RECENT_S + self.elapsed_s)
-        self._recent = kept * self._recent[0] + self.elapsed_s, kept * self._recent[1] + self._drift_s
+        kept = RECENT_S / (RECENT_S + self._period_s)
+        self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [self._commanded_s, self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
         most = [sharers * self.frame_s, sharers * self.copy_s, self._drift_s, *spent_s, *signals]
-        self._mates_s = self._slack_s = self._commanded_s = self._drift_s = 0.0
+        self._period_s = self._mates_s = self._slack_s = self._commanded_s = self._drift_s = 0.0
         return least + [-float(it) for it in most]
 
     def count_period(self, votes: Sequence[float], in_step: bool) -> Reading:

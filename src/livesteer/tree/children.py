@@ -25,7 +25,7 @@ _GREETING_S, _STRANGERS_MAX = 10.0, 4096
 _ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat))
 _NEWEST, _SERIAL = attrgetter("newest"), attrgetter("serial")
 _OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged", "vitals.safe", "vitals.revised")
-_OF_HEARD = attrgetter("applied", "ended", "shared", "price", "commanded", "allowance.period")
+_OF_HEARD = attrgetter("applied", "ended", "shared", "allowance.period")
 _upward = codec.decoder(tree.Upward)
 logger = logging.getLogger(__name__)
 
@@ -139,7 +139,7 @@ class Children:
         if len(self.current) == 1 or not heard:
             return heard[0] if heard else tree.Vitals()
         proved, held, forked, staged, safe, revised = zip(*map(_OF_ALL, self.current), strict=True)
-        applied, ended, shared, price, commanded, ballots = zip(*map(_OF_HEARD, heard), strict=True)
+        applied, ended, shared, ballots = zip(*map(_OF_HEARD, heard), strict=True)
         return replace(
             heard[ballots.index(max(ballots))],
             proved=max(proved),
@@ -148,8 +148,6 @@ class Children:
             ended=all(ended),
             forked=any(forked),
             shared=any(shared),
-            price=max(price),
-            commanded=any(commanded),
             safe=max(filter(None, safe), key=_SERIAL, default=None),
             revised=max(revised),
             staged=list(map(max, zip(*filter(None, staged), strict=True))),

@@ -13,7 +13,6 @@ from typing import Any
 from msgspec import Raw, Struct
 
 from livesteer.budget.allowance import Allowance
-from livesteer.grant.grant import Funds
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.entries import Entry, Outcome, Progress, Script
 from livesteer.wire.receipts import Receipts, Rewind
@@ -97,7 +96,6 @@ class Vitals(Struct, frozen=True, array_like=True):
     ended: bool = False
     forked: bool = False  # ranks were staged different entries for one index
     shared: bool = False  # some agent takes CPU from ranks
-    price: float = 1.0  # the most that the step pays for a second of an agent's CPU time
     # The rest is as of the newest ballot.
     step: int = -1
     time: float = 0.0
@@ -105,10 +103,7 @@ class Vitals(Struct, frozen=True, array_like=True):
     regular_from: int = 0  # frames are fresh from this serial on; 0 while the ranks answer queries themselves
     safe: Mark | None = None  # the newest frame that a ballot has found lasting on all ranks, which they all keep
     revised: int = 0  # no rank's patches or points have moved from this serial to the one that is proved
-    funds: Funds = Funds()
-    shares: tuple[float, ...] = ()  # of step time, for each of the grant's KINDS
     staged: list[int] = []  # each gateway's newest batch for the ranks
-    commanded: bool = False  # some rank is busy with a command or its effects, as of the last report
     allowance: Allowance = Allowance()
 
     @property
@@ -169,11 +164,10 @@ class Answers(Message, gc=False):
     ranks: bytes
     records: list[memoryview] = []
     mark: Mark | None = None  # of a boundary
-    funds: Funds | None = None
+    allowance: Allowance | None = None  # as of that boundary
     skipped: bytes = b""  # other ranks, which their summaries of the frame rule out
     found: list[str] = []  # the batch's objects that those hold
     slow: bool = False  # the agent gave up, since the batch was too slow for its event loop
-    allowance: Allowance | None = None  # as of that boundary
 
     def is_like(self, other: Answers) -> bool:
         """Whether the two can go up as one, if their ranks differ."""
