@@ -76,7 +76,7 @@ def test_an_agents_timer_outlives_an_error(boot):
     with patch.object(Reporter, "watch", side_effect=ZeroDivisionError), pytest.raises(Violation):
         world.run(2)
     world.scheduler.failure = None
-    with watch(Reporter, "watch", before=ticks.append):
+    with watch(Reporter, "watch", before=lambda *_: ticks.append(1)):
         world.run(2)
     assert ticks
 
