@@ -52,7 +52,7 @@ class Boundary:
         *("_commanding", "_commands", "_effects", "_frame", "_gateways", "_keeping", "_kept", "_lane", "_last"),
         *("_ledger", "_minimum", "_node", "_objects", "_ordinal", "_passed", "_passed_before", "_publisher"),
         *("_regular_from", "_reopened", "_rhythm", "_sensor", "_settled", "_shown", "_skips", "_unfinished"),
-        *("_unframed_steps", "_voter", "_words", "_writer", "accounts", "excused", "looking"),
+        *("_unframed_steps", "_voted", "_voter", "_words", "_writer", "accounts", "excused", "looking"),
     )
 
     def __init__(
@@ -91,6 +91,7 @@ class Boundary:
         self.excused = False  # that nothing is looking
         self._reopened = False  # one `agree` has found that nothing is looking, and a later one that something is
         self._agreed = False
+        self._voted = False  # a ballot has been counted
 
         # What is due, as the last ballot settled.
         self._last = self._ledger.applied
@@ -143,12 +144,12 @@ class Boundary:
         if self._skips:
             self._skips -= 1
             self._words[BALLOTS] += 1
-        elif self._agreed or alone:
+        elif self._voted:
             self._skips = self._rhythm.skipped_steps
         self._sensor.steps += 1
         self._unframed_steps += 1
         self.looking = True
-        self.excused = self._agreed = False
+        self.excused = self._agreed = self._voted = False
         if self._commanding or self._settled or self._lane.due or self._frame is not _NONE:
             effects = self._begin_work(step, time, waits, began)
         else:
@@ -260,6 +261,7 @@ class Boundary:
     def _decide(self) -> None:
         """After a ballot."""
         voter, rhythm, applied = self._voter, self._rhythm, self._ledger.applied
+        self._voted = True
         if voter.eventful:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
