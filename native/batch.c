@@ -25,13 +25,18 @@ int question_open(Question *question, const char *data, size_t size) {
     question->scratch = NULL;
     if (size < sizeof *body) return malformed();
     memcpy(body, data, sizeof *body);
-    size -= sizeof *body;
+    data += sizeof *body, size -= sizeof *body;
+    if (body->flags & ON_GLOBE) {
+        if (size < sizeof(Globe)) return malformed();
+        question->globe = LOAD(Globe, data);
+        data += sizeof(Globe), size -= sizeof(Globe);
+    }
     size_t segments = body->edges * sizeof(Edge), conditions = segments + body->segments * sizeof(Segment);
     size_t boxes = conditions + body->conditions * sizeof(Condition), names = boxes + body->boxes * sizeof(LevelBox);
     if (names > size) return malformed();
     char *copy = scratch_take(&question->scratch, size, 1);
     if (!copy) return -1;
-    memcpy(copy, data + sizeof *body, size);
+    memcpy(copy, data, size);
     question->edges = (Edge *)copy, question->segments = (Segment *)(copy + segments);
     question->conditions = (Condition *)(copy + conditions), question->boxes = (LevelBox *)(copy + boxes);
     question->names = copy + names;

@@ -44,7 +44,13 @@ typedef struct {
     uint32_t edges, segments, conditions, boxes, name_size, unused;
 } QuestionBody;
 
-enum { NESTED = 1, WITH_OUTLINE = 2, ONLY_OUTLINE = 4 };
+enum { NESTED = 1, WITH_OUTLINE = 2, ONLY_OUTLINE = 4, ON_GLOBE = 8 };
+
+/* The ellipsoid on which x and y are longitude and latitude. It follows the body of a question that is ON_GLOBE. */
+typedef struct {
+    double radians; /* in one unit of x and y */
+    double radius, eccentricity;
+} Globe;
 
 /* An edge of a polygon, running upwards, as in Region.edges. */
 typedef struct {
@@ -108,7 +114,7 @@ typedef struct {
 
 typedef struct {
     PartHead head;
-    int64_t count, bad;   /* finite values, and others; for an extreme, `count` says only whether there are any */
+    int64_t count, bad;   /* values that count, and those that aren't finite; an extreme's `count` is only 0 or not */
     uint64_t area, print; /* the sum and the fingerprint of the patches within reach */
     Place best_at, bad_at;
     Pair best; /* the greatest sign * value */

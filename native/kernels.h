@@ -255,6 +255,7 @@ PyObject *py_check(PyObject *module, PyObject *args);
 /* A checked, private copy of a question. */
 typedef struct {
     QuestionBody body;
+    Globe globe;
     const Edge *edges;
     const Segment *segments;
     const Condition *conditions;
@@ -333,6 +334,9 @@ typedef struct {
 } Summary;
 
 enum { LEFT_OUT, KEPT, UNKNOWN }; /* what a mask says of a cell; UNKNOWN if a condition's field is NaN there */
+
+/* A NaN never counts. An infinity counts in a sum, and in the extreme that it wins. */
+INLINE bool counts(double value, int sign) { return !isnan(value) && sign * value != -INFINITY; }
 
 INLINE bool pair_above(Pair a, Pair b) { return a.value > b.value || (a.value == b.value && a.rest > b.rest); }
 

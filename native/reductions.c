@@ -53,6 +53,25 @@ static Place place_of(const Scan *scan, const Job *job, int32_t at) {
     return place;
 }
 
+/* The area between the equator and a latitude, for one radian of longitude. */
+static double zone_area(const Globe *globe, double y) {
+    double sine = sin(fmax(-M_PI_2, fmin(y * globe->radians, M_PI_2))), e = globe->eccentricity;
+    double shape = sine / (1 - e * e * sine * sine) + (e ? atanh(e * sine) / e : sine);
+    return globe->radius * globe->radius * (1 - e * e) * shape / 2;
+}
+
+/* The area or volume of each of a job's cells. On a globe, a job is one row. */
+static double cell_area(const Scan *scan, const Job *job) {
+    const Grid *grid = scan->selection.grid;
+    const Level *level = &grid->level[job->patch->level];
+    const double *spacing = level->spacing;
+    if (!(scan->question->body.flags & ON_GLOBE)) return spacing[0] * spacing[1] * spacing[2];
+    const Globe *globe = &scan->question->globe;
+    int64_t row = coarsen(level, 1, job->patch->box.lo[1]) + job->first[1];
+    double south = grid->low[1] + row * spacing[1], north = grid->low[1] + (row + 1) * spacing[1];
+    return spacing[0] * globe->radians * (zone_area(globe, north) - zone_area(globe, south)) * spacing[2];
+}
+
 static void fold(Scan *scan, const Job *job, const Summary *summary) {
     Tally *tally = &scan->tally;
     if (summary->bad) {
@@ -65,8 +84,7 @@ static void fold(Scan *scan, const Job *job, const Summary *summary) {
     if (scan->searching && !field_bound(scan->field, job->patch, scan->sign, &bound))
         scan->disproved |= summary->value.value > bound + BOUND_ROUNDING * fabs(bound);
     if (!scan->sign) {
-        const double *spacing = scan->selection.grid->level[job->patch->level].spacing;
-        double area = spacing[0] * spacing[1] * spacing[2];
+        double area = cell_area(scan, job);
         pair_add(&tally->weighted, (Pair){summary->value.value * area, summary->value.rest * area});
         pair_add(&tally->weight, (Pair){summary->count * area, 0});
         pair_add(&tally->plain, summary->value);
@@ -156,6 +174,22 @@ static int apply_conditions(Scan *scan) {
     return 0;
 }
 
+/* `at` is the place of the job's first cell in the chunk. */
+static Summary summarise_job(const Scan *scan, const Column *column, const Job *job, int32_t at, bool masked) {
+    return summarise(column->values ? column->values + at : NULL, column->rests ? column->rests + at : NULL,
+                     masked ? scan->keep + at : NULL, job_cells(job), scan->sign);
+}
+
+/* On a globe, each row of cells has an area of its own. */
+static void fold_rows(Scan *scan, const Column *column, const Job *job, int32_t at, bool masked) {
+    for (int32_t k = 0; k < job->size[2]; k++)
+        for (int32_t j = 0; j < job->size[1]; j++, at += job->size[0]) {
+            Job row = {job->patch, {job->first[0], job->first[1] + j, job->first[2] + k}, {job->size[0], 1, 1}};
+            Summary summary = summarise_job(scan, column, &row, at, masked);
+            fold(scan, &row, &summary);
+        }
+}
+
 /* Reads and summarises the jobs that are queued. */
 static int flush(Scan *scan) {
     Column column = {0};
@@ -165,10 +199,14 @@ static int flush(Scan *scan) {
     for (int32_t number = 0, at = 0; number < scan->queued; number++) {
         const Job *job = &scan->queue[number].job;
         bool masked = scan->queue[number].masked;
-        Summary summary = summarise(column.values ? column.values + at : NULL, column.rests ? column.rests + at : NULL,
-                                    masked ? scan->keep + at : NULL, job_cells(job), scan->sign);
-        if (scan->known && job->whole && !masked) scan->known[job->tile] = true, scan->summaries[job->tile] = summary;
-        fold(scan, job, &summary);
+        if (scan->question->body.flags & ON_GLOBE) {
+            fold_rows(scan, &column, job, at, masked);
+        } else {
+            Summary summary = summarise_job(scan, &column, job, at, masked);
+            if (scan->known && job->whole && !masked)
+                scan->known[job->tile] = true, scan->summaries[job->tile] = summary;
+            fold(scan, job, &summary);
+        }
         at += job_cells(job);
     }
     column_close(&column);
@@ -267,7 +305,7 @@ static int scan_start(Scan *scan, Mesh *mesh, Question *question) {
     selection_start(&scan->selection, mesh->table, question);
     if (!body->name_size) return body->sign ? malformed() : 0;
     if (!(scan->field = field_named(mesh, question->names, body->name_size))) return -1;
-    if (body->conditions) return 0;
+    if (body->conditions || body->flags & ON_GLOBE) return 0;
     size_t tiles = mesh->table->tiles, flags = (tiles + 7) / 8 * 8;
     if (!(scan->known = (uint8_t *)field_memo(scan->field, scan->sign, flags, flags + tiles * sizeof(Summary))))
         return -1;

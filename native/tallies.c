@@ -73,7 +73,7 @@ Summary summarise(const double *values, const double *rests, const uint8_t *keep
         Pair value = {values ? values[at] : 0, rests ? rests[at] : 0};
         if (!isfinite(value.value) || (keep && keep[at] == UNKNOWN)) {
             if (!summary.bad++) summary.bad_at = at;
-            continue;
+            if (!counts(value.value, sign) || (keep && keep[at] == UNKNOWN)) continue;
         }
         summary.count++;
         Pair turned = {sign * value.value, sign * value.rest};

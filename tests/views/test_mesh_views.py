@@ -90,16 +90,19 @@ def check_reductions(mesh, nodes, field, region):
     for result in results.values():
         assert result["nonfinite"] == (~finite).sum()
         assert result["nonfinite_position"] == (None if finite.all() else centres[~finite][0].tolist())
-    values, areas, centres = values[finite], areas[finite], centres[finite]
+    values, areas, centres = (it[~np.isnan(values)] for it in (values, areas, centres))
+    with np.errstate(invalid="ignore"):
+        total, plain = (values * areas).sum(), values.sum()
     assert results["sum"]["count"] == len(values)
-    assert results["sum"]["value"] == pytest.approx(values @ areas, abs=1e-9)
-    assert results["sum"]["plain"] == pytest.approx(values.sum(), abs=1e-9)
-    if not len(values):
-        assert [results[name]["value"] for name in ("max", "min", "mean")] == [None] * 3
-        return
-    assert results["mean"]["value"] == pytest.approx(values @ areas / areas.sum(), abs=1e-9)
-    for name, best in (("max", values.argmax()), ("min", values.argmin())):
-        assert (results[name]["value"], results[name]["position"]) == (values[best], centres[best].tolist())
+    assert results["sum"]["value"] == pytest.approx(total, abs=1e-9, nan_ok=True)
+    assert results["sum"]["plain"] == pytest.approx(plain, abs=1e-9, nan_ok=True)
+    assert results["mean"]["value"] == (
+        pytest.approx(total / areas.sum(), abs=1e-9, nan_ok=True) if len(values) else None
+    )
+    for name, turned in (("max", values), ("min", -values)):
+        best = turned.argmax() if (turned > -np.inf).any() else None
+        expected = (None, None) if best is None else (values[best], centres[best].tolist())
+        assert (results[name]["value"], results[name]["position"]) == expected
 
 
 def test_reductions(world):

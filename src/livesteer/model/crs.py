@@ -29,6 +29,9 @@ class Globe(NamedTuple):
     eccentricity: float
 
 
+_WGS_84 = Globe(math.pi / 180, 6378137.0, 0.0818191908426215)
+
+
 @lru_cache(32)
 def system(text: str) -> Any:
     """A pyproj.CRS."""
@@ -83,10 +86,10 @@ def transformer(source: str, target: str) -> Any:
 
 def globe_of(spec: ObjectSpec) -> Globe | None:
     """None if the object is flat. One in degrees that names no known system is taken to be on WGS 84."""
-    if spec.crs:
-        with suppress(BadRequest):
+    with suppress(BadRequest):
+        if spec.crs:
             return _globe(spec.crs)
-    return _globe(DEGREES) if spec.unit.lower() in _DEGREE_WORDS and may_be_degrees(outline_of(spec)) else None
+    return _WGS_84 if spec.unit.lower() in _DEGREE_WORDS and may_be_degrees(outline_of(spec)) else None
 
 
 @lru_cache(32)

@@ -17,6 +17,7 @@ from livesteer.model.coordinates import NUMBERS, box, brief, coordinates
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.region import Everywhere, Point, Region
 from livesteer.model.spec import ObjectSpec, Param, ParamType
+from livesteer.model.walls import holding_walls
 
 TEXT_CHARS_MAX = 4096
 ARRAY_ITEMS_MAX = 1 << 21
@@ -249,7 +250,7 @@ def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
     wire = box(value) if isinstance(value, (list, tuple)) else placed_region(spec, param, value).to_wire()
     if isinstance(wire, list) and len(wire) > len(spec.domain) > 0:
         raise BadRequest(f"{spec.name} is 2-D, so {name} must be [x0, y0, x1, y1], not 6 numbers")
-    return wire
+    return holding_walls(spec, wire) if spec.kind == "points" else wire
 
 
 def _point(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[float]:

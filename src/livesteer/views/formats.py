@@ -15,8 +15,9 @@ Buffer = bytes | bytearray | memoryview
 
 QUESTION = struct.Struct("=IqHB")  # size, number, size of the key, and kernel
 IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT = range(6)
-NESTED, WITH_OUTLINE, ONLY_OUTLINE = 1, 2, 4
+NESTED, WITH_OUTLINE, ONLY_OUTLINE, ON_GLOBE = 1, 2, 4, 8
 _BODY = struct.Struct("=6q6d8i6I")
+_GLOBE = struct.Struct("=3d")
 SEGMENT = struct.Struct("=2q8d")
 CONDITION = struct.Struct("=2diI")
 _EDGE_BYTES, _BOX_BYTES = 40, 56
@@ -77,9 +78,12 @@ def question(
     lists: Lists = NO_LISTS,
     sign: int = 0,
     limit: int = 1,
+    globe: Sequence[float] | None = None,
 ) -> bytes:
     """The body of a question for a kernel. `samples` is the columns and the rows, and then the axis of each."""
     counts, data, names = lists
+    if globe:
+        flags, data = flags | ON_GLOBE, _GLOBE.pack(*globe) + data
     return _BODY.pack(*reach, *box, flags, sign, kind, *samples, limit, *counts, len(field), 0) + data + field + names
 
 

@@ -113,7 +113,7 @@ class _OverPoints(Reduction):
 
 
 class Max(_OverPoints):
-    """The greatest finite value, and the point that has it."""
+    """The greatest value, and the point that has it."""
 
     sign = 1
 
@@ -122,20 +122,20 @@ class Max(_OverPoints):
 
 
 class Min(Max):
-    """The least finite value, and the point that has it."""
+    """The least value, and the point that has it."""
 
     sign = -1
 
 
 class Sum(_OverPoints):
-    """The sum of the finite values."""
+    """The sum of the values."""
 
     def report(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
         return {"value": exactly(field, tally.plain), "count": tally.count}
 
 
 class Mean(_OverPoints):
-    """The mean of the finite values, with every point weighted alike."""
+    """The mean of the values, with every point weighted alike."""
 
     def report(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
         return {"value": exactly(field, tally.plain) / tally.count if tally.count else None, "count": tally.count}

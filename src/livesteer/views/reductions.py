@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from typing import Any, ClassVar
 
 from livesteer import _native
-from livesteer.model import outlines
+from livesteer.model import crs, outlines
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Again, Plan, Result
 from livesteer.views import conditions, formats
@@ -68,8 +68,9 @@ class _OverCells(Reduction):
         name, kind, _ = basis.fields[args["field"]] if "field" in args else (b"", 0, "")
         lists = formats.lists(**args["lists"]) if args["lists"] else formats.NO_LISTS
         args["flags"] = flags
+        globe = None if self.sign else crs.globe_of(basis.spec)
         args["question"] = formats.question(
-            args["reach"], args["box"], name, kind, flags, (1, 1, 0, 1), lists, self.sign
+            args["reach"], args["box"], name, kind, flags, (1, 1, 0, 1), lists, self.sign, globe=globe
         )
 
     def _again(self, spec: ObjectSpec, args: dict[str, Any], flags: int, guess: outlines.Guess | None) -> Again:
@@ -80,19 +81,24 @@ class _OverCells(Reduction):
 
 
 def area_unit(spec: ObjectSpec) -> str:
+    """On a globe, areas are true ones, and nothing says what unit z has."""
+    if crs.globe_of(spec):
+        return "m2" if spec.dim == 2 else "m2 * z"
     return f"{spec.unit}{spec.dim}" if spec.unit else ""
 
 
 def integral_unit(spec: ObjectSpec, unit: str) -> str:
     """A field's unit, times that of area or volume. Where the mesh's lengths have no unit, a word stands in."""
-    if unit and unit == spec.unit:
+    area = area_unit(spec)
+    if not unit:
+        return area
+    if area == f"{unit}{spec.dim}":
         return f"{unit}{spec.dim + 1}"
-    area = area_unit(spec) or ("area" if spec.dim == 2 else "volume")
-    return f"{f'({unit})' if '/' in unit else unit} * {area}" if unit else area_unit(spec)
+    return f"{f'({unit})' if '/' in unit else unit} * {area or ('area' if spec.dim == 2 else 'volume')}"
 
 
 class Max(_OverCells):
-    """The greatest finite value in a region, and where it is."""
+    """The greatest value in a region, and where it is."""
 
     sign = 1
 
@@ -102,13 +108,13 @@ class Max(_OverCells):
 
 
 class Min(Max):
-    """The least finite value in a region, and where it is."""
+    """The least value in a region, and where it is."""
 
     sign = -1
 
 
 class Sum(_OverCells):
-    """The integral over a region: each finite value times its cell's area, or volume in 3-D."""
+    """The integral over a region: each value times its cell's area, or volume in 3-D."""
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
         declared = spec.fields[field]
@@ -117,7 +123,7 @@ class Sum(_OverCells):
 
 
 class Mean(Sum):
-    """The mean of the finite values in a region, weighted by cell area, or volume in 3-D."""
+    """The mean of the values in a region, weighted by cell area, or volume in 3-D."""
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
         total = super().report(spec, field, tally)
