@@ -24,7 +24,9 @@ def scene(folder, *writes, elsewhere=()):
         for (name, how, field, value), box in zip(writes, boxes, strict=True)
     ]
     script = Script("run", chained(commands), [1] * len(commands))
-    opening = AttemptStart(script, None, 1, Cluster("run", "", [], [], [], shm_dir=str(folder)))
+    opening = AttemptStart(
+        script, None, 1, Cluster("run", "", [], [], [], shm_dir=str(folder)), revise=list(range(100))
+    )
     steering = livesteer.Steering(Alone(), opening, LogSource(None, None), "n")
     shape = {"domain": (0, 0, 1, 1), "cells": (4, 4), "fields": {"a": "m", "b": "m"}}
     meshes = {name: steering.mesh(name, **shape) for name in ("water", "mud")}

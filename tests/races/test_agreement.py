@@ -188,10 +188,9 @@ def test_parameters_may_have_any_names(boot):
     assert all(rank.rain["region"].tolist() == [2, 2, 5, 5] for rank in world.job.ranks)
 
 
-@pytest.mark.parametrize("to_apply", [True, False])
 @pytest.mark.parametrize("lag", [1e-7, 0.25])
 @pytest.mark.parametrize("shape", [{}, {"like_mpi": True}, {"like_mpi": True, "reduces": False}])
-def test_an_action_waits_until_the_clocks_of_all_ranks_have_reached_its_time(boot, to_apply, lag, shape):
+def test_an_action_waits_until_the_clocks_of_all_ranks_have_reached_its_time(boot, lag, shape):
     class Apart(Timed):
         def declare(self):
             super().declare()
@@ -199,7 +198,7 @@ def test_an_action_waits_until_the_clocks_of_all_ranks_have_reached_its_time(boo
             self.steering.publish = lambda step, time: publish(step, time - lag * (self.rank == 2))
 
         def time_of(self, step):
-            return (step / 10 - lag * (self.rank == 2),) * to_apply
+            return (step / 10 - lag * (self.rank == 2),)
 
         def _checkpoint(self, kept):
             pass

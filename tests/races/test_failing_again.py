@@ -1,9 +1,10 @@
-"""A command that fails in two attempts: alike, and it ends as it did, or otherwise, and the history says so."""
+"""A command that fails in two attempts: alike, and it ends as it did, or otherwise, and the attempt stops."""
 
 from __future__ import annotations
 
 import pytest
 
+from livesteer.model.entries import Cause
 from tests.races.support import restart_ranks, steer
 from tests.races.test_agreement import group
 from tests.races.test_failed_groups import STOCK, Site, states
@@ -11,12 +12,14 @@ from tests.races.test_schedules import done, run_to
 
 REPAIR = [*STOCK, ("dike", "repair", {})]
 TAKEN_BACK, KEPT = [1] * 4, [2, 2, 2, 1]
+CHANGES = [{"failing": (1,)}, {"failing": (0, 1, 2)}, {"failing": (0, 1, 2, 3)}, {"failing": ()}, {"first": "edit"}]
 
 
 class Repaired(Site):
     """Its handler can be changed between attempts."""
 
-    first, why, failing = "", "no stone at 0x7f3a, depth 1.5", (1, 2)
+    first, why, failing = "", "no stone", (1, 2)
+    may_stop = True
 
     def declare(self):
         super().declare()
@@ -35,9 +38,8 @@ def masses(job):
     return [it.mass.sum() for it in job.ranks]
 
 
-def failure(user):
-    (found,) = [it.outcome for it in user.call(lambda run: run.history()) if it.outcome.status == "failed"]
-    return found
+def newest(user):
+    return user.call(lambda run: run.history())[-1].outcome
 
 
 def first_attempt(boot, how):
@@ -51,49 +53,66 @@ def first_attempt(boot, how):
     return world, user
 
 
-def again(world, monkeypatch, checkpoint=None, **changes):
-    last = world.job.step
+def again(world, monkeypatch, checkpoint=None, revise=(), ranks=0, **changes):
+    last = world.jobs[0].step
     for name, value in changes.items():
         monkeypatch.setattr(Repaired, name, value)
-    restart_ranks(world, checkpoint)
-    run_to(world, last + 10)
+    restart_ranks(world, checkpoint, ranks, revise=revise)
+    world.until(lambda: world.job.ended or world.job.step > last + 10, "the attempt has not caught up")
+    world.run(1)
 
 
 @pytest.mark.parametrize("how", ["alone", "group", "scheduled"])
-@pytest.mark.parametrize("change", [{}, {"why": "no stone at 0x11, depth -2e-3"}, {"first": "write"}])
+@pytest.mark.parametrize("change", [{}, {"why": "quite other words"}, {"first": "write"}])
 def test_one_that_fails_alike_ends_as_it_did(boot, monkeypatch, how, change):
     world, user = first_attempt(boot, how)
-    before = failure(user)
+    before = newest(user)
+    assert (before.cause, before.ranks, before.everywhere, before.changed) == (Cause.HANDLER, (1, 2), False, ())
+    assert (before.part, before.undone) == ((0, False) if how == "alone" else (6, True))
     again(world, monkeypatch, **change)
-    assert failure(user) == before and masses(world.job) == TAKEN_BACK
+    assert not world.job.refusal and newest(user) == before and masses(world.job) == TAKEN_BACK
+
+
+@pytest.mark.parametrize("how", ["alone", "group"])
+def test_one_that_fails_on_every_rank_is_repeated_on_any_number(boot, monkeypatch, how):
+    monkeypatch.setattr(Repaired, "failing", range(9))
+    world, user = first_attempt(boot, how)
+    again(world, monkeypatch, ranks=3)
+    assert newest(user).everywhere and not world.job.refusal and not world.replay(world.job.step).refusal
 
 
 @pytest.mark.parametrize("how", ["alone", "group", "scheduled"])
-@pytest.mark.parametrize("change", [{"why": "no sand"}, {"failing": (1,)}, {"failing": (0, 1, 2)}])
-def test_other_words_or_ranks_are_in_the_history(boot, monkeypatch, how, change):
+@pytest.mark.parametrize("change", CHANGES)
+def test_one_that_ends_otherwise_stops_the_attempt_unless_it_is_revised(boot, monkeypatch, how, change):
     world, user = first_attempt(boot, how)
+    before = newest(user)
     again(world, monkeypatch, **change)
-    now = failure(user)
-    assert now.revised and now.ranks == Repaired.failing and Repaired.why in now.error
+    assert world.job.ended and "revise=[1]" in world.job.refusal and newest(user) == before
+    again(world, monkeypatch, revise=[1])
+    now = newest(user)
+    assert not world.job.refusal and now.revised and now.ranks == Repaired.failing
+    again(world, monkeypatch)
+    assert not world.job.refusal and newest(user) == now
 
 
 @pytest.mark.parametrize("how", ["group", "scheduled"])
-@pytest.mark.parametrize("change", [{"first": "edit"}, {"first": "write", "why": "no sand"}])
-def test_a_changed_handler_that_builds_on_the_writes_keeps_them(boot, monkeypatch, how, change):
+@pytest.mark.parametrize("first", ["edit", "write"])
+def test_a_revised_handler_that_builds_on_the_writes_keeps_them(boot, monkeypatch, how, first):
     world, user = first_attempt(boot, how)
-    again(world, monkeypatch, **change)
-    assert masses(world.job) == KEPT and "taken back" not in failure(user).error
-    assert masses(world.replay(world.job.step)) == KEPT[:2]  # on two ranks, where the handler touches nothing
+    again(world, monkeypatch, revise=[1], first=first)
+    now = newest(user)
+    assert masses(world.job) == KEPT and not now.undone and {"dust.mass", "mud.depth"} <= set(now.changed)
 
 
 @pytest.mark.parametrize("how", ["group", "scheduled"])
-def test_the_history_follows_the_checkpoint_that_the_run_goes_on_from(boot, monkeypatch, how):
+def test_a_checkpoint_from_before_a_revision_must_itself_be_revised_into_the_log(boot, monkeypatch, how):
     world, user = first_attempt(boot, how)
     taken_back = world.job.checkpoints[-1]
-    again(world, monkeypatch, first="edit")
-    assert "taken back" not in failure(user).error
+    again(world, monkeypatch, revise=[1], first="edit")
     again(world, monkeypatch, taken_back)
-    assert "taken back" in failure(user).error and masses(world.replay(world.job.step)) == TAKEN_BACK[:2]
+    assert "contradicts" in world.job.refusal and not newest(user).undone
+    again(world, monkeypatch, taken_back, revise=[1])
+    assert not world.job.refusal and newest(user).undone
 
 
 def test_no_rank_takes_a_group_back_if_on_edit_raises_on_one_for_that(boot):
@@ -106,5 +125,5 @@ def test_no_rank_takes_a_group_back_if_on_edit_raises_on_one_for_that(boot):
 
     world = boot(toy=Tiring)
     ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 0}))
-    assert ended.status == "failed" and "taken back" not in ended.error
+    assert ended.status == "failed" and not ended.undone
     assert [(it[0], it[2], it[3]) for it in states(world)] == [(11, 2, 6), (11, 2, 18), (11, 2, 18), (11, 1, 6)]

@@ -11,8 +11,8 @@ from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.wire import codec
 from tests.races.support import outcome, restart_ranks, steer
 from tests.races.test_objects import Gauged
-from tests.simulator.checks import history
 from tests.simulator.ranks import Comm, Request
+from tests.simulator.toy import Knobbed
 
 
 async def poke(run, fails_on=2):
@@ -88,23 +88,33 @@ def test_closing_tells_of_a_handler_that_raised_behind_a_silent_agent(boot):
     assert user.call(lambda run: ticket.wait()).status == "failed"
 
 
-def test_own_commands_add_no_wait_for_a_slow_reduction(boot):
-    world = boot(step_s=0.05, collective_s=0.05, unevenness=0.0, checkpoint_every=1000)
+@pytest.mark.parametrize(("command", "reductions"), [("stock", 0), ("own", 1)])
+def test_a_parameter_adds_no_wait_for_a_slow_reduction_and_a_handler_adds_one(boot, command, reductions):
+    world = boot(toy=Knobbed, step_s=0.05, collective_s=0.05, unevenness=0.0, checkpoint_every=1000)
     user = world.user("ann").ready()
+
+    def send():
+        user.send() if command == "own" else user.process.create_task(user.run["knobs"].set(gain=2.0))
+
+    send()
     world.run(1)
     began, first = world.now, world.job.step
     for _ in range(30):
-        user.send()
-        world.run(0.1)
-    assert len(history(world.job)) >= 27
-    assert world.job.step - first >= (world.now - began) / 0.1 - 1
+        send()
+        world.run(0.1 + 0.05 * reductions)
+    applied = world.job.ranks[0].steering.index - 1
+    assert applied >= 27
+    assert world.job.step - first >= (world.now - began - 0.05 * reductions * applied) / 0.1 - 1
 
 
 @pytest.mark.parametrize("overlaps", [True, False])
 def test_a_stock_commands_fate_is_right_while_the_nodes_that_have_its_target_are_silent(boot, overlaps):
     world = boot(toy=Gauged, overlaps=overlaps)
     user, thaw = world.user("ann").ready(), world.freeze("rank0")
-    hit, miss = (user.call(lambda run, ids=ids: run["gauges"].add("level", 1.0, ids=ids)) for ids in ([1], [77]))
+    hit, miss = (
+        user.call(lambda run, it=it: run["gauges"].add("level", 1.0, **it))
+        for it in ({"ids": [1]}, {"region": (8.7, 0.9, 9, 1)})
+    )
     world.kill("agent1")
     world.kill("agent2")
     thaw()

@@ -12,7 +12,6 @@ from livesteer.model.errors import Unavailable
 from tests.races.support import acked, answered, outcome, restart_ranks, steer
 from tests.races.test_schedules import Gated, Timed, actions, done, listed, run_to, widen_at
 from tests.simulator.checks import history
-from tests.simulator.loop import Violation
 
 
 class Lingering(Timed):
@@ -97,7 +96,7 @@ def test_a_replay_refuses_the_checkpoints_that_a_resume_would(boot):
     assert "has applied command 1, which is to be skipped" in world.replay(with_it.step + 1, with_it).refusal
 
 
-def test_after_a_skip_a_refusal_stands_and_any_other_change_is_in_the_history(boot):
+def test_after_a_skip_a_refusal_stands_and_a_change_that_was_allowed_is_in_the_history(boot):
     world = boot(toy=Shed)
     user = world.user("ann").ready()
     told = [steer(user, "shed", "take", who=1), steer(user, "shed", "take", who=2)]
@@ -105,7 +104,7 @@ def test_after_a_skip_a_refusal_stands_and_any_other_change_is_in_the_history(bo
     assert [it.status for it in told] == ["applied", "rejected", "applied", "applied"]
     last = world.job.step + 3
     world.job.kill()
-    job = resume_to(world, None, last, skip=(3,))
+    job = resume_to(world, None, last, skip=(3,), revise=(4,))
     assert [it.status for it in saved(user)] == ["applied", "rejected", "skipped", "rejected"]
     assert saved(user)[3].revised and "it is taken" in saved(user)[3].error
     assert job.ranks[0].shed["owner"] == world.replay(last).ranks[0].shed["owner"] == 1
@@ -115,7 +114,7 @@ def test_after_a_skip_a_refusal_stands_and_any_other_change_is_in_the_history(bo
 
 
 @pytest.mark.parametrize("overlaps", [True, False])
-def test_the_history_follows_whichever_attempt_the_solver_goes_on_from(boot, monkeypatch, overlaps):
+def test_the_history_follows_whichever_attempt_the_solver_goes_on_from_if_it_says_so(boot, monkeypatch, overlaps):
     monkeypatch.setattr(Shed, "broken", True)
     world = boot(toy=Shed, overlaps=overlaps)
     user = world.user("ann").ready()
@@ -123,10 +122,12 @@ def test_the_history_follows_whichever_attempt_the_solver_goes_on_from(boot, mon
     run_to(world, world.job.step + 10)
     failed = world.job.checkpoints[-1]
     monkeypatch.setattr(Shed, "broken", False)
-    restart_ranks(world)
+    restart_ranks(world, revise=[1])
     run_to(world, failed.step)
     assert [(it.status, it.revised) for it in saved(user)] == [("applied", True)]
     restart_ranks(world, failed)
+    assert "contradicts" in world.job.refusal and "revise=[1]" in world.job.refusal
+    restart_ranks(world, failed, revise=[1])
     assert [(it.status, it.ranks) for it in saved(user)] == [("failed", (1,))]
 
 
@@ -182,32 +183,6 @@ def test_a_cancelled_action_stays_cancelled_while_a_resume_catches_up_unless_tha
     assert listed(user) == [plan.index]
     run_to(world, step)
     assert last_seen(world.job) == 1 and actions(user) == [(plan.index, "applied", step)]
-
-
-@pytest.mark.parametrize("hue", [0, 2])
-@pytest.mark.parametrize("builds", [1, 2])
-def test_a_solver_that_deletes_as_it_starts_up_gets_its_commands_again_unless_values_would_be_lost(boot, builds, hue):
-    class Rebuilding(Timed):
-        def declare(self):
-            super().declare()
-            for _ in range(builds):
-                self.steering.delete("dye")
-                self.dye = self.steering.parameters("dye", mass=livesteer.Param(0), hue=livesteer.Param(0))
-
-    world = boot(toy=Rebuilding)
-    user = world.user("ann").ready()
-    steer(user, "dye", "set", hue=hue)
-    run_to(world, world.job.step + 10)
-    checkpoint = world.job.checkpoints[-1]
-    step = steer(user, "dye", "set", mass=4).step
-    if hue:
-        with pytest.raises(Violation, match="To keep them, leave out that delete"):
-            restart_ranks(world, checkpoint)
-            run_to(world, step)
-        return
-    restart_ranks(world, checkpoint)
-    run_to(world, step)
-    assert {rank.dye["mass"] for rank in world.job.ranks} == {4}
 
 
 def test_a_command_to_stop_ends_only_the_attempt_that_it_was_sent_to(boot):

@@ -109,9 +109,8 @@ def test_no_part_of_a_group_applies_if_one_is_refused_rejected_or_has_lost_its_t
     assert {opening for rank in world.job.ranks for opening in rank.seen.values()} == {0}
 
 
-@pytest.mark.parametrize("toy", [Gated, Timed])
+@pytest.mark.parametrize(("toy", "by_time"), [(Gated, False), (Timed, False), (Timed, True)])
 @pytest.mark.parametrize("reduces", [True, False])
-@pytest.mark.parametrize("by_time", [True, False])
 def test_an_action_runs_at_its_moment_with_every_steering_process_dead(boot, toy, reduces, by_time):
     world = boot(toy=toy, reduces=reduces)
     user = world.user("ann").ready()
@@ -122,8 +121,7 @@ def test_an_action_runs_at_its_moment_with_every_steering_process_dead(boot, toy
         world.kill(name)
     run_to(world, step)
     assert opens_at(world, step)
-    late = by_time and toy is Gated
-    assert all(rank.effects[step + late] == {"applied"} for rank in world.job.ranks)
+    assert all(rank.effects[step] == {"applied"} for rank in world.job.ranks)
     for name in world.names:
         world.start(name)
     world.run(2)

@@ -23,6 +23,8 @@ class Tallying(Toy):
     def declare(self) -> None:
         super().declare()
         self.tallies: dict[str, Any] = {}
+        apply = self.steering.apply
+        self.steering.apply = lambda step, **last: apply(step, step / 10, **last)
         self._add("early")
         self.between_steps()
 

@@ -6,6 +6,7 @@ shows that number and the step, so a piece from another step, or one command too
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from random import Random
 from typing import TYPE_CHECKING, Annotated, Any, ClassVar, NamedTuple
@@ -73,9 +74,16 @@ class Job:
     """One attempt, or a replay. `nodes` names each rank's node."""
 
     def __init__(
-        self, world: World, nodes: list[str], resume: Checkpoint | None, skip: tuple[int, ...], replays: bool = False
+        self,
+        world: World,
+        nodes: list[str],
+        resume: Checkpoint | None,
+        skip: tuple[int, ...],
+        replays: bool = False,
+        revise: Iterable[int] = (),
     ) -> None:
         self.world, self.nodes, self.resume, self.skip, self.replays = world, nodes, resume, skip, replays
+        self.revise = tuple(revise)
         self.last_step = 1 << 60
         self.refusal = ""  # why `attach` raised
         self.checkpoints: list[Checkpoint] = []
@@ -119,6 +127,8 @@ class Toy:
 
     names_last = True  # If not, it never passes `last`, and `close()` applies the last commands.
 
+    may_stop = False  # True makes a UsageError in mid-run the job's `refusal`, where it would fail the test.
+
     def __init__(self, job: Job, rank: int) -> None:
         world, shape = job.world, job.world.shape
         self.job, self.rank, self.shape, self.phase = job, rank, shape, "opening"
@@ -133,7 +143,7 @@ class Toy:
         self._ending_at = 0.0
         self._random = Random(world.random.random())
         self._laid_out: list[int] | None = None
-        self.process.start_thread(self._main)
+        self.process.start_thread(self._main_or_stop if self.may_stop else self._main)
 
     def declare(self) -> None:
         box, cells = (0, 0, PATCHES, 1), (PATCHES * SIDE, SIDE)
@@ -165,12 +175,18 @@ class Toy:
         if first in self.states and not number % REJECTED_EVERY:
             raise ValueError(f"patch {first} refuses")
 
+    def _main_or_stop(self) -> None:
+        try:
+            self._main()
+        except UsageError as error:
+            self.job.refusal, self.phase = str(error), "ended"
+
     def _main(self) -> None:
         job, world = self.job, self.job.world
         resume = job.resume and job.resume.steering
         try:
             where = {"replay": "disk"} if job.replays else {"folder": world.folder, "node": job.nodes[self.rank]}
-            self.steering = livesteer.attach(self.comm, resume=resume, skip=job.skip, **where)
+            self.steering = livesteer.attach(self.comm, resume=resume, skip=job.skip, revise=job.revise, **where)
         except UsageError as error:
             job.refusal, self.phase = str(error), "ended"
             return

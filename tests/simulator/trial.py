@@ -372,6 +372,7 @@ class ForkingTrial(Trial):
     def __init__(self, *args: Any) -> None:
         super().__init__(*args)
         self._told: list[Outcome] = []
+        self._has_skipped = False
 
     def run(self) -> None:
         world, random = self.world, self.random
@@ -435,7 +436,10 @@ class ForkingTrial(Trial):
             held = codec.decoder(Progress).decode(checkpoint.steering).index if checkpoint else 0
             lacking = range(held + 1, last.ranks[0].steering.index + 1)
             skip = tuple(random.sample(lacking, min(len(lacking), random.choice((0, 1, 2)))))
-            job = world.launch(checkpoint, random.choice((0, 0, 1, world.shape.ranks + 1)), skip)
+            # A skip changes what the tallies' checks say. Until there has been one, every outcome must be repeated.
+            self._has_skipped |= bool(skip)
+            revise = range(10_000 * self._has_skipped)
+            job = world.launch(checkpoint, random.choice((0, 0, 1, world.shape.ranks + 1)), skip, revise)
             world.until(lambda job=job: job.refusal or all(it.steering for it in job.ranks), "no resume", 70)
             if not job.refusal:
                 return world.mark("skip", skip)

@@ -11,7 +11,7 @@ import contextlib
 import gc
 import os
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -159,20 +159,31 @@ class World(contextlib.ExitStack):
         process = self.new_process(name, name.replace("agent", "node"))
         process.create_task(self._start_role(name, process))
 
-    def launch(self, resume: Checkpoint | None = None, ranks: int = 0, skip: tuple[int, ...] = ()) -> Job:
+    def launch(
+        self, resume: Checkpoint | None = None, ranks: int = 0, skip: tuple[int, ...] = (), revise: Iterable[int] = ()
+    ) -> Job:
         """Start an attempt. Its ranks are dealt out over the nodes."""
         self.say(f"launch ranks, from step {resume.step if resume else None}")
         nodes = self.cluster.nodes
         self.jobs.append(
-            Job(self, [nodes[rank % len(nodes)] for rank in range(ranks or self.shape.ranks)], resume, skip)
+            Job(
+                self,
+                [nodes[rank % len(nodes)] for rank in range(ranks or self.shape.ranks)],
+                resume,
+                skip,
+                False,
+                revise,
+            )
         )
         return self.job
 
-    def replay(self, last_step: int, resume: Checkpoint | None = None, skip: tuple[int, ...] = ()) -> Job:
+    def replay(
+        self, last_step: int, resume: Checkpoint | None = None, skip: tuple[int, ...] = (), revise: Iterable[int] = ()
+    ) -> Job:
         """Run a replay of the log as it is now, to its end. It is not among `jobs`."""
         self.say(f"replay, from step {resume.step if resume else None}")
         with patch.object(WholeLog, "read", lambda _: WholeLog(self.cluster.run_id, list(self.disk.records))):
-            job = Job(self, self.cluster.nodes[:2], resume, skip, replays=True)
+            job = Job(self, self.cluster.nodes[:2], resume, skip, replays=True, revise=revise)
             job.last_step = last_step
             self.until(lambda: job.ended, "the replay has not ended", 20 + 2 * last_step * self.shape.step_s)
         return job

@@ -9,18 +9,23 @@ import math
 import struct
 
 from livesteer.frames.fence import fence
-from livesteer.model.entries import BACKLOG_MAX, FATES
+from livesteer.model.entries import BACKLOG_MAX, FATES, Cause
+from livesteer.model.shortfall import Shortfall
+from livesteer.wire import codec
 from livesteer.wire.receipts import Receipt
 
 KEPT = (BACKLOG_MAX, 2048)  # by series
-# Number, index, hash, step, time, pieces, a rank that raised or -1, flags, its text's length and place, and cost.
-_ROW = struct.Struct("<qqqqdiiBxHId")
-_NUMBER_BYTES, _RAISED_AT, _FLAGS_AT = 8, 44, 48
+# Number, index, hash, step, time, pieces, a rank that raised or -1, flags, cause, its text's length and place, cost,
+# part, undone and everywhere.
+_ROW = struct.Struct("<qqqqdiiBBHIdI??xx")
+_NUMBER_BYTES, _RAISED_AT, _FLAGS_AT, _CAUSE_AT = 8, 44, 48, 49
 _DECIDED, _CLOSING, _REVISES, _FATE = 0x80, 0x40, 0x10, 0x0F
-_TEXTS_BYTES, _TEXT_BYTES_MAX, _LABEL_BYTES_MAX, _COUNTS_BYTES = 256 << 10, 256, 16, 16
+_TEXTS_BYTES, _ERROR_BYTES_MAX, _COUNTS_BYTES = 256 << 10, 320, 16
 _STARTS = (_COUNTS_BYTES, _COUNTS_BYTES + KEPT[0] * _ROW.size)
 _TEXTS_AT = _STARTS[1] + KEPT[1] * _ROW.size
 _NUMBERS = {fate: number for number, fate in enumerate(FATES)}
+_CAUSES = (None, *Cause)
+_decode_text = codec.decoder(tuple[bytes, tuple[str, ...] | None, Shortfall | None]).decode
 BYTES = _TEXTS_AT + _TEXTS_BYTES
 
 
@@ -35,7 +40,8 @@ class ReceiptRings:
         for it in receipts:
             time, pieces = math.inf if it.time is None else it.time, min(max(it.pieces, 0), 2**31 - 1)
             row = (it.number, it.index, it.hash, it.step, time, pieces, it.raised[0] if it.raised else -1, _flags(it))
-            at, data = _place(it.series, it.number), _ROW.pack(*row, *self._write_text(it), it.cost_s)
+            ending = (_CAUSES.index(it.cause), *self._write_text(it), it.cost_s, it.part, it.undone, it.everywhere)
+            at, data = _place(it.series, it.number), _ROW.pack(*row, *ending)
             self._memory[at : at + _NUMBER_BYTES] = bytes(_NUMBER_BYTES)
             fence()
             self._memory[at + _NUMBER_BYTES : at + _ROW.size] = data[_NUMBER_BYTES:]
@@ -47,9 +53,10 @@ class ReceiptRings:
 
     def _write_text(self, it: Receipt) -> tuple[int, int]:
         """Its label comes first, so a text that has been overwritten is never taken for this one."""
-        if not it.error:
+        if not (it.error or it.shortfall):
             return 0, 0
-        text = f"{it.series}.{it.number} {it.error}".encode(errors="replace")[:_TEXT_BYTES_MAX]
+        error = it.error.encode(errors="replace")[:_ERROR_BYTES_MAX]
+        text = f"{it.series}.{it.number} ".encode() + codec.encode((error, it.changed, it.shortfall))
         at = self._text_at if self._text_at + len(text) <= BYTES else _TEXTS_AT
         self._text_at = at + len(text)
         self._memory[at : self._text_at] = text
@@ -60,23 +67,26 @@ class ReceiptRings:
         if 0 <= self.newest[it.series] - it.number < KEPT[it.series]:
             at = _place(it.series, it.number)
             self._memory[at + _RAISED_AT : at + _FLAGS_AT].cast("i")[0] = it.raised[0] if it.raised else -1
+            self._memory[at + _CAUSE_AT] = _CAUSES.index(it.cause)
             fence()
             self._memory[at + _FLAGS_AT] = _flags(it)
 
     def read(self, series: int, number: int) -> Receipt | None:
         """None if it is not there."""
         row = self._steady(_place(series, number), _ROW.size)
-        found, index, digest, step, time, pieces, raised, flags, length, text_at, cost_s = _ROW.unpack(row)
+        found, index, digest, step, time, pieces, raised, flags, cause, length, text_at, *ending = _ROW.unpack(row)
         if found != number:
             return None
         time, fate = None if time == math.inf else time, FATES[flags & _FATE]
         receipt = Receipt(series, number, index, digest, step, time, fate, flags >= _DECIDED, pieces)
-        receipt.cost_s = cost_s
+        receipt.cause = _CAUSES[cause]
+        receipt.cost_s, receipt.part, receipt.undone, receipt.everywhere = ending
         if raised >= 0:
             receipt.raised = (raised,)
         receipt.closing, receipt.revises = bool(flags & _CLOSING), bool(flags & _REVISES)
         if length and (text := self._steady(text_at, length)).startswith(label := f"{series}.{number} ".encode()):
-            receipt.error = text[len(label) :].decode(errors="ignore")
+            error, receipt.changed, receipt.shortfall = _decode_text(text[len(label) :])
+            receipt.error = error.decode(errors="ignore")
         return receipt
 
     def _steady(self, at: int, size: int) -> bytes:
@@ -90,7 +100,7 @@ class ReceiptRings:
 
 def end_with(error: str, words: str) -> str:
     """The error is cut short, if a receipt would otherwise have no room for the words."""
-    room = _TEXT_BYTES_MAX - _LABEL_BYTES_MAX - len(words.encode())
+    room = max(_ERROR_BYTES_MAX - len(words.encode()), 0)
     return error.encode(errors="replace")[:room].decode(errors="ignore") + words if error and words else error
 
 

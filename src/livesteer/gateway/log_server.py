@@ -52,7 +52,9 @@ class LogServer:
                 await self._recorder.weigh_checkpoint(request.progress)
                 reached = await self._newest_step()
                 return tree.Granted(
-                    await log.begin_attempt(request.nonce, request.progress, request.skip, request.after, reached)
+                    await log.begin_attempt(
+                        request.nonce, request.progress, request.skip, request.after, reached, request.revise
+                    )
                 )
             case tree.Seal():
                 return tree.Granted(await log.seal(request.attempt, request.step))

@@ -314,7 +314,13 @@ class CommandLog:
         return self._enqueue(lambda draft: draft.save(attempt, outcomes), size, reserved=True)
 
     async def begin_attempt(
-        self, nonce: str, progress: Progress | None, skip: Sequence[int], after: int = 0, reached: int = -1
+        self,
+        nonce: str,
+        progress: Progress | None,
+        skip: Sequence[int],
+        after: int = 0,
+        reached: int = -1,
+        revise: Sequence[int] = (),
     ) -> int:
         """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce.
 
@@ -324,7 +330,7 @@ class CommandLog:
         async def decide(draft: Draft) -> int:
             if after and draft.control.attempt != after and clip(nonce) not in draft.control.nonces:
                 return 0
-            return await resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip), reached)
+            return await resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip), reached, revise)
 
         return await self._enqueue(decide, alone=True, reserved=True)
 

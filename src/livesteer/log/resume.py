@@ -6,15 +6,14 @@ which that can't be made true is refused. A replay goes through the same decisio
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
 from livesteer.log.rules import Draft
-from livesteer.model.entries import BACKLOG_MAX, CANCEL, Command, Entry, Hold, Outcome, Progress, times_differ
+from livesteer.model.entries import BACKLOG_MAX, CANCEL, RAN, Command, Entry, Hold, Outcome, Progress, times_differ
 from livesteer.model.errors import BadRequest
-from livesteer.model.failing import fails_otherwise
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -36,13 +35,19 @@ class Past(NamedTuple):
 
 
 async def begin_attempt(
-    draft: Draft, history: History, nonce: str, progress: Progress | None, skip: list[int], reached: int
+    draft: Draft,
+    history: History,
+    nonce: str,
+    progress: Progress | None,
+    skip: list[int],
+    reached: int,
+    revise: Sequence[int],
 ) -> int:
     """`draft` must be empty, because `history` shows only what is stored. The last attempt has `reached` that step."""
     control = draft.control
     if nonce in control.nonces:
         return control.attempt - control.nonces[::-1].index(nonce)
-    fork(draft, await _read_past(history, progress, skip), progress, skip)
+    fork(draft, await _read_past(history, progress, skip), progress, skip, revise)
     holds = _holds(draft, reached)
     draft.control = replace(draft.control, nonces=(*control.nonces, nonce)[-NONCES_MAX:], holds=holds)
     return draft.control.attempt
@@ -75,7 +80,7 @@ async def _read_past(history: History, progress: Progress | None, skip: list[int
     return Past(history.run_id, digest, outcomes, skipping)
 
 
-def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int]) -> None:
+def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], revise: Sequence[int] = ()) -> None:
     """Makes `draft` the start of the next attempt. It changes nothing if it raises."""
     control, attempt = draft.control, draft.control.attempt + 1
     skipped = control.skipped | set(skip)
@@ -85,7 +90,8 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int]) -
     if progress is not None:
         _check_entries(draft, past, progress)
         _check_skips(progress, skipped)
-        news = _compare_outcomes(draft, past, progress)
+        _check_actions(draft, progress, {*revise, *skipped})
+        news = _compare_outcomes(draft, past, progress, set(revise))
         _check_forks(draft, progress)
         if last := _last_to_move(draft, past, progress, skipped):
             deferred = (*control.deferred, (progress.index + 1, last, progress.step + 1))
@@ -150,8 +156,41 @@ def _check_forks(draft: Draft, progress: Progress) -> None:
             raise _contradiction(f"attempt {attempt} has since changed the step or the outcome of command {index}")
 
 
-def _compare_outcomes(draft: Draft, past: Past, progress: Progress) -> list[Outcome]:
-    """Returns what only the checkpoint knows. Where it decided a command otherwise, that is what the solver has."""
+def _disagreement(mine: Outcome, logged: Outcome) -> BadRequest:
+    def told(it: Outcome) -> str:
+        reason = f" ({it.error})" if it.status == "failed" else ""
+        return "was still to run" if it.step is None else f"ended as {it.status} at step {it.step}{reason}"
+
+    return BadRequest(
+        f"the checkpoint contradicts the command log: there {logged.subject} {told(mine)}, and in the log it "
+        f"{told(logged)}. Resume from another checkpoint, or make this one's the run's history with "
+        f"revise=[{logged.index}] or LIVESTEER_REVISE={logged.index}"
+    )
+
+
+def _check_actions(draft: Draft, progress: Progress, revise: Container[int]) -> None:
+    """Where formats 1 to 3 left a closing's place open, its actions' steps were open too."""
+    state = draft.state
+    own = {it.index: it for it in progress.known_outcomes() if it.action}
+    own |= {index: Outcome(index, None, "scheduled", action=True) for index in progress.schedules}
+    for index, mine in own.items():
+        logged = state.actions.get(index)
+        if (
+            not logged
+            or logged.status not in RAN
+            or index in revise
+            or index <= max(state.last_closing, state.unmarked)
+        ):
+            continue
+        if mine.step is None and (logged.step or 0) >= progress.step:
+            continue
+        if mine.step != logged.step or not mine.ends_like(logged):
+            raise _disagreement(mine, logged)
+
+
+def _compare_outcomes(draft: Draft, past: Past, progress: Progress, revise: Container[int]) -> list[Outcome]:
+    """Returns what only the checkpoint knows. It may overrule the log only about the commands in `revise`."""
+    first_unsure, last_unsure = draft.state.unsure
     known = progress.known_outcomes()
     own = {it.index: it for it in known if not it.action}
     news = [it for it in known if it.action]
@@ -163,7 +202,11 @@ def _compare_outcomes(draft: Draft, past: Past, progress: Progress) -> list[Outc
         if mine.step != logged.step and not (logged.moved and not logged.revised and _is_by(logged, mine.step or 0)):
             raise _contradiction(f"it applied command {mine.index} at step {mine.step}, and the log says {logged.step}")
         retimed = logged.is_provisional or mine.step != logged.step or times_differ(mine.time, logged.time)
-        if retimed or fails_otherwise(logged, mine) or (mine.status != logged.status and not progress.recent):
+        differs = not (progress.recent or mine.ends_like(logged))  # Format 1 knew its outcomes only roughly.
+        is_open = logged.is_provisional or (first_unsure <= logged.index <= last_unsure and not logged.revised)
+        if differs and not is_open and logged.index not in revise:
+            raise _disagreement(mine, logged)
+        if retimed or differs:
             news.append(replace(mine, closing=logged.closing, revised=True))
     lacking = range(draft.saved + 1, progress.index + 1)
     if any(index not in own for index in lacking):

@@ -18,7 +18,6 @@ from livesteer.log.records import Decision, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, times_differ
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
-from livesteer.model.failing import fails_otherwise
 
 MESSAGE_CHARS_MAX = 2000
 CLIENT_CHARS_MAX = 256
@@ -69,9 +68,9 @@ def clip(text: str) -> str:
 
 
 def _same(known: Outcome | None, outcome: Outcome) -> bool:
-    if known is None or times_differ(known.time, outcome.time) or fails_otherwise(known, outcome):
+    if known is None or times_differ(known.time, outcome.time):
         return False
-    return (known.status, known.step) == (outcome.status, outcome.step)
+    return known.step == outcome.step and known.ends_like(outcome)
 
 
 def answer_to(submission: Submission, receipt: StoredAnswer) -> int:

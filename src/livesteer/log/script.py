@@ -55,7 +55,7 @@ class WholeLog:
                 f"cannot read {path} as a command log: {error}. Give a run's log-RUN_ID.sqlite, or an exported log"
             ) from error
 
-    def replay(self, progress: Progress | None, skip: Sequence[int]) -> Script:
+    def replay(self, progress: Progress | None, skip: Sequence[int], revise: Sequence[int] = ()) -> Script:
         """What a resume from this checkpoint would be given. Raises UsageError if that would be refused."""
         entries, index = self._entries, progress.index if progress else 0
         outcomes = [self._state.amend(it) for it in self._outcomes]
@@ -63,7 +63,7 @@ class WholeLog:
         skipping = [(entries[it - 1], next(iter(outcomes[it - 1 : it]), None)) for it in skip if 0 < it <= len(entries)]
         draft = Draft(self._state)
         try:
-            resume.fork(draft, resume.Past(self.run_id, digest, outcomes, skipping), progress, list(skip))
+            resume.fork(draft, resume.Past(self.run_id, digest, outcomes, skipping), progress, list(skip), revise)
         except BadRequest as error:
             raise UsageError(str(error)) from None
         draft.control = replace(draft.control, passed=self._control.passed)  # a replay is not the run's last attempt

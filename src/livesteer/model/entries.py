@@ -18,6 +18,8 @@ from typing import Any, Literal, get_args
 
 from msgspec import Struct
 
+from livesteer.model.shortfall import Shortfall
+
 FORMAT = 4  # of logs and checkpoints: 2 added groups and schedules, 3 marks of closing, and 4 causes, units and kinds
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
@@ -126,12 +128,32 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     # Only closings from before format 4 can be `early` or `moved`.
     early: bool = False  # and a run that resumed from an earlier step repeats it before the solver's last work there
     moved: bool = False  # a resume lacked it at that step, so it applies at the first boundary from `step` on
-    revised: bool = False  # a later attempt decided otherwise than the first, and this is its version
+    revised: bool = False  # a resume with `revise` or `skip` has changed it, and this is the new version
     cause: Cause | None = None  # if it was rejected or failed; formats 1 to 3 don't say
-    part: int = 0  # the place, from 1, of the command at which a group ended, or of its first that missed
+    part: int = 0  # the place, from 1, of the command at which a group ended, or of its first that fell short
     undone: bool = False  # the stock commands before that one were taken back
     everywhere: bool = False  # it failed on every rank that has its object
     changed: tuple[str, ...] | None = None  # if it failed: each "object.field" that it has left edited, on any rank
+    shortfall: Shortfall | None = None  # if it was partial, and all ranks were heard
+
+    def ends_like(self, other: Outcome) -> bool:
+        """Whether both leave the solver alike, as far as both say. Steps aren't compared."""
+        if self.status != "failed" or other.status != "failed":
+            return self.status == other.status
+        if self.part and other.part and (self.part, self.undone) != (other.part, other.undone):
+            return False
+        if None in (self.cause, other.cause):
+            return True
+        if self.cause is not other.cause or (
+            None not in (self.changed, other.changed) and self.changed != other.changed
+        ):
+            return False
+        named = 1 if None in (self.pieces, other.pieces) else None  # One that lacks some ranks still names the first.
+        return self.everywhere == other.everywhere and (self.everywhere or self.ranks[:named] == other.ranks[:named])
+
+    @property
+    def subject(self) -> str:
+        return f"the action of command {self.index}" if self.action else f"command {self.index}"
 
     @property
     def is_provisional(self) -> bool:

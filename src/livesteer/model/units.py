@@ -24,6 +24,11 @@ def units_of(spec: ObjectSpec, command: Command) -> dict[str, str]:
     return {name: unit for name, unit in units.items() if unit}
 
 
+def units_of_values(spec: ObjectSpec) -> dict[str, str]:
+    """Those of a parameters object, for a checkpoint."""
+    return {name: param.unit for name, param in spec.params.items() if param.unit}
+
+
 def changed_unit(then: dict[str, str], now: dict[str, str]) -> str:
     """Names a unit that differs, or is empty. To add a unit where there was none, or to drop one, changes no number."""
     for name, unit in then.items():

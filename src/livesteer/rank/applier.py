@@ -3,226 +3,289 @@
 Whatever the library knows can go wrong is decided on all ranks before the first write. Only the solver's own functions
 can still fail after that. A rank may lack a command's object, so no collective depends on what kind of object it is.
 
+A stock write is staged before that vote, so the same reduction decides its fate. Later writes to the same field in the
+batch need no vote, and their fates are compared together at its end.
+
 A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
 
 from __future__ import annotations
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import nullcontext
 from itertools import islice
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
-from livesteer.commands.handlers import check_components
+from livesteer.commands import reach, stage
+from livesteer.commands.handlers import Staged, check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
-from livesteer.model.entries import Command, Fate, Outcome
-from livesteer.model.failing import NOT_RUN, TAKEN_BACK, says_the_same
-from livesteer.model.spec import name_in
+from livesteer.model.entries import FORMAT, Cause, Command, Fate, Outcome
+from livesteer.model.errors import UsageError
+from livesteer.model.shortfall import Shortfall
+from livesteer.model.spec import ObjectSpec, name_in
+from livesteer.model.units import changed_unit, units_of
+from livesteer.rank.binding import Bindings
 from livesteer.rank.comm import Communicator
 from livesteer.rank.failures import Failures, describe
 from livesteer.rank.fates import read_vote, vote_for
 from livesteer.rank.ghosts import follow_owners
-from livesteer.rank.objects import Fielded, Points, Steerable
+from livesteer.rank.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.parameters import TYPED, Parameters
 from livesteer.rank.undo import Undo
+from livesteer.rank.verdicts import Result, Verdicts, refusal
 from livesteer.wire import codec
 
-PRESENT_RULES = 3
+VETTED_FORMAT = 3  # the first whose stock commands were checked on all ranks before any wrote
+_PARTIAL_FORMAT = 4  # the first whose writes could end as partial
+_FORMS_MAX = 1 << 16
+_FIT, _ABSENT = Result("applied"), Result("deleted")
 logger = logging.getLogger(__name__)
 Arrays = Sequence[np.ndarray]  # one for each of a command's `uploads`
 
 
-class Result(NamedTuple):
-    """The end of a `Receipt`."""
-
-    fate: Fate
-    decided: bool
-    pieces: int = 0
-    raised: tuple[int, ...] = ()
-    error: str = ""
-
-
 class Applier:
-    """`on_effects` is called on all ranks after each command that has run, and says why a reaction failed here."""
+    """`on_effects` is called on all ranks after each command that has run.
+
+    It returns None if no reaction has run, and otherwise why one has failed here, or "".
+    """
 
     def __init__(
         self,
         comm: Communicator,
-        on_effects: Callable[[Sequence[str]], str],
+        bindings: Bindings,
+        on_effects: Callable[[Sequence[str]], str | None],
         incarnations: Mapping[str, int],
         failures: Failures,
-        replaying: bool,
+        is_first_attempt: bool,
     ) -> None:
         self.targets: dict[str, Steerable] = {}  # by key
         self.values_elsewhere: dict[str, dict[str, Any]] = {}  # that commands gave parameters which this rank lacks
-        self._comm, self._on_effects, self._incarnations, self._failures = comm, on_effects, incarnations, failures
-        self._found: set[str] = set()  # keys that some rank has, unless they have been deleted since
-        self._holders: dict[str, int] = {}  # the first rank with each parameters object that some rank lacks
-        self._writable: set[tuple[str, str]] = set()  # fields that all ranks have found fit for a stock write
-        self._watched: set[str] = set()  # keys whose stock writes may fail on some rank, in `on_edit` or a function
-        self._rules, self._replaying = PRESENT_RULES, replaying
-        self.saved: Outcome | None = None  # what an earlier attempt made of the command that is running
-        self._reacted = False  # since the last group began; the same on all ranks
+        self.verdicts = Verdicts(comm, failures)
+        self.rules = FORMAT  # The format of the command that is running.
+        self._comm = comm
+        self._bindings = bindings
+        self._on_effects = on_effects
+        self._incarnations = incarnations
+        self._failures = failures
+        self._is_first_attempt = is_first_attempt
+        self._found: set[Hashable] = set()  # The forms of command that some rank has declared.
+        self._holders: dict[str, int] = {}  # The first rank with each parameters object that some rank lacks.
+        self._writable: set[tuple[str, Any]] = set()  # The fields that all ranks have found fit for a stock write.
+        self._watched: set[tuple[str, Any]] = set()  # The fields whose stock writes run the solver's code on some rank.
+        self._reacted = False  # True if a reaction has run in this group.
+        self._edited: tuple[set[str], set[str]] = (set(), set())  # In this command: by the solver, and by stock writes.
 
-    def run(self, command: Command, arrays: Arrays, rules: int = PRESENT_RULES) -> Result:
-        """Collective."""
-        self._rules = rules
-        owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < PRESENT_RULES else []
+    def run(self, command: Command, arrays: Arrays, rules: int = FORMAT, firm: Outcome | None = None) -> Result:
+        """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
+        self.rules = rules
+        self._edited = (set(), set())
+        owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < VETTED_FORMAT else []
         try:
             for owner in owners:
                 owner.old_rules = True
-            if command.parts:
-                return self._run_group(command.parts, arrays)
-            return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
+            result = self._run_group(command.parts, arrays, firm) if command.parts else self._run_one(command, arrays)
         finally:
             for owner in owners:
                 owner.old_rules = False
-
-    def repeat(self, command: Command, arrays: Arrays, rules: int) -> Result:
-        """For one that has run before."""
-        try:
-            return self.run(command, arrays, rules)
-        finally:
-            self.doubt_bindings()
-
-    def retry(self, command: Command, arrays: Arrays, rules: int, saved: Outcome) -> Result:
-        """For one that the library may have refused before."""
-        return self.run(command, arrays, rules)
-
-    @property
-    def rules(self) -> int:
-        """Those of the command that is running."""
-        return self._rules
+        if result.fate != "failed" or not result.decided:
+            return result
+        by_solver, by_stock = self._edited
+        changed = self.verdicts.gather(by_solver if result.undone else by_solver | by_stock)
+        return result._replace(changed=changed, error=end_with(result.error, _sequel(command, result, changed)))
 
     def doubt_bindings(self) -> None:
         """Call it on all ranks when the solver has had control."""
         self._writable.clear()
 
-    def note_reaction(self) -> None:
-        self._reacted = True
-        self.doubt_bindings()
+    def vet_action(self, parts: Sequence[Command], objection: str) -> Result | None:
+        """Why a schedule can't be kept. Collective."""
+        own = refusal(Cause.SCHEDULE, objection) if objection else _FIT
+        findings = [
+            (_undeclared(it.spec, part) or own) if (it := self.targets.get(part.key)) is not None else _ABSENT
+            for part in parts
+        ]
+        return self._vote(parts, findings)[0]
 
-    def end_bounds(self) -> None:
-        """Also on a rank that a command has passed by, since the solver may respond to it there."""
-        for target in self.targets.values():
-            if isinstance(target, Fielded):
-                target.bounds = {}
-
-    def vet(self, parts: Sequence[Command], objection: Callable[[int], str]) -> Result | None:
-        """Why none of these may run: a rank that has a target objects to its place, or no rank has it. Collective."""
-        comm, targets = self._comm, [self.targets.get(part.key) for part in parts]
-        reasons = [None if it is None else objection(place) for place, it in enumerate(targets)]
-        fates: list[Fate] = ["deleted" if it is None else "rejected" if it else "applied" for it in reasons]
-        kinds = [[-(it is None) for it in targets], [-isinstance(it, Parameters) for it in targets]]
-        kinds.append([-(isinstance(it, Fielded) and it.writes_may_fail) for it in targets])
-        votes = np.array([[vote_for(it, comm.rank) for it in fates], *kinds], np.float64).ravel()
-        comm.minimum(votes)
-        for place, (vote, lacked, of_parameters, watched) in enumerate(votes.reshape(4, -1).T.tolist()):
-            (fate, rank), prefix, key = read_vote(vote), _name_of(parts, place), parts[place].key
-            if fate == "deleted":
-                return Result(fate, True, error=f"{prefix}no rank has {name_in(key)!r} any more")
-            if fate == "rejected":
-                own = reasons[place]
-                reason = comm.broadcast(own.encode(errors="replace") if own and rank == comm.rank else None, rank)
-                return Result(fate, True, 0, (comm.rank, rank) if own else (rank,), prefix + reason.decode())
-            self._found.add(key)
-            if watched:
-                self._watched.add(key)
-            else:
-                self._watched.discard(key)
-            self._holders.pop(key, None)
-            if lacked and of_parameters:
-                self._holders[key] = rank
-        return None
+    def _run_one(self, command: Command, arrays: Arrays) -> Result:
+        if not (command.stock and self.rules >= VETTED_FORMAT and self._is_in_doubt(command)):
+            return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
+        target = self.targets.get(command.key)
+        found = self._find_ghosts(target, command)
+        finding, staged = self._examine(command, arrays, False, found)
+        refused, agreed = self._vote([command], [finding], [arrays], staged)
+        if refused:
+            return refused
+        self._writable.add(_field_of(command))
+        return self._perform(command, arrays, staged=staged, agreed=agreed, found=found)
 
     def _admit(self, command: Command, arrays: Arrays, checking: bool) -> Result | None:
         """Vet one command, unless the ranks know already that it can run."""
-        if checking or (self._rules == PRESENT_RULES and self._is_in_doubt(command)):
-            return self._vet_to_run([command], [arrays], checking)
-        if self._rules == PRESENT_RULES and command.key != self._present_key(name_in(command.key)):
-            return Result("deleted", False, error=f"no rank has {name_in(command.key)!r} any more")
+        vetted = self.rules >= VETTED_FORMAT
+        if checking or (vetted and self._is_in_doubt(command)):
+            return self._vet([command], [arrays], checking)
+        name = name_in(command.key)
+        if vetted and command.key != f"{name}#{self._incarnations.get(name, 0)}":
+            return Result("deleted", error=f"no rank has {name!r} any more")
         return None
 
-    def _present_key(self, name: str) -> str:
-        return f"{name}#{self._incarnations.get(name, 0)}"
+    def _form_of(self, command: Command) -> Hashable:
+        """What the declarations must allow. In the first attempt, the gateway has checked against those very ones."""
+        if self._is_first_attempt:
+            return command.key
+        return command.key, command.name, command.stock, *command.args, *command.units.items()
 
     def _is_in_doubt(self, command: Command) -> bool:
-        if command.key not in self._found or command.key in self._holders:
+        if self._form_of(command) not in self._found or command.key in self._holders:
             return True
         if not command.stock:
             return False
-        if command.blob or any([isinstance(it, np.ndarray) for name, it in command.args.items() if name != "ids"]):
+        if command.surveyed or command.blob:
             return True
-        if isinstance(field := command.args.get("field"), str):
-            return (command.key, field) not in self._writable
+        if any([isinstance(it, np.ndarray) for name, it in command.args.items() if name != "ids"]):
+            return True
+        if isinstance(command.args.get("field"), str):
+            return _field_of(command) not in self._writable
         return "ids" in command.args
 
-    def _vet_to_run(self, parts: Sequence[Command], arrays: Sequence[Arrays], checking: bool) -> Result | None:
-        refusal = self.vet(parts, lambda place: self._check(parts[place], arrays[place], checking))
+    def _vet(self, parts: Sequence[Command], arrays: Sequence[Arrays], checking: bool) -> Result | None:
+        findings = [self._examine(part, own, checking)[0] for part, own in zip(parts, arrays, strict=True)]
+        # A handler may make the points or patches that a later part writes to, so that part is surveyed in its turn.
+        refused, _ = self._vote(parts, findings, arrays[: _first_own(parts)])
         if any([part.checked for part in parts]):
             self.doubt_bindings()
-        elif not refusal and self._rules == PRESENT_RULES:
-            writes = [(part.key, part.args.get("field")) for part in parts if part.stock]
-            self._writable.update([(key, field) for key, field in writes if isinstance(field, str)])
-        return refusal
+        elif not refused and self.rules >= VETTED_FORMAT:
+            self._writable.update([_field_of(part) for part in parts if part.stock])
+        return refused
 
-    def _run_group(self, parts: Sequence[Command], uploaded: Arrays) -> Result:
-        """Every check comes before any handler, and a handler that raises on any rank ends the group on all."""
-        rest, stops = iter(uploaded), self._rules == PRESENT_RULES
-        arrays = [list(islice(rest, len(part.uploads))) for part in parts]
-        if refusal := self._vet_to_run(parts, arrays, checking=True):
-            return refusal
-        results: list[Result] = []
-        first_own = next((place for place, it in enumerate(parts) if not it.stock), len(parts))
-        may_undo = stops and any([self._may_fail(it) for it in parts[1 : first_own + 1]])
-        undo, self._reacted = Undo(self.targets) if may_undo else None, False
+    def _examine(
+        self, command: Command, arrays: Arrays, checking: bool, found: dict[str, Any] | None = None
+    ) -> tuple[Result, Staged | None]:
+        """What this rank has against a command. With `found`, a write to a field is staged too."""
+        if (target := self.targets.get(command.key)) is None:
+            return _ABSENT, None
+        if not self._is_first_attempt and (lack := _undeclared(target.spec, command)):
+            return lack, None
+        cause = Cause.INPUT
+        try:
+            arguments = self._arguments(target, command, arrays)
+            if check := target.handlers[command.name].check:
+                cause = Cause.CHECK
+                if checking:
+                    check(target, **arguments)
+            elif command.stock and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT:
+                _check_write(target, arguments)
+                if found is not None:
+                    staged = self._stage(target, command, arguments | found)
+                    return self._result_of(staged), staged
+        except Exception as failure:
+            of_binding = cause is Cause.INPUT and isinstance(failure, UsageError)
+            return refusal(Cause.BINDING if of_binding else cause, describe(failure)), None
+        return _FIT, None
+
+    def _vote(
+        self,
+        parts: Sequence[Command],
+        findings: Sequence[Result],
+        arrays: Sequence[Arrays] = (),
+        staged: Staged | None = None,
+    ) -> tuple[Result | None, Fate | None]:
+        """One reduction. Gives the reason why no part may run, or else the fate of a staged write that can't fail.
+
+        The parts for which `arrays` are given are surveyed, if they ask for that.
+        """
+        rank, cast = self._comm.rank, []
+        for part, finding in zip(parts, findings, strict=True):
+            target = self.targets.get(part.key)
+            watched = _runs_solvers_code(target, part)
+            is_passed_by = staged is not None and not staged.pieces and isinstance(target, Mesh)
+            kinds = (target is None, isinstance(target, Parameters), watched, watched and not is_passed_by)
+            cast += [vote_for(finding.fate, rank), *[-it for it in kinds]]
+        surveys = {
+            place: reach.survey(None if findings[place].error else self.targets.get(part.key), part, own)
+            for place, (part, own) in enumerate(zip(parts, arrays, strict=False))
+            if part.surveyed
+        }
+        votes = np.concatenate([cast, *surveys.values()]) if surveys else np.array(cast, np.float64)
+        self._comm.minimum(votes)
+        counted, start, agreed = votes[: len(cast)].tolist(), len(cast), None
         for place, part in enumerate(parts):
-            refusal = (
-                self._admit(part, arrays[place], checking=False) if place else None
-            )  # a handler may rebind or delete
-            if refusal and (stops or refusal.fate == "rejected"):
-                here = self._comm.rank in refusal.raised or not refusal.raised
-                results.append(refusal._replace(fate="failed", error=refusal.error * here))
+            vote, lacked, of_parameters, watched, may_fail = counted[5 * place : 5 * place + 5]
+            fate, first = read_vote(vote)
+            refused = None
+            if fate == "deleted":
+                refused = Result(fate, True, error=f"no rank has {name_in(part.key)!r} any more")
+            elif fate == "rejected":
+                refused = self.verdicts.explain(findings[place], fate, first)
+            elif place in surveys:
+                start += len(surveys[place])
+                if reason := reach.objection(part, arrays[place], votes[start - len(surveys[place]) : start]):
+                    refused = refusal(Cause.INPUT, reason)
+            if refused:
+                return _at(parts, place, refused), None
+            self._note_vetted(part, first if lacked and of_parameters else None, bool(watched))
+            agreed = None if of_parameters or may_fail else fate
+        return None, agreed
+
+    def _note_vetted(self, command: Command, holder: int | None, watched: bool) -> None:
+        if len(self._found) > _FORMS_MAX:
+            self._found.clear()
+        self._found.add(self._form_of(command))
+        (self._watched.add if watched else self._watched.discard)(_field_of(command))
+        if holder is None:
+            self._holders.pop(command.key, None)
+        else:
+            self._holders[command.key] = holder
+
+    def _run_group(self, parts: Sequence[Command], uploaded: Arrays, firm: Outcome | None) -> Result:
+        """Every check comes before any handler, and a handler that raises on any rank ends the group on all."""
+        rest, stops = iter(uploaded), self.rules >= VETTED_FORMAT
+        arrays = [list(islice(rest, len(part.uploads))) for part in parts]
+        if refused := self._vet(parts, arrays, checking=True):
+            return refused._replace(part=refused.part or 1)
+        results: list[Result] = []
+        first_own = _first_own(parts)
+        may_undo = stops and any([self._may_fail(it) for it in parts[1 : first_own + 1]])
+        undo = Undo(self.targets) if may_undo else None
+        self._reacted = False
+        for place, part in enumerate(parts):
+            # An earlier part's handler may have bound a field again, or deleted an object.
+            refused = self._admit(part, arrays[place], checking=False) if place else None
+            if refused and (stops or refused.fate == "rejected"):
+                cause = refused.cause or Cause.DECLARATION
+                results.append(refused._replace(fate="failed", decided=True, cause=cause, everywhere=True))
                 break
-            results.append(refusal or self._perform(part, arrays[place], undo if place <= first_own else None))
-            may_fail = stops and place + 1 < len(parts) and (part.effects or self._may_fail(part))
-            if may_fail and any([fate == "failed" for fate, _ in self._compare(results)]):
+            results.append(refused or self._perform(part, arrays[place], undo if place <= first_own else None))
+            if stops and results[-1].decided and results[-1].fate == "failed":
                 break
         result = self._sum_up(parts, results)
-        if result.fate != "failed":
-            return result
-        sequel = NOT_RUN.format(len(results)) * (len(results) < len(parts))
-        if undo and 1 < len(results) <= first_own + 1 and self._take_back(undo, result.error):
-            sequel += TAKEN_BACK
-        return result._replace(error=end_with(result.error, sequel))
+        if result.fate == "failed" and undo and 1 < len(results) <= first_own + 1:
+            return result._replace(undone=self._take_back(undo, firm if firm and firm.part == result.part else None))
+        return result
 
-    def _may_fail(self, part: Command) -> bool:
+    def _may_fail(self, command: Command) -> bool:
         """Whether it runs any of the solver's code, once it has been vetted. The same on all ranks."""
-        return not part.stock or part.key in self._watched
+        return not command.stock or _field_of(command) in self._watched
 
-    def _take_back(self, undo: Undo, error: str) -> bool:
+    def _take_back(self, undo: Undo, firm: Outcome | None) -> bool:
         """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on.
 
-        What a handler disturbs can depend on the ranks' layout, so a group that fails as it did before ends as it did.
-        But an attempt that can revise the log heeds a call of `edit`.
+        What a handler disturbs can depend on the ranks' layout, so a group that fails where it did before ends as the
+        log says, unless the handler has edited a field.
         """
-        before = self._saved_error()
-        alike = says_the_same(before, error)
-        if self._reacted or (alike and not before.endswith(TAKEN_BACK)):
+        if self._reacted or (firm and not firm.undone):
             return False
-        settled = alike and (self._replaying or not undo.edited)
-        if not self._on_all(self._failures.held is None and undo.is_possible(settled)):
+        if not self.verdicts.on_all(self._failures.held is None and undo.is_possible(bool(firm) and not undo.edited)):
             return False
         try:
             ready = undo.prepare()
         except Exception:
             logger.exception("a failed group's stock commands can't be taken back")
             ready = False
-        if not self._on_all(ready):
+        if not self.verdicts.on_all(ready):
             return False
         undo.run()
         for part in undo.parts:
@@ -230,77 +293,100 @@ class Applier:
                 self._share_values(part)
         return True
 
-    def _saved_error(self) -> str:
-        return self.saved.error if self.saved and self.saved.status == "failed" else ""
-
-    def _on_all(self, here: bool) -> bool:
-        self._comm.minimum(votes := np.array([float(here)]))
-        return bool(votes[0])
-
     def _sum_up(self, parts: Sequence[Command], results: list[Result]) -> Result:
-        pieces, decided = sum(it.pieces for it in results), self._compare(results)
-        for place, (fate, rank) in enumerate(decided):
+        pieces = sum([it.pieces for it in results])
+        decided = [(it.fate, 0) for it in results]
+        if not all([it.decided for it in results]):
+            decided = self.verdicts.compare(results)
+        for place, ((fate, rank), own) in enumerate(zip(decided, results, strict=True)):
             if fate == "failed":
-                own = results[place].error if results[place].fate == "failed" else ""
-                raised = (self._comm.rank, rank) if own else (rank,)
-                reason = self._comm.broadcast(own.encode(errors="replace") if rank == self._comm.rank else None, rank)
-                return Result(fate, True, pieces, raised, _name_of(parts, place) + reason.decode())
-        if missed := [str(place) for place, (fate, _) in enumerate(decided, 1) if fate != "applied"]:
-            error = f"all {len(parts)} commands ran, but these touched no cell or point: {', '.join(missed)}"
-            return Result("missed", True, pieces, error=error)
+                failure = own if own.decided else self.verdicts.explain(own, fate, rank)
+                return _at(parts, place, failure)._replace(pieces=pieces, part=place + 1)
+        if short := [place for place, (fate, _) in enumerate(decided, 1) if fate == "partial"]:
+            shortfall = sum([it.shortfall for it in results if it.shortfall], Shortfall())
+            return Result("partial", True, pieces, part=short[0], shortfall=shortfall)
+        if missed := [place for place, (fate, _) in enumerate(decided, 1) if fate != "applied"]:
+            error = f"all {len(parts)} commands ran, but these touched no cell or point: {', '.join(map(str, missed))}"
+            return Result("missed", True, pieces, error=error, part=missed[0])
         return Result("applied", True, pieces)
 
-    def _compare(self, results: list[Result]) -> list[tuple[Fate, int]]:
-        ranks = [it.raised[-1] if it.raised else self._comm.rank for it in results]
-        votes = np.array([vote_for(it.fate, rank) for it, rank in zip(results, ranks, strict=True)], np.float64)
-        self._comm.minimum(votes)
-        return [read_vote(vote) for vote in votes.tolist()]
-
-    def _check(self, command: Command, arrays: Arrays, checking: bool) -> str:
-        target = self.targets[command.key]
-        try:
-            arguments = self._arguments(target, command, arrays)
-            if check := target.handlers[command.name].check:
-                if checking:
-                    check(target, **arguments)
-            elif command.stock and isinstance(target, Fielded) and self._rules == PRESENT_RULES:
-                _check_write(target, arguments)
-        except Exception as failure:
-            return describe(failure)
-        return ""
-
-    def _perform(self, command: Command, arrays: Arrays, undo: Undo | None = None) -> Result:
+    def _perform(
+        self,
+        command: Command,
+        arrays: Arrays,
+        undo: Undo | None = None,
+        staged: Staged | None = None,
+        agreed: Fate | None = None,
+        found: dict[str, Any] | None = None,
+    ) -> Result:
+        edited = self._bindings.edited
+        edited.clear()
         with undo.recording(command) if undo else nullcontext():
-            fate, pieces, error = self._handle(command, arrays)
-        self.end_bounds()
+            result = self._handle(command, arrays, staged, found, is_promised=agreed is not None)
+        self._edited[command.stock].update(edited)
+        self._bindings.end_bounds()
+        if agreed:
+            result = result._replace(fate=agreed, decided=True)
+        elif self._may_fail(command):
+            result = self.verdicts.conclude(result)
         if not command.stock:
             self.doubt_bindings()
-        if command.key in self._holders and self._rules == PRESENT_RULES:
+        if command.key in self._holders and self.rules >= VETTED_FORMAT:
             self._share_values(command)
-        if (failed := self._on_effects(command.effects)) and fate != "failed":
-            fate, error = "failed", failed
-        return Result(fate, False, pieces, (self._comm.rank,) if fate == "failed" else (), error)
+        if (error := self._on_effects(command.effects)) is None:
+            return result
+        return self.conclude_reactions(error, result)
 
-    def _handle(self, command: Command, arrays: Arrays) -> tuple[Fate, int, str]:
+    def conclude_reactions(self, error: str, result: Result = _FIT) -> Result:
+        """Collective, once a command's reactions have run. A failure of the command itself stays its outcome."""
+        self._reacted = True
+        self.doubt_bindings()
+        has_failed = result.fate == "failed" and result.decided
+        own = self._failure(Cause.REACTION, error) if error else _FIT if has_failed else result
+        verdict = self.verdicts.conclude(own)
+        return result if has_failed else verdict
+
+    def _handle(
+        self, command: Command, arrays: Arrays, staged: Staged | None, found: dict[str, Any] | None, is_promised: bool
+    ) -> Result:
+        """`is_promised` says that the other ranks already take it for done, so only the job's end can deny that."""
         target = self.targets.get(command.key)
-        found = self._find_ghosts(target, command)
+        found = self._find_ghosts(target, command) if found is None else found
         if target is None:
-            return "deleted", 0, ""
+            return _ABSENT
         try:
-            arguments = self._arguments(target, command, arrays) | found
-            pieces = target.handlers[command.name].apply(target, **arguments)
+            if not staged:
+                arguments = self._arguments(target, command, arrays) | found
+                if not (command.stock and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT):
+                    return self._call_handler(target, command, arguments)
+                staged = self._stage(target, command, arguments)
+            target.write(staged.commit)
+            return self._result_of(staged)
         except BaseException as failure:
-            if isinstance(failure, Exception):
+            if isinstance(failure, Exception) and not is_promised:
                 logger.exception("the handler of %s.%s raised", target.spec.name, command.name)
             else:
-                self._failures.hold(failure)
-            target.commanded()
-            return "failed", 0, describe(failure)
-        if pieces != 0:
-            target.commanded()
-        elif command.stock or any(it.type == "region" for it in target.spec.commands[command.name].params.values()):
-            return "missed" if self._rules > 1 else "applied", 0, ""
-        return "applied", pieces or 0, ""
+                self._failures.hold(failure, spoils=is_promised)
+            return self._failure(Cause.HANDLER, describe(failure))
+
+    def _call_handler(self, target: Steerable, command: Command, arguments: dict[str, Any]) -> Result:
+        pieces = target.handlers[command.name].apply(target, **arguments)
+        declared = target.spec.commands[command.name].params.values()
+        if pieces == 0 and self.rules > 1 and (command.stock or any([it.type == "region" for it in declared])):
+            return Result("missed")
+        return Result("applied", False, pieces or 0)
+
+    def _stage(self, target: Fielded, command: Command, arguments: dict[str, Any]) -> Staged:
+        with np.errstate(all="ignore"):
+            staged = stage(target, command.name, **arguments)
+        return staged if self.rules >= _PARTIAL_FORMAT else staged._replace(shortfall=None)
+
+    def _result_of(self, staged: Staged) -> Result:
+        fate: Fate = "partial" if staged.shortfall else "applied" if staged.pieces else "missed"
+        return Result(fate, False, staged.pieces, shortfall=staged.shortfall)
+
+    def _failure(self, cause: Cause, error: str) -> Result:
+        return Result("failed", False, 0, (self._comm.rank,), error, cause)
 
     def _share_values(self, command: Command) -> None:
         """Collective. A rank that declares these parameters later must start from what commands have made of them."""
@@ -313,37 +399,42 @@ class Applier:
 
     def _find_ghosts(self, target: Steerable | None, command: Command) -> dict[str, Any]:
         """Collective for whatever looks like a stock write to the points in a region. Format 1 went by position."""
-        by_id = "ids" in command.args or (self._rules == PRESENT_RULES and command.blob and command.blob.param == "ids")
-        if not (command.stock and by_id and isinstance(command.args.get("region"), list | dict) and self._rules > 1):
+        by_id = "ids" in command.args or (self.rules >= VETTED_FORMAT and command.blob and command.blob.param == "ids")
+        if not (command.stock and by_id and isinstance(command.args.get("region"), list | dict) and self.rules > 1):
             return {}
         points = target if isinstance(target, Points) else None
-        ghosts = follow_owners(self._comm, points, command.args["region"], as_format_2=self._rules == 2)
+        ghosts = follow_owners(self._comm, points, command.args["region"], as_format_2=self.rules == 2)
         return {"ghosts": ghosts} if points else {}
 
     def _arguments(self, target: Steerable, command: Command, arrays: Arrays) -> dict[str, Any]:
         arguments = params.bind(target.spec, target.spec.commands[command.name].params, command.args)
         if arrays:
             arguments.update(zip([blob.param for blob in command.uploads], arrays, strict=True))
-        if command.stock and isinstance(target, Parameters) and self._rules == PRESENT_RULES:
+        if command.stock and isinstance(target, Parameters) and self.rules >= VETTED_FORMAT:
             return target.conform(arguments)
         return arguments
 
 
-def met_no_refusal(saved: Outcome) -> bool:
-    """Whether the library let it write. A handler is refused with a UsageError, or with a read-only array."""
-    if saved.status == "failed":
-        return bool(saved.error) and "UsageError" not in saved.error and "read-only" not in saved.error
-    return saved.status in ("applied", "missed")
-
-
-def is_librarys_refusal(parts: Sequence[Command], error: str) -> bool:
-    """Whether the part that was rejected has no check of the solver's own."""
-    return any(it.key and not it.checked and error.startswith(_name_of(parts, at)) for at, it in enumerate(parts))
+def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:
+    """A refusal, unless the object is declared as it was when the command was logged."""
+    declared = spec.commands.get(command.name)
+    is_write = command.stock and spec.kind != "parameters"
+    if declared is None or declared.stock != command.stock:
+        problem = f"has no {'stock' if command.stock else 'own'} command {command.name!r}"
+    elif is_write and command.args.get("field") not in spec.fields:
+        problem = f"has no field {command.args.get('field')!r}"
+    elif not is_write and (lacking := {*command.args, *[it.param for it in command.uploads]} - declared.params.keys()):
+        problem = f"has no parameter {min(lacking)!r} for {command.name}"
+    elif change := changed_unit(command.units, units_of(spec, command)):
+        problem = f"has changed: {change}"
+    else:
+        return None
+    return refusal(Cause.DECLARATION, f"{spec.name} {problem}")
 
 
 def _check_write(target: Fielded, arguments: dict[str, Any]) -> None:
     """Raise unless a stock write would reach the solver, at the right cells."""
-    if not len(target.columns()[0]):
+    if target.is_empty:
         return
     target.check_writable(field := arguments["field"])
     array = target.array(field)
@@ -354,5 +445,33 @@ def _check_write(target: Fielded, arguments: dict[str, Any]) -> None:
         check_components(field, arguments["values"], array)
 
 
-def _name_of(parts: Sequence[Command], place: int) -> str:
-    return f"command {place + 1} of {len(parts)}: " if len(parts) > 1 else ""
+def _runs_solvers_code(target: Steerable | None, command: Command) -> bool:
+    """Whether a stock write could still fail on this rank after its checks."""
+    if not (command.stock and isinstance(target, Fielded)):
+        return False
+    binding = target.bound.get(command.args.get("field", ""))
+    return target.on_edit is not None or (binding is not None and binding.writes_may_fail)
+
+
+def _field_of(command: Command) -> tuple[str, Any]:
+    field = command.args.get("field")
+    return command.key, field if command.stock and isinstance(field, str) else None
+
+
+def _first_own(parts: Sequence[Command]) -> int:
+    return next((place for place, it in enumerate(parts) if not it.stock), len(parts))
+
+
+def _at(parts: Sequence[Command], place: int, result: Result) -> Result:
+    """The result of one part, as that of the whole."""
+    if len(parts) == 1:
+        return result
+    return result._replace(error=f"command {place + 1} of {len(parts)}: {result.error}", part=place + 1)
+
+
+def _sequel(command: Command, result: Result, changed: tuple[str, ...]) -> str:
+    """What a failure has left behind, in words."""
+    words = f"; what was written to {changed[0]}{' and more' * (len(changed) > 1)} stays" if changed else ""
+    if 0 < result.part < len(command.parts):
+        words += f"; the commands after command {result.part} did not run"
+    return words + "; those before it were taken back" * result.undone

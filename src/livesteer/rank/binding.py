@@ -108,6 +108,7 @@ class Bindings:
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
         self.writes: dict[Binding, Finish] = {}  # The ones that the running handler has begun.
+        self.edited: set[str] = set()  # Each "object.field" that has been edited since a command last began.
         self.bounded: list[dict[str, Any]] = []  # The bounds of the meshes that have been given any.
         self._functions: WeakValueDictionary[Hashable, Function] = WeakValueDictionary()
 

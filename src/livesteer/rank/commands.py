@@ -2,7 +2,8 @@
 
 A batch is the entries that a resume has moved here, the scheduled actions that are due, the entries whose saved step
 this is, and then, once none of those are left, the entries that the ballot chose. What an earlier attempt refused
-is refused again, and any other outcome that differs from the saved one is sent to the log as a revision.
+is refused again. Any other command must end as the log says. If it doesn't, the attempt has gone *astray*: it raises,
+and nothing of it is shown or saved from then on. Only an outcome that `revise` names is replaced in the log.
 
 Every branch here depends only on what all ranks know alike, or on the result of a reduction, so all of them make the
 same collective calls.
@@ -15,7 +16,7 @@ import math
 from binascii import crc_hqx
 from collections.abc import Callable, Sequence
 from time import perf_counter
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from msgspec.structs import replace
@@ -26,9 +27,11 @@ from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
     CANCEL,
     GROUP,
+    KINDS,
     RAN,
     SCHEDULE,
     STOP,
+    Cause,
     Command,
     Outcome,
     Progress,
@@ -36,23 +39,24 @@ from livesteer.model.entries import (
     held_until,
     short_hash,
     times_differ,
+    unknown_kind,
 )
 from livesteer.model.errors import UsageError
-from livesteer.model.failing import says_otherwise
 from livesteer.model.spec import name_in
-from livesteer.rank.applier import PRESENT_RULES, Applier, Arrays, Result, is_librarys_refusal, met_no_refusal
+from livesteer.rank.applier import VETTED_FORMAT, Applier, Arrays
+from livesteer.rank.binding import Bindings
 from livesteer.rank.comm import Communicator, Counting
-from livesteer.rank.doubts import Doubts, with_keys
 from livesteer.rank.ending import Sealer, cannot_pass
 from livesteer.rank.failures import Failures, describe
-from livesteer.rank.fates import Fates
+from livesteer.rank.fates import Fates, shared
 from livesteer.rank.ledger import Ledger, decode_command
 from livesteer.rank.model_times import ModelTimes
 from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.rank.overruns import Stopwatch
 from livesteer.rank.payloads import Payloads
-from livesteer.rank.repeats import FINAL, Repeats, is_declared
+from livesteer.rank.repeats import FINAL, Repeats
 from livesteer.rank.schedules import Moment, Pace, Schedules
+from livesteer.rank.verdicts import Result, refusal
 from livesteer.wire import codec
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt, may_have_raised
 
@@ -62,7 +66,12 @@ NOTHING: frozenset[str] = frozenset()
 
 class Commands:
     def __init__(
-        self, comm: Communicator, opening: AttemptStart, source: LogSource, writer: FrameWriter | None
+        self,
+        comm: Communicator,
+        opening: AttemptStart,
+        source: LogSource,
+        writer: FrameWriter | None,
+        bindings: Bindings,
     ) -> None:
         script = opening.script
         self.resumed = resumed = opening.progress or Progress(script.run_id, -1, 0, genesis(script.run_id))
@@ -77,7 +86,8 @@ class Commands:
         mailbox = writer.mailbox if writer else None
         self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self._payloads, mailbox)
         self.failures = Failures(self._comm)
-        self._applier = Applier(self._comm, self._react, self.incarnations, self.failures, not self._attempt)
+        self._applier = Applier(self._comm, bindings, self._react, self.incarnations, self.failures, self._attempt == 1)
+        self._bindings, self.agree = bindings, self._applier.verdicts.agree
         self.targets, self.values_elsewhere = self._applier.targets, self._applier.values_elsewhere
         self._uncounted, self._of_format_1 = comm, script.of_format_1
         known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # format 1's are only roughly known
@@ -85,8 +95,8 @@ class Commands:
         dropped = resumed.schedules.keys() & script.skipped
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self._times = ModelTimes(comm)
-        self._repeats = Repeats(script, resumed.index)
-        self._repeated: list[tuple[Receipt, Outcome, Command]] = []  # in this batch, with what the log has saved
+        self._repeats = Repeats(script, resumed.index, opening.revise)
+        self._repeated: list[tuple[Receipt, Outcome]] = []  # in this batch, with what the log has saved
         self._step = self._step_before = resumed.step
         self._time = self._time_before = resumed.time  # the second is the last that was given
         self._to_retime: list[tuple[Receipt, float]] = []  # otherwise as saved, with the model time that was saved
@@ -94,9 +104,8 @@ class Commands:
         self._held_until = -math.inf  # the next entry comes after this step
         self._repeated_at = -math.inf  # a new command's sender may have seen what ran then, effects and all
         self._skipped = {*resumed.skipped, *dropped}
-        self._new_skips = [it for it in opening.skip if it > resumed.index or it in dropped]
-        skipping = bool(dropped) or max(script.skipped, default=0) > resumed.index
-        self._doubts = Doubts(self.incarnations, opening.clues, skipping)
+        self._kinds = set(resumed.kinds)  # Those of the entries that the state is made of.
+        self._acting = 0  # The index of the schedule whose action is running.
         self._warned_of: int | None = None  # the step of a closing
         self._astray = ""  # why this attempt is not the run's, so that nothing of it may be saved
         self._reactions: dict[str, tuple[Callable[[], None], int]] = {}
@@ -129,11 +138,15 @@ class Commands:
     @property
     def busy(self) -> bool:
         """Whether the next boundary needs `apply` even if no entry is due. Ranks may differ in this."""
-        return bool(self.expecting or self._effects or self._fates.unwritten or self._fates.under_way)
+        return bool(self.expecting or self._astray or self._effects or self._fates.unwritten or self._fates.under_way)
 
     @property
     def step(self) -> int:
         return int(self._step)
+
+    @property
+    def index(self) -> int:
+        return self._acting or self.ledger.applied
 
     @property
     def log_format(self) -> int:
@@ -146,7 +159,7 @@ class Commands:
 
     @property
     def _now(self) -> Moment:
-        return Moment.after(self._before, self._step, self._time)
+        return Moment.after(self._before, self._step, self._time, self.untimed_call)
 
     @property
     def _before(self) -> Moment:
@@ -155,10 +168,6 @@ class Commands:
     def react(self, effect: str, reaction: Callable[[], None], per_step: int) -> None:
         self._reactions[effect] = reaction, per_step
         self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.items())), 0)
-
-    def doubt(self, name: str) -> int | None:
-        """Call it for a `delete` that is not counted. Returns a command for which it is unclear what that means."""
-        return self._doubts.add(name, self._schedules.waiting, self._repeats.actions)
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
@@ -174,35 +183,37 @@ class Commands:
 
         It stops short of `last` once handlers have taken `allowed_s`, or a reaction has had its turns.
         """
-        if self._step > self._repeats.closing_step:
-            self._astray = cannot_pass(self._repeats.next_closing())
-            raise UsageError(self._astray)
+        if self._astray or self._step > self._repeats.closing_step:
+            self._go_astray(self._astray or cannot_pass(self._repeats.next_closing()))
         fates = self._fates
         if fates.unwritten:
             fates.write(None)
         if fates.under_way:
             fates.settle(self.ledger.batches_everywhere)
         self._compare_times()
+        self.untimed_call |= self._time is None  # Another rank may have given none.
         if self._has_next(last) or self._due_actions():
             self._run_batch(last, allowed_s)
             self._raise_held()
         if self._schedules.waiting:
-            self._revise_actions(self._step)
+            self._revise_actions(self._step + (not self.untimed_call))
         return self.take_effects()
 
     def take_effects(self) -> frozenset[str]:
         if not self._effects:
             return NOTHING
         effects, self._effects = frozenset(self._effects), set()
-        self._applier.end_bounds()  # these effects may be those of an earlier boundary
+        self._bindings.end_bounds()  # these effects may be those of an earlier boundary
         return effects
 
     def publish(self, time: float, aftermath_s: float = 0.0) -> bool:
         """Call it in `publish`, before anything is shown. Collective. True if there are receipts for the agent.
 
-        Actions for a model time run here if `apply` was not given the time. The next `apply` returns their effects.
+        Timed actions from before format 4 run here if `apply` was given no time. The next returns their effects.
         `aftermath_s` is what the solver has spent on those that the last one returned.
         """
+        if self._astray:
+            raise UsageError(self._astray)
         for receipt in self._fates.unwritten:
             receipt.cost_s += aftermath_s / len(self._fates.unwritten)
         if self._time is None:
@@ -221,11 +232,11 @@ class Commands:
         self._fates.write(time)
         return True
 
-    def checkpoint(self, values: dict[str, dict[str, Any]]) -> bytes:
+    def checkpoint(self, values: dict[str, dict[str, Any]], units: dict[str, dict[str, str]]) -> bytes:
         if self.applying:
             raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
-        if self._astray:
-            raise UsageError(self._astray)
+        if why := self._astray or self.failures.spoiled:
+            raise UsageError(why)
         ledger = self.ledger
         if self._sealer.is_taken_over():
             raise UsageError(
@@ -247,6 +258,8 @@ class Commands:
                 time=self._time_before if self._time is None else self._time,
                 attempt=self._forks_seen,
                 effects=sorted(self._effects),
+                units=units,
+                kinds=sorted(self._kinds),
             )
         )
 
@@ -345,12 +358,9 @@ class Commands:
         self.applying, self._batch_full = True, False
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
-            if self._reacted:
-                self.failures.share()
             self._fates.compare(ledger.batches, at_once=bool(self._repeated))
         finally:
-            self.applying = False
-            self.failures.end_batch()
+            self.applying, self._acting = False, 0
         self._revise()
         batch_s = clock.held_s() - began_s
         for receipt in self._fates.unwritten:  # its own clock has run on while other processes had the core
@@ -397,6 +407,8 @@ class Commands:
             result, saved = Result("skipped", True), None
         elif saved and saved.status in FINAL and self._repeats.binds(saved):
             result = self._refuse_again(command, saved, self._rules_of(index, command))
+        elif not command.key and command.name not in KINDS:
+            self._go_astray(f"the command log {unknown_kind(command.kinds)}")
         elif not command.key and command.name == SCHEDULE:
             result = self._schedule(index, command, saved)
         elif not command.key and command.name == CANCEL:
@@ -409,8 +421,9 @@ class Commands:
         if saved and saved.closing and saved.status in FINAL and not self._repeats.is_old_closing(saved):
             receipt.step, receipt.time = saved.step or 0, saved.time  # It changes nothing, so it may be passed later.
         receipt.closing = saved.closing if saved else self._closing
-        self._note(receipt, saved, command)
+        self._note(receipt, saved)
         if not command.key:
+            self._kinds.update(command.kinds & KINDS)
             self._run_actions(self._before if overdue else None)
         return None if saved else command
 
@@ -425,86 +438,79 @@ class Commands:
             logger.warning("%s comes before the solver's work after that step's apply, so results may differ", which)
 
     def _rules_of(self, index: int, entry: Command) -> int:
-        return PRESENT_RULES if entry.after_step is not None else 1 if index <= self._of_format_1 else 2
+        return entry.format or (3 if entry.after_step is not None else 1 if index <= self._of_format_1 else 2)
 
     def _run(self, command: Command, arrays: Arrays, saved: Outcome | None, rules: int) -> Result:
         self._outlived = saved is not None and self._repeats.was_outlived(saved)
-        command, self._applier.saved = self._for_present_objects(command, saved), saved
-        if rules < PRESENT_RULES and (not saved or saved.status == "failed"):  # those releases gave them read-only
+        if rules < VETTED_FORMAT and (not saved or saved.status == "failed"):  # those releases gave them read-only
             for array in arrays:
                 array.flags.writeable = False
-        if not saved:
-            return self._applier.run(command, arrays, rules)
-        if met_no_refusal(saved):
-            return self._applier.repeat(command, arrays, rules)
-        return self._applier.retry(command, arrays, rules, saved)
+        firm = saved if saved and saved.status == "failed" and self._repeats.is_firm(saved) else None
+        return self._applier.run(self._for_present_objects(command, saved), arrays, rules, firm)
 
     def _refuse_again(self, command: Command, saved: Outcome, rules: int) -> Result:
-        if saved.status == "deleted" and rules < PRESENT_RULES and command.key and not command.checked:
+        if saved.status == "deleted" and rules < VETTED_FORMAT and command.key and not command.checked:
             self._outlived = self._repeats.was_outlived(saved)
-            self._react(command.effects)  # as it did then
-        return Result(saved.status, True, 0, saved.ranks, saved.error)
+            if (error := self._react(command.effects)) is not None:  # as it did then
+                self._applier.conclude_reactions(error)
+        return Result(saved.status, True, 0, saved.ranks[:1], saved.error, saved.cause, saved.part)
 
     def _for_present_objects(self, command: Command, saved: Outcome | None) -> Command:
         """One that has run at this step found the object that has its name, however often that has been deleted."""
-        if saved and not saved.moved and saved.step == self._step and self._repeats.binds(saved):
-            return with_keys(command, lambda key: f"{name_in(key)}#{self.incarnations.get(name_in(key), 0)}")
-        return with_keys(command, self._doubts.key_now) if self._doubts.names else command
+        if not (saved and not saved.moved and saved.step == self._step and self._repeats.binds(saved)):
+            return command
+        if name := name_in(command.key):
+            return replace(command, key=f"{name}#{self.incarnations.get(name, 0)}")
+        return replace(command, parts=tuple([self._for_present_objects(it, saved) for it in command.parts]))
 
-    def _note(self, receipt: Receipt, saved: Outcome | None, command: Command | None) -> None:
+    def _note(self, receipt: Receipt, saved: Outcome | None) -> None:
         lapped_at, self._lapped_at = self._lapped_at, perf_counter() - self._comm.blocked_s
         receipt.cost_s = max(self._lapped_at - lapped_at, 0.0)
         self._fates.note(receipt)
-        if saved and command:
-            self._repeated.append((receipt, saved, command))
+        if saved:
+            self._repeated.append((receipt, saved))
+
+    def _go_astray(self, why: str) -> NoReturn:
+        self._fates.unwritten.clear()
+        self._astray = why
+        raise UsageError(why)
+
+    def _disagree(self, saved: Outcome, now: str) -> NoReturn:
+        index, reason = saved.index, f" ({saved.error})" * (saved.status == "failed")
+        self._go_astray(
+            f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. Nothing "
+            f"has been saved. Mend the cause and start again. Or leave it out with skip=[{index}], or accept its new "
+            f"outcome with revise=[{index}]. LIVESTEER_SKIP and LIVESTEER_REVISE do the same, and "
+            f"LIVESTEER_REVISE={index}-{max(self._repeats.last_saved, index)} accepts those of all later commands too"
+        )
 
     def _revise(self) -> None:
-        """Tell the log where this attempt has differed. It finds that out by itself for actions."""
+        """Compare a batch with the log, and tell it what may be changed. It finds that out by itself for actions."""
         repeated, self._repeated = self._repeated, []
-        for receipt, saved, command in repeated:
-            as_saved = (receipt.fate, receipt.step) == (saved.status, saved.step) and not saved.is_provisional
-            if as_saved and not self._fails_otherwise(receipt, saved):
-                if self._skipped and not saved.action and saved.time is not None:
-                    self._to_retime.append((receipt, saved.time))
-                continue
-            what = f"the action of command {saved.index}" if saved.action else f"command {saved.index}"
-            after_skip = any(index in self._skipped for index in self._new_skips)
-            had_run = saved.status in RAN and not after_skip and self._repeats.binds(saved)
-            if had_run and receipt.fate != saved.status and (lack := self._lack(receipt, saved, command)):
-                self._fates.unwritten.clear()
-                self._astray = (
-                    f"{what} was applied at step {saved.step}, and now {lack}; declare the same objects in every "
-                    f"attempt and bind them alike, or resume with skip=[{saved.index}], or the skip that removed it"
+        for receipt, saved in repeated:
+            now = shared(receipt)
+            differs = not saved.ends_like(now) or self._fails_elsewhere(receipt, saved)
+            if differs and self._repeats.is_firm(saved):
+                otherwise = " in another way, or on other ranks" * (now.status == saved.status)
+                self._disagree(saved, f"ends as {now.status}{otherwise}" + f" ({now.error})" * bool(now.error))
+            if differs and self._comm.rank == 0:
+                logger.warning(
+                    "%s was %s in an earlier attempt, and is %s now", saved.subject, saved.status, now.status
                 )
-                raise UsageError(self._astray)
-            if receipt.fate != saved.status and self._comm.rank == 0:
-                logger.warning("%s was %s in an earlier attempt, and is %s now", what, saved.status, receipt.fate)
-            if not saved.action:
+            if saved.action:
+                continue
+            if differs or receipt.step != saved.step or saved.is_provisional:
                 self._note_revision(receipt)
+            elif self._skipped and saved.time is not None:
+                self._to_retime.append((receipt, saved.time))
         self._revise_times()
 
-    def _fails_otherwise(self, receipt: Receipt, saved: Outcome) -> bool:
-        """As the log would judge it, if it had this attempt's outcome from all ranks. Collective."""
-        if saved.status != "failed" or saved.action or not saved.ranks:
+    def _fails_elsewhere(self, receipt: Receipt, saved: Outcome) -> bool:
+        """For two failures that agree about the first rank. Collective."""
+        if saved.status != "failed" or not saved.cause or saved.everywhere or saved.pieces is None:
             return False
-        rank, first = self._comm.rank, receipt.raised[-1]
-        elsewhere = saved.pieces is not None and (rank in receipt.raised) != may_have_raised(rank, saved.ranks)
-        reworded = rank == first and says_otherwise(receipt.error, saved.error)
-        return first != saved.ranks[0] or self._is_so_anywhere(elsewhere or reworded)
-
-    def _lack(self, receipt: Receipt, saved: Outcome, command: Command) -> str:
-        """What this attempt has failed to declare or bind, if that is why a command has ended otherwise. Collective."""
-        parts: Sequence[Command] = command.parts or (command,)
-        if receipt.fate == "deleted":
-            is_gone = any(it.key != f"{name_in(it.key)}#{self.incarnations.get(name_in(it.key), 0)}" for it in parts)
-            on_time = not saved.moved and (receipt.step == saved.step or saved.closing)  # or waited for its object
-            return "no rank has its object" if on_time or not is_gone else ""
-        parts = [self._for_present_objects(it, saved) for it in parts]
-        undeclared = any(it.key in self.targets and not is_declared(self.targets[it.key].spec, it) for it in parts)
-        if self._is_so_anywhere(undeclared):
-            return "its object lacks that command, field or parameter"
-        by_library = receipt.fate == "rejected" and is_librarys_refusal(parts, receipt.error)
-        return f"it can't be ({receipt.error})" if by_library else ""
+        rank = self._comm.rank
+        return self._is_so_anywhere((rank in receipt.raised) != may_have_raised(rank, saved.ranks))
 
     def _revise_times(self) -> None:
         """A skip may have changed the model time of later steps. Collective, and it waits until that is given."""
@@ -518,7 +524,10 @@ class Commands:
     def _revise_actions(self, step: int) -> None:
         """Those that an earlier attempt had run before this step, and that are still waiting in this one."""
         for saved_step, index in self._repeats.take_actions_before(step):
-            if index in self._schedules.waiting:
+            if schedule := self._schedules.waiting.get(index):
+                if self._repeats.has_firm_step(saved := self._repeats.actions[index], self._rules_of(index, schedule)):
+                    untimed = self.untimed_call and "at_time" in schedule.args
+                    self._disagree(saved, "is not due there" + ", since apply is given no time" * untimed)
                 self._note_revision(Receipt(ACTIONS, 0, index, 0, saved_step, None, "scheduled", True))
 
     def _note_revision(self, receipt: Receipt) -> None:
@@ -528,44 +537,30 @@ class Commands:
     def _schedule(self, index: int, schedule: Command, saved: Outcome | None) -> Result:
         if "at_time" in schedule.args:
             self._time_before, self._time = self._times.least((self._time_before, self._time))
+            self.untimed_call |= self._time is None
         schedule = self._for_present_objects(schedule, saved)
         if self._repeats.binds(saved):
             self._schedules.add(index, schedule)
             return Result("applied", True)
         if reason := self._schedules.objection(schedule, self._before):
-            return Result("rejected", True, error=reason)
-        (action,), in_publish = schedule.parts, "at_time" in schedule.args and self.untimed_call
-        parts = action.parts or (action,)
+            return refusal(Cause.SCHEDULE, reason)
+        if "at_time" in schedule.args and self.untimed_call:
+            reason = "an action can be scheduled for a model time only if the simulation calls apply(step, time)"
+            return refusal(Cause.SCHEDULE, f"{reason}; schedule it for a step instead")
+        (action,) = schedule.parts
         overload = self._schedules.overload(schedule, self._first, self._before, self._step, self.pace)
-
-        def objection(place: int) -> str:
-            return (self._needs_apply(parts[place]) if in_publish else "") or overload
-
-        if refusal := self._applier.vet(parts, objection):
-            return refusal
+        if refused := self._applier.vet_action(action.parts or (action,), overload):
+            return refused
         self._schedules.add(index, schedule)
         self._note_action(index, Result("scheduled", True))
         return Result("applied", True)
-
-    def _needs_apply(self, action: Command) -> str:
-        """Why an action can't run in `publish`: the solver would have to respond before its next step.
-
-        It may also take its fields back after `apply`, as from a copy for an accelerator.
-        """
-        spec = self.targets[action.key].spec
-        if spec.kind != "parameters" or set(action.effects) - self._reactions.keys():
-            return (
-                f"{spec.name}.{action.name} can be scheduled for a model time only if the simulation calls "
-                "apply(step, time); schedule it for a step instead"
-            )
-        return ""
 
     def _cancel(self, index: int) -> Result:
         saved, resumed = self._repeats.actions.pop(index, None), self.resumed
         if saved and index <= resumed.index and index not in resumed.schedules and saved.step == resumed.step:
             saved = None  # it had ended when the checkpoint was taken
         if self._schedules.remove(index) is None and not (saved and saved.status == "cancelled"):
-            return Result("rejected", True, error=f"command {index} has no action that is still to run")
+            return refusal(Cause.SCHEDULE, f"command {index} has no action that is still to run")
         self._note_action(index, Result("cancelled", True))
         return Result("applied", True)
 
@@ -575,36 +570,45 @@ class Commands:
     def _run_actions(self, moment: Moment | None = None) -> None:
         for index in self._schedules.due(moment) if moment else self._due_actions():
             if schedule := self._schedules.remove(index):
-                saved, rules = self._repeats.actions.get(index), self._rules_of(index, schedule)
-                action = schedule.parts[0]
-                if saved:
-                    self._repeats.note_run(index)
-                    self._repeated_at = self._step
-                if not saved or saved.status not in FINAL:
-                    self._note_action(index, self._run(action, (), saved, rules), saved, action)
-                elif saved.status != "cancelled":  # which its cancellation will say
-                    self._note_action(index, self._refuse_again(action, saved, rules))
+                self._run_action(index, schedule)
 
-    def _note_action(
-        self, index: int, result: Result, saved: Outcome | None = None, action: Command | None = None
-    ) -> None:
+    def _run_action(self, index: int, schedule: Command) -> None:
+        saved, rules, action = self._repeats.actions.get(index), self._rules_of(index, schedule), schedule.parts[0]
+        if saved:
+            self._repeats.note_run(index)
+            self._repeated_at = self._step
+        if saved and saved.status in FINAL:
+            if saved.status != "cancelled":  # which its cancellation will say
+                receipt = self._note_action(index, self._refuse_again(action, saved, rules))
+                receipt.step, receipt.time = saved.step or 0, saved.time
+            return
+        if saved and saved.step != self._step and self._repeats.has_firm_step(saved, rules):
+            self._disagree(saved, f"is due at step {self._step}")
+        self._acting = index if schedule.format else 0  # Earlier formats gave it the index of the last entry.
+        self._note_action(index, self._run(action, (), saved, rules), saved)
+        self._acting = 0
+
+    def _note_action(self, index: int, result: Result, saved: Outcome | None = None) -> Receipt:
         self._actions += 1
-        self._note(Receipt(ACTIONS, self._actions, index, 0, int(self._step), self._time, *result), saved, action)
+        self._note(receipt := Receipt(ACTIONS, self._actions, index, 0, self.step, self._time, *result), saved)
+        return receipt
 
-    def _react(self, declared: Sequence[str]) -> str:
-        error = ""
+    def _react(self, declared: Sequence[str]) -> str | None:
+        """None if no reaction has run, and otherwise why one has failed here, or nothing."""
+        error = None
         if self._outlived:
             declared = [it for it in declared if it != STOP]
         self._effects.update(effects := ("applied", *declared))
         for effect in dict.fromkeys(effects) if self._reactions else ():
             if effect in self._reactions:
                 reaction, per_step = self._reactions[effect]
+                error = error or ""
                 try:
                     reaction()
                 except BaseException as failure:
                     self.failures.hold(failure)
+                    self.failures.watch(describe(failure))
                     error = error or f"the reaction to {effect!r} raised {describe(failure)}"
-                self._applier.note_reaction()
                 self._reacted[effect] = self._reacted.get(effect, 0) + 1
                 self._batch_full |= self._reacted[effect] >= per_step
         return error

@@ -17,25 +17,29 @@ logger = logging.getLogger(__name__)
 class Failures:
     def __init__(self, comm: Communicator) -> None:
         self.held: BaseException | None = None
+        self.spoiled = ""  # Why this rank's state may lack a write that the log has.
         self._comm = comm
         self._watchdog: Timer | None = None
 
-    def hold(self, failure: BaseException) -> None:
-        """The others may be in a solver's collective that this rank has left, and then never finish the batch."""
-        if self.held is None:
-            self.held = failure
-            if self._comm.size > 1:
-                self._watchdog = Timer(_PATIENCE_S, self._give_up, [failure])
-                self._watchdog.daemon = True
-                self._watchdog.start()
+    def hold(self, failure: BaseException, spoils: bool = False) -> None:
+        self.held = failure if self.held is None else self.held
+        if spoils:
+            self.spoiled = f"a write broke off on rank {self._comm.rank}, so resume from a checkpoint ({failure!r})"
+
+    def watch(self, error: str) -> None:
+        """The others may be in a solver's collective that this rank has left, and then never come to meet it."""
+        if self._comm.size > 1 and not self._watchdog:
+            self._watchdog = Timer(_PATIENCE_S, self._give_up, [error])
+            self._watchdog.daemon = True
+            self._watchdog.start()
 
     def share(self) -> None:
-        """Collective, after a batch with reactions. If one failed anywhere, all ranks will raise."""
+        """Collective, after a command has failed. If any rank holds an error, all will raise."""
         told = from_first(self._comm, None if self.held is None else describe(self.held).encode(errors="replace"))
         if told and self.held is None:
             self.held = UsageError(f"a command's reaction or handler raised on rank {told[0]}: {told[1].decode()}")
 
-    def end_batch(self) -> None:
+    def relax(self) -> None:
         if self._watchdog:
             self._watchdog.cancel()
             self._watchdog = None
@@ -45,9 +49,14 @@ class Failures:
             self.held = None
             raise failure
 
-    def _give_up(self, failure: BaseException) -> None:
-        text = "rank %d ends the job, since the others have not finished the step's commands %.0f s after this error"
-        logger.critical(text, self._comm.rank, _PATIENCE_S, exc_info=failure)
+    def _give_up(self, error: str) -> None:
+        logger.critical(
+            "rank %d ends the job. Command code raised here (%s), and %.0f s later the other ranks have not left it, "
+            "so they must be waiting in a collective. Resume from a checkpoint, with skip for that command",
+            self._comm.rank,
+            error,
+            _PATIENCE_S,
+        )
         os._exit(1)
 
 

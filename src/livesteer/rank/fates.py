@@ -1,6 +1,7 @@
 """The ranks decide each command's fate together, so that any one of them, or a checkpoint, can tell it.
 
-It takes one reduction for each batch. That can't be left to the next ballot, since a rank may take a checkpoint before
+Most are decided as they run (applier.py). The rest, which are stock writes that needed no vote, take one reduction
+for each batch. That can't be left to the next ballot, since a rank may take a checkpoint before
 then, alone. So it is started at once, and where the communicator allows, it is finished only when it can hold nobody
 up, or a checkpoint needs it. Until then a receipt speaks only for its own rank, and says so.
 
@@ -17,8 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.frames.receipts import KEPT, ReceiptRings
-from livesteer.model.entries import FATES, Fate, Outcome
-from livesteer.model.failing import is_of_a_group
+from livesteer.model.entries import FATES, Cause, Fate, Outcome
 from livesteer.rank.comm import Communicator
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
@@ -100,7 +100,7 @@ class Fates:
 
     def outcomes(self) -> list[Outcome]:
         """The newest, as all ranks know them once they are settled: revisions, then of actions, then of entries."""
-        return [_shared(it) for it in (*self._revisions, *self._kept[ACTIONS], *self._kept[ENTRIES])]
+        return [shared(it) for it in (*self._revisions, *self._kept[ACTIONS], *self._kept[ENTRIES])]
 
 
 def _decide(receipts: list[Receipt], votes: np.ndarray) -> None:
@@ -108,13 +108,14 @@ def _decide(receipts: list[Receipt], votes: np.ndarray) -> None:
         (receipt.fate, rank), receipt.decided = read_vote(vote), True
         if receipt.fate == "failed":
             receipt.raised = (*receipt.raised, rank)
+            receipt.cause = Cause.HANDLER
 
 
-def _shared(it: Receipt | Outcome) -> Outcome:
+def shared(it: Receipt | Outcome) -> Outcome:
     """Without what only this rank knows. The last rank in `raised` is the first on which anything raised."""
     if isinstance(it, Outcome):
         return it
     if it.raised:
-        is_own = it.fate == "failed" and not is_of_a_group(it.error)
+        is_own = it.fate == "failed" and it.changed is None  # Its fate was compared only after its batch.
         it = replace(it, raised=it.raised[-1:], error="" if is_own else it.error)
     return it.outcome(whole=False)

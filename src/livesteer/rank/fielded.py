@@ -150,6 +150,7 @@ class Fielded(Steerable):
                     bindings.handling = handling
         values = self._read(field)
         self._publisher.withdraw(self, field, values, rows)
+        bindings.edited.add(f"{self.spec.name}.{field}")
         if bindings.handling and (finish := self.bound[field].begin_write(values, rows)):
             bindings.writes[self.bound[field]] = partial(self._finish_write, field, self.table, finish)
         self.unchanged.discard(field)

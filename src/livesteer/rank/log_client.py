@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import BACKLOG_MAX, SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
+from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.run_folder import COPIED_BYTES_PER_S
 from livesteer.rank.takeover import note_attempt, started_file
@@ -39,7 +39,7 @@ class LogClient:
         self._patience_s = RESUME_S  # what is left of the time that failed tries may take, or at closing all tries
         self._closing = False
 
-    def begin(self, progress: Progress | None, skip: list[int], abandons: int) -> tuple[int, Script]:
+    def begin(self, progress: Progress | None, skip: list[int], revise: list[int], abandons: int) -> tuple[int, Script]:
         """This attempt's number, and the entries that it must apply at their saved steps."""
         if progress is None and not skip and self._is_first():
             return 1, Script(self.cluster.run_id, attempt=1)
@@ -49,7 +49,7 @@ class LogClient:
         while not attempt:
             newest = self._call(tree.Fetch(_BEYOND_ANY_LOG)).attempt
             try:
-                attempt = self._ask_to_begin(tree.Begin(nonce, progress, skip, newest, abandons)).number
+                attempt = self._ask_to_begin(tree.Begin(nonce, progress, skip, newest, abandons, revise=revise)).number
             except UsageError:
                 self._show_the_others(progress)
                 raise
@@ -69,13 +69,6 @@ class LogClient:
             for entry in self._call(tree.Fetch(after)).script.entries[: last - after]:
                 after = entry.index
                 yield entry
-
-    def unsaved(self, progress: Progress, script: Script) -> Iterator[Entry]:
-        """The entries that follow the script's. A backlog at most, since clients may be adding more."""
-        after = first = progress.index + len(script.entries)
-        while after < first + BACKLOG_MAX and (page := self._call(tree.Fetch(after)).script.entries):
-            after = page[-1].index
-            yield from page
 
     def download(self, blob: Blob) -> bytes:
         if not self._closing:

@@ -10,9 +10,9 @@ import socket
 import tempfile
 import weakref
 from collections.abc import Callable, Iterable
-from itertools import takewhile
+from itertools import chain, islice, takewhile
 from pathlib import Path
-from typing import IO, TYPE_CHECKING
+from typing import IO, TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -21,7 +21,6 @@ from livesteer.model.cluster import Cluster, LogPlace, load_cluster
 from livesteer.model.entries import FORMAT, Blob, Command, Entry, Outcome, Progress, Script, genesis, unknown_kind
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.comm import Communicator, from_first
-from livesteer.rank.doubts import Clues, gather_clues
 from livesteer.rank.ledger import decode_command
 from livesteer.rank.takeover import Lookout
 from livesteer.wire import codec
@@ -30,7 +29,18 @@ if TYPE_CHECKING:
     from livesteer.rank.log_client import LogClient
     from livesteer.rank.run_folder import RunFolder
 
+_INDICES_MAX = 1 << 20
 logger = logging.getLogger(__name__)
+
+
+class Wishes(NamedTuple):
+    """Arguments of `attach`."""
+
+    resume: bytes | None
+    replay: str | Path | None
+    skip: Iterable[int]
+    revise: Iterable[int]
+    unsteered: bool
 
 
 class Unsaved(Struct, frozen=True):
@@ -67,8 +77,7 @@ class AttemptStart(Struct, frozen=True):
     cluster: Cluster | None = None
     error: str = ""
     unsaved: Unsaved | None = None
-    skip: list[int] = []  # as `attach` was given it
-    clues: dict[str, Clues] = {}
+    revise: list[int] = []  # the commands that may end otherwise than the log says
 
     @property
     def budget(self) -> float:
@@ -103,15 +112,14 @@ class LogSource:
         steered = self._folder and not self._replay
         return AttemptStart(Script(""), cluster=_for_ranks(load_cluster(self._folder or "")) if steered else None)
 
-    def open(self, progress: Progress | None, skip: list[int]) -> AttemptStart:
+    def open(self, progress: Progress | None, skip: list[int], revise: list[int]) -> AttemptStart:
         if self._replay:
             from livesteer.log.script import WholeLog
 
             log = WholeLog.read(self._replay)
             progress = _adopt(progress, log.run_id)
-            script = self._with_blobs(log.replay(progress, skip))
-            clues = gather_clues(progress, script, log.unsaved()) if progress else {}
-            return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()), clues=clues)
+            script = self._with_blobs(log.replay(progress, skip, revise))
+            return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()))
         if not self._folder:
             if not progress:
                 return AttemptStart(Script(""))
@@ -123,11 +131,10 @@ class LogSource:
         cluster = load_cluster(self._folder)
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.run_id)
-        attempt, script = self._client.begin(progress, skip, _abandoned_attempt(cluster.run_id, progress))
+        attempt, script = self._client.begin(progress, skip, revise, _abandoned_attempt(cluster.run_id, progress))
         self.run_folder = RunFolder(Lookout(Path(self._folder), cluster.run_id, attempt), cluster)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
-        clues = gather_clues(progress, script, self._client.unsaved(progress, script)) if progress else {}
-        return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster), clues=clues)
+        return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
 
     def seal(self, attempt: int, step: int, after: int | None, digest: bytes = b"") -> Ending:
         """Close the log, and get the entries that follow `after`, whose hash is `digest`, as far as they can be had."""
@@ -206,13 +213,12 @@ _attached: dict[str, tuple[weakref.ref[LogSource], int, int]] = {}
 
 def open_run(
     comm: Communicator,
-    resume: bytes | None,
-    replay: str | Path | None,
-    skip: Iterable[int],
+    wishes: Wishes,
     folder: str | Path | None,
     node: str | None,
 ) -> tuple[AttemptStart, LogSource, str]:
     """Collective. Also gives this rank's node. Raises UsageError on all ranks if the attempt can't start."""
+    replay = wishes.replay
     # Open MPI passes the environment only to ranks on its own machine, and rank 0 need not be one of those.
     folder = (folder if comm.rank == 0 else None) or os.environ.get("LIVESTEER_DIR")
     named = from_first(comm, os.fsencode(os.path.abspath(folder)) if folder else None)
@@ -221,8 +227,11 @@ def open_run(
         logger.warning("no rank has LIVESTEER_DIR, so the run is not steered; Open MPI needs `-x LIVESTEER_DIR`")
 
     def begin() -> AttemptStart:
-        indices = _indices(skip)
-        return replace(source.open(None if resume is None else _read_progress(resume), indices), skip=indices)
+        skip, revise = _indices("skip", wishes.skip), _indices("revise", wishes.revise)
+        progress = None if wishes.resume is None else _read_progress(wishes.resume)
+        if progress and progress.run_id and not (named or replay):
+            _refuse_unless(wishes.unsteered or os.environ.get("LIVESTEER_UNSTEERED") == "1", progress)
+        return replace(source.open(progress, skip, revise), revise=revise)
 
     node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
     if named and (cluster := _on_first_rank(comm, source.describe).cluster):
@@ -286,11 +295,31 @@ def _read_progress(data: bytes) -> Progress:
     return progress
 
 
-def _indices(skip: Iterable[int]) -> list[int]:
+def _refuse_unless(unsteered: bool, progress: Progress) -> None:
+    if not unsteered:
+        raise UsageError(
+            f"the checkpoint is from the steered run {progress.run_id}, whose log may hold commands after its "
+            f"{progress.index}, and this job has no LIVESTEER_DIR. Resume it with `livesteer run --resume`, or give "
+            "attach the log as `replay`. To go on without those commands, set LIVESTEER_UNSTEERED=1"
+        )
+
+
+def _indices(name: str, given: Iterable[int]) -> list[int]:
+    """An argument's, and those of its environment variable."""
+    variable = f"LIVESTEER_{name.upper()}"
+    spans = [given]
+    for word in os.environ.get(variable, "").replace(",", " ").split():
+        first, dash, last = word.partition("-")
+        if not (first.isdecimal() and (not dash or (last.isdecimal() and int(first) <= int(last)))):
+            raise UsageError(f"{variable} must list commands' indices, as in 3,7-20, and has {word[:50]!r}")
+        spans.append(range(int(first), int(last or first) + 1))
     try:
-        return list(map(operator.index, skip))
+        indices = list(map(operator.index, islice(chain(*spans), _INDICES_MAX + 1)))
     except TypeError as error:
-        raise UsageError(f"skip must be a list of commands' indices: {error}") from error
+        raise UsageError(f"{name} must be a list of commands' indices: {error}") from error
+    if len(indices) > _INDICES_MAX or not all([-(2**63) < it < 2**63 for it in indices]):
+        raise UsageError(f"{name} names more than a log can hold; give {_INDICES_MAX} indices at most")
+    return indices
 
 
 def _adopt(progress: Progress | None, run_id: str) -> Progress | None:

@@ -54,6 +54,8 @@ class Parameters(Steerable):
     def __setitem__(self, name: str, value: Any) -> None:
         if name not in self.values:
             raise UsageError(f"{self.spec.name} has no parameter {name!r}; it has {', '.join(self.values)}")
+        if (bindings := self._publisher.bindings).handling:
+            bindings.edited.add(f"{self.spec.name}.{name}")
         if isinstance(value, float) and type(self.values[name]) is float:  # as a code may do at every step
             value = float(value)
         else:

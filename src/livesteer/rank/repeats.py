@@ -1,5 +1,7 @@
 """What earlier attempts made of the commands that this one has yet to apply. It is the same on all ranks.
 
+An outcome is *firm* unless the attempt was told that it may `revise` it. A firm one must come out the same again.
+
 What `close()` applied came after all the solver's work at that step, so only `close()` repeats it (ending.py).
 
 Logs of formats 1 to 3 let attempts pass a closing, and such *old closings* keep their meaning. If the run ended there,
@@ -10,31 +12,37 @@ the commands wait for `close()`, and if it went on, they are the last that `appl
 from __future__ import annotations
 
 import math
+import re
 from collections import deque
+from collections.abc import Iterable
 
-from livesteer.model.entries import RAN, Command, Outcome, Script
+from msgspec.structs import replace
+
+from livesteer.model.entries import RAN, Outcome, Script
 from livesteer.model.errors import UsageError
-from livesteer.model.spec import ObjectSpec
 
 FINAL = ("rejected", "deleted", "cancelled")  # a client has been told that it never applies
+_OLD_PART = re.compile(r"command (\d+) of \d+: ")
+_OLD_UNDONE = "; those before it were taken back"
 
 
-def is_declared(spec: ObjectSpec, command: Command) -> bool:
-    """Whether the object has the command, and the parameters and the field that it names."""
-    if command.name not in spec.commands:
-        return False
-    if command.stock and spec.kind != "parameters" and command.args.get("field") not in spec.fields:
-        return False
-    return {*command.args, *[it.param for it in command.uploads]} <= spec.commands[command.name].params.keys()
+def _with_fields(saved: Outcome) -> Outcome:
+    """Format 3 stored where a group had failed, and whether it was taken back, only in the words of its error."""
+    if saved.status != "failed" or saved.cause or not (named := _OLD_PART.match(saved.error)):
+        return saved
+    return replace(saved, part=int(named[1]), undone=saved.error.endswith(_OLD_UNDONE))
 
 
 class Repeats:
     """`steps` are those of the first pending entries."""
 
-    def __init__(self, script: Script, applied: int) -> None:
+    def __init__(self, script: Script, applied: int, revise: Iterable[int] = ()) -> None:
         self.steps = deque(script.steps)
-        self.actions = dict(script.actions)
-        self._index, self._outcomes = applied + 1, script.outcomes
+        self.actions = {index: _with_fields(it) for index, it in script.actions.items()}
+        self.last_saved = applied + len(script.steps)
+        self._index = applied + 1
+        self._outcomes = {index: _with_fields(it) for index, it in script.outcomes.items()}
+        self._revise = frozenset(revise)
         self._times, self._unsure = deque(script.times), range(script.unsure[0], script.unsure[1] + 1)
         self._ran = deque(sorted((it.step or 0, it.index) for it in self.actions.values() if it.status in RAN))
         skipped = set(script.skipped)
@@ -89,6 +97,13 @@ class Repeats:
     def binds(self, saved: Outcome | None) -> bool:
         """Whether there is an outcome, and it is known to be what the run made of the command."""
         return saved is not None and (saved.action or saved.revised or saved.index not in self._unsure)
+
+    def is_firm(self, saved: Outcome) -> bool:
+        return self.binds(saved) and saved.index not in self._revise
+
+    def has_firm_step(self, action: Outcome, rules: int) -> bool:
+        """Formats 1 and 2 kept no revisions, and an old closing's place is open, so actions among those may move."""
+        return self.is_firm(action) and rules > 2 and action.index > self._old_closings
 
     def take_actions_before(self, step: int) -> list[tuple[int, int]]:
         """The step and index of those that had run by then, each once."""

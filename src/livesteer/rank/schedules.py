@@ -24,18 +24,21 @@ class Moment(NamedTuple):
     step: int
     time: float | None
     slack: float = 0.0  # how far the time may fall short of a moment that it stands for
+    late: bool = False  # The time was given only to `publish`, where actions ran before format 4.
 
     @classmethod
-    def after(cls, before: Moment, step: int, time: float | None) -> Moment:
+    def after(cls, before: Moment, step: int, time: float | None, late: bool = False) -> Moment:
         """A clock that adds up its steps rounds, so that ten steps of 0.1 come to less than 1."""
         if time is None or before.time is None:
-            return cls(step, time)
+            return cls(step, time, late=late)
         rounding = _SINGLE_ROUNDING if _is_rounded_to_single(time) else _ROUNDING
-        return cls(step, time, max(min(rounding * abs(time), _OF_A_STEP * (time - before.time)), 0.0))
+        return cls(step, time, max(min(rounding * abs(time), _OF_A_STEP * (time - before.time)), 0.0), late)
 
     def reaches(self, schedule: Command) -> bool:
         if "at_step" in schedule.args:
             return bool(self.step >= schedule.args["at_step"])
+        if self.late and schedule.format:
+            return False
         slack = 0.0 if schedule.after_step is None else self.slack  # formats 1 and 2 replay as they ran
         return self.time is not None and bool(self.time + slack >= schedule.args["at_time"])
 

@@ -100,6 +100,11 @@ class Steerable:
         """The same, as clients may see it."""
         return self.part()
 
+    def write(self, commit: Callable[[], None]) -> None:
+        """Carry out a stock write that has been staged."""
+        with np.errstate(all="ignore"):
+            self._handling(lambda _: commit())(self)
+
     def commanded(self) -> None:
         """A command has changed something here, and perhaps the memory of any other object."""
         self._publisher.bindings.end_bounds()

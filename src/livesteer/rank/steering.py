@@ -18,16 +18,16 @@ from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, Param, name_in
+from livesteer.model.units import changed_unit, units_of_values
 from livesteer.rank.boundary import Boundary
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator, Timed, adapt, release
 from livesteer.rank.commands import Commands
 from livesteer.rank.declare import declaring, model_time, spatial_spec
 from livesteer.rank.objects import Mesh, Points, Steerable
-from livesteer.rank.opening import AttemptStart, LogSource, open_run
+from livesteer.rank.opening import AttemptStart, LogSource, Wishes, open_run
 from livesteer.rank.parameters import Parameters
 from livesteer.rank.publisher import Publisher
-from livesteer.wire import codec
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
@@ -39,6 +39,8 @@ def attach(
     resume: bytes | None = None,
     replay: str | Path | None = None,
     skip: Iterable[int] = (),
+    revise: Iterable[int] = (),
+    unsteered: bool = False,
     folder: str | Path | None = None,
     node: str | None = None,
 ) -> Steering:
@@ -49,44 +51,38 @@ def attach(
     run has been started before: then a gateway must answer, so that its commands can be applied again. A run has one
     live attempt, so `attach` is refused while an earlier one is still running.
     `resume` is what `checkpoint` returned. `replay` is a log file, to apply with no steering network.
-    `skip` names commands, by index, to leave behind. Only rank 0's `resume`, `replay`, `skip` and `folder` count.
+    `skip` names commands, by index, to leave behind, and `revise` those that may end otherwise than the log says.
+    $LIVESTEER_SKIP and $LIVESTEER_REVISE add to them, as in 3,7-20. A steered run's checkpoint needs its folder or a
+    `replay`, unless `unsteered` or LIVESTEER_UNSTEERED=1 gives up the commands that came after it.
+    Only rank 0's arguments count, apart from `node`.
     """
     ranks = adapt(comm)
     try:
-        return Steering(ranks, *open_run(ranks, resume, replay, skip, folder, node))
+        return Steering(ranks, *open_run(ranks, Wishes(resume, replay, skip, revise, unsteered), folder, node))
     except UsageError:
         release(ranks)
         raise
 
 
-def _refuse_unless_defaults(made: Parameters, saved: dict[str, Any]) -> None:
-    """A start-up that clears the name makes the same calls as a step that begins afresh, and they need other values."""
-    defaults, name = codec.encode(made.values), made.spec.name
-    made.restore(saved)
-    if codec.encode(made.values) != defaults:
-        raise UsageError(
-            f"this resumed run has deleted {name!r} before declaring it, so it is unclear whether it wants the "
-            f"checkpoint's values. To keep them, leave out that delete when steering.step >= 0; to start from the "
-            f"defaults, declare {name!r} before deleting it"
-        )
-
-
 class Steering:
-    """`step` is the last boundary, and `index` the last command applied, or the one being applied."""
+    """`step` is the last boundary, and `index` the last command applied, or the one that is running.
+
+    A scheduled action has the index of its schedule.
+    """
 
     def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
         self._comm, self._source, self._run_id = comm, source, opening.script.run_id
         self._writer = self._open_writer(opening, node)
         self._publisher, self._objects = Publisher(self._writer), Objects(comm.rank)
         timed = Timed(comm)
-        self._commands = Commands(timed, opening, source, self._writer)
+        self._commands = Commands(timed, opening, source, self._writer, self._publisher.bindings)
         self._ledger, progress = self._commands.ledger, self._commands.resumed
         self._boundary = Boundary(timed, opening, self._writer, self._publisher, self._commands, self._objects)
         self.step, self.attempt = progress.step, opening.attempt
         self._incarnations = self._commands.incarnations
         self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
-        self._doubted_values: dict[str, dict[str, Any]] = {}  # the same, if they were deleted before the first step
-        self._doubted_commands: dict[str, int | None] = {}  # one that waits for each name that was
+        self._resuming = opening.progress is not None
+        self._declared: set[str] = set()  # The names that this rank has declared before the first step.
         self._time = 0.0
         self._begun = self._closed = False
         self._finished = False  # `apply` has been told that its boundary is the last
@@ -107,7 +103,7 @@ class Steering:
 
     @property
     def index(self) -> int:
-        return self._ledger.applied
+        return self._commands.index
 
     @property
     def log_format(self) -> int:
@@ -170,11 +166,10 @@ class Steering:
                 typed[key] = params.typed(param)
         spec = ObjectSpec(name, "parameters", params=typed, effects=effects)  # type: ignore[arg-type]
         with declaring(f"the parameters {name!r}"), self._boundary.upkeep():
+            self._check_units(spec)
             made, steering = self._declare(Parameters, spec), ref(self)
             made.is_running = lambda: (it := steering()) is not None and it.step >= 0
             made.keeps_chosen_types = not self._upgraded
-            if doubted := self._doubted_values.pop(made.key, None):
-                _refuse_unless_defaults(made, doubted)
             made.restore(self._saved_values.pop(made.key, {}) | self._commands.values_elsewhere.pop(made.key, {}))
         return made
 
@@ -182,11 +177,13 @@ class Steering:
         """Delete an object. Call it on every rank, even those that never had the object."""
         if not isinstance(name, str):
             raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
-        dropped = {key: self._saved_values.pop(key) for key in list(self._saved_values) if name_in(key) == name}
-        if not self._begun and name in self._commands.resumed.incarnations and not self._has_anywhere(name):
-            self._doubted_values |= dropped
-            self._doubted_commands[name] = self._commands.doubt(name)
-            return  # it may be starting up as it first did, so commands that wait for this name are still for it
+        if self._resuming and not self._begun and not self._was_declared_anywhere(name):
+            raise UsageError(
+                f"this resumed run deletes {name!r} before declaring it, so it is unclear whether the checkpoint's "
+                "object is meant. If this only clears the name at the start, leave it out when resuming, as with "
+                f"`if steering.step < 0`. If the object is to go, declare {name!r} before deleting it"
+            )
+        self._saved_values = {key: it for key, it in self._saved_values.items() if name_in(key) != name}
         self._commands.values_elsewhere.pop(f"{name}#{self._incarnations.get(name, 0)}", None)
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
         with self._boundary.upkeep():
@@ -229,10 +226,11 @@ class Steering:
 
     def agree(self, value: float) -> float:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
-        voting = not (self._commands.applying or self._finished)
-        if voting and not math.isnan(least := self._boundary.agree(value, self.step)):
+        if self._commands.applying:
+            return self._commands.agree(value)
+        if not self._finished and not math.isnan(least := self._boundary.agree(value, self.step)):
             return least
-        # No ballot is cast in the middle of a batch or after the last, and a ballot can't tell NaN from minus infinity.
+        # No ballot is cast after the last boundary, and a ballot can't tell NaN from minus infinity.
         self._comm.minimum(votes := np.array([value, 1.0] if value == value else [0.0, 0.0], np.float64))
         return float(votes[0]) if votes[1] else math.nan
 
@@ -291,7 +289,9 @@ class Steering:
         for key, commanded in self._commands.values_elsewhere.items():
             values[key] = values.get(key, {}) | commanded
         self._boundary.catch_up()
-        return self._commands.checkpoint(values)
+        units = {key: it for key, it in self._commands.resumed.units.items() if key in self._saved_values}
+        units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
+        return self._commands.checkpoint(values, units)
 
     def close(self) -> frozenset[str]:
         """End the run, and wait until the log has every outcome. Collective.
@@ -343,20 +343,25 @@ class Steering:
         """End what `stop_clock` began, before the next `agree` or `apply`."""
         self._boundary.start_clock()
 
-    def _has_anywhere(self, name: str) -> bool:
-        votes = np.array([-float(name in self._objects.own)])
+    def _check_units(self, spec: ObjectSpec) -> None:
+        key = f"{spec.name}#{self._incarnations.get(spec.name, 0)}"
+        saved = self._commands.resumed.units.get(key, {}) if key in self._saved_values else {}
+        if change := changed_unit(saved, units_of_values(spec)):
+            raise UsageError(
+                f"{spec.name} can't take the checkpoint's values, since {change}. Declare it as it was. To change the "
+                "unit, then read its values, delete it, and declare it again"
+            )
+
+    def _was_declared_anywhere(self, name: str) -> bool:
+        votes = np.array([-float(name in self._declared)])
         self._comm.minimum(votes)
         return bool(votes[0])
 
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if spec.name in self._objects.own:
             raise UsageError(f"an object named {spec.name!r} exists already; delete it first")
-        if not self._begun and (index := self._doubted_commands.get(spec.name)):
-            raise UsageError(
-                f"this resumed run has deleted {spec.name!r} before declaring it, so it is unclear which one command "
-                f"{index} is for. If this is the checkpoint's object, leave out that delete when steering.step >= 0; "
-                f"if it is a new one, declare {spec.name!r} before deleting it"
-            )
+        if not self._begun:
+            self._declared.add(spec.name)
         spec = replace(spec, incarnation=self._incarnations.get(spec.name, 0))
         made = self._commands.targets[spec.key] = kind(spec, self._comm.rank, self._publisher)
         self._objects.add(made)

@@ -2,14 +2,15 @@
 
 There are two series, each numbered from 1. An entry's receipt has the entry's index for its number. The receipts of
 scheduled actions are numbered anew in each attempt, with one for each change: scheduled, and then run or cancelled.
-That series also carries revisions: an entry whose outcome is saved gets a receipt there if this attempt's differs.
+That series also carries revisions: an entry whose outcome is saved gets a receipt there if this attempt changes it.
 """
 
 from __future__ import annotations
 
 from msgspec import Struct
 
-from livesteer.model.entries import FATES, Fate, Outcome
+from livesteer.model.entries import FATES, Cause, Fate, Outcome
+from livesteer.model.shortfall import Shortfall
 
 ENTRIES, ACTIONS = SERIES = (0, 1)
 _RANKS_NAMED_MAX = 64
@@ -34,6 +35,12 @@ class Receipt(Struct, array_like=True, gc=False):
     pieces: int = 0
     raised: tuple[int, ...] = ()  # ranks on which the check or the handler did
     error: str = ""
+    cause: Cause | None = None
+    part: int = 0
+    undone: bool = False
+    everywhere: bool = False
+    changed: tuple[str, ...] | None = None
+    shortfall: Shortfall | None = None
     closing: bool = False
     revises: bool = False
     cost_s: float = 0.0  # to the rank that it held longest
@@ -47,6 +54,10 @@ class Receipt(Struct, array_like=True, gc=False):
             self.raised = tuple(sorted({*self.raised, *other.raised})[:_RANKS_NAMED_MAX])
         if other.error and (not self.error or other.raised[:1] == self.raised[:1]):
             self.error = other.error
+        self.cause = self.cause or other.cause
+        self.changed = other.changed if self.changed is None else self.changed
+        if other.shortfall:
+            self.shortfall = other.shortfall + self.shortfall
 
     def outcome(self, whole: bool) -> Outcome:
         """`whole` says that every rank has been added."""
@@ -57,11 +68,28 @@ class Receipt(Struct, array_like=True, gc=False):
             error = f"the handler raised on rank {self.raised[0]}, whose output says why"
         elif self.fate == "missed" and not error:
             error = "it touched no cell or point; check its region, which must hold a cell's centre, or its ids"
+        elif self.fate == "partial" and not error:
+            error = str(self.shortfall) if whole and self.shortfall else "some of its input did not arrive"
         waiting = self.fate == "scheduled"  # as a revision, it names the step at which the action has not run after all
         step, time = (None, None) if waiting and not self.revises else (self.step, self.time)
-        pieces, action = self.pieces if whole else None, self.series == ACTIONS and (waiting or not self.revises)
-        outcome = (self.index, step, self.fate, pieces, self.raised, error, time, action)
-        return Outcome(*outcome, closing=self.closing, revised=self.revises)
+        return Outcome(
+            self.index,
+            step,
+            self.fate,
+            self.pieces if whole else None,
+            self.raised,
+            error,
+            time,
+            action=self.series == ACTIONS and (waiting or not self.revises),
+            closing=self.closing,
+            revised=self.revises,
+            cause=self.cause,
+            part=self.part,
+            undone=self.undone,
+            everywhere=self.everywhere,
+            changed=self.changed,
+            shortfall=self.shortfall if whole and self.fate == "partial" else None,
+        )
 
 
 class Receipts(Struct, tag=True, array_like=True):

@@ -221,6 +221,7 @@ class Begin(Message):
     after: int
     abandons: int = 0  # an attempt of the sender's own, which need not have ended
     if_heard: bool = False  # a gateway that hears nothing of the last attempt is to leave it to the others
+    revise: list[int] = []  # the commands about which the checkpoint may overrule the log
 
 
 class Seal(Message):

@@ -1,0 +1,220 @@
+"""The log states each fact, and an attempt that disagrees with it stops before anything is saved."""
+
+from __future__ import annotations
+
+import numpy as np
+import pytest
+
+from livesteer import Field, Param, UsageError
+from livesteer.model.entries import Cause
+from tests.races.support import restart_ranks, steer
+from tests.races.test_schedules import Timed, done, run_to
+
+
+class Plant(Timed):
+    """A test changes these attributes between attempts."""
+
+    may_stop = True
+    survey: float | None = 7.0
+    flow_unit = silt_unit = "m3/s"
+    clock = 10
+    has_load = True
+
+    def declare(self):
+        super().declare()
+        self.inlet = self.steering.parameters("inlet", flow=Param(0.0, self.flow_unit), id=Param(0))
+        self.silt, fields = np.full(1, 8.0), {"silt": Field(self.silt_unit, high=20)}
+        pond = self.steering.points("pond", domain=(0, 0, 9, 1), fields=fields)
+        pond.set_rows([self.rank], [(self.rank, 0.5)])
+        pond["silt"] = lambda: self.silt
+
+        def load(target):
+            if self.survey is None:
+                raise FileNotFoundError("survey")
+            target.edit("silt")[...] += self.survey
+
+        if self.has_load:
+            pond.command(load)
+
+        @self.inlet.command
+        def number(target):
+            target["id"] = self.steering.index
+
+        @pond.command
+        def dredge(target, failing: int, first: bool):
+            target.edit("silt")[...] = 0
+            if self.rank == failing and first:
+                raise ValueError("the dredger has sunk")
+            self.least = self.steering.agree(float(self.rank))
+            if self.rank == failing:
+                raise ValueError("the dredger has sunk")
+
+    def time_of(self, step):
+        return (step / self.clock,) if self.clock else ()
+
+
+def outcomes(user):
+    return [it.outcome for it in user.call(lambda run: run.history())]
+
+
+def resume(world, checkpoint=None, **options):
+    """Returns the job once it has stopped, or is past the first attempt's end."""
+    last = world.jobs[0].step
+    restart_ranks(world, checkpoint, **options)
+    world.until(lambda: world.job.ended or world.job.step > last + 25, "the attempt has not caught up")
+    world.run(0.5)
+    return world.job
+
+
+def at_time(user):
+    return done(user, lambda run: run.schedule("inlet", "set", {"flow": 5}, at_time=4.0))
+
+
+@pytest.mark.parametrize(
+    ("send", "change", "words"),
+    [
+        (lambda user: steer(user, "pond", "load"), {"survey": None}, "FileNotFoundError"),
+        (lambda user: steer(user, "pond", "load"), {"has_load": False}, "pond has no own command 'load'"),
+        (lambda user: steer(user, "inlet", "set", flow=5), {"flow_unit": "l/s"}, "was m3/s, and is declared as l/s"),
+        (lambda user: steer(user, "pond", "add", field="silt", value=1), {"silt_unit": "kg"}, "declared as kg"),
+        (at_time, {"flow_unit": "l/s"}, "declared as l/s"),
+        (at_time, {"clock": 8}, "is due at step 32"),
+        (at_time, {"clock": 12}, "is not due there"),
+        (at_time, {"clock": 0}, "since apply is given no time"),
+    ],
+)
+def test_a_confirmed_command_that_would_end_otherwise_stops_a_resume_and_a_replay(
+    boot, monkeypatch, send, change, words
+):
+    world = boot(toy=Plant)
+    user = world.user("ann").ready()
+    assert send(user).status == "applied"
+    run_to(world, 55)
+    before = outcomes(user)
+    for name, value in change.items():
+        monkeypatch.setattr(Plant, name, value)
+    for job in (resume(world), world.replay(55)):
+        assert job.ended and words in job.refusal and "revise=[1]" in job.refusal and job.step <= before[-1].step + 1
+        for rank in job.ranks:
+            with pytest.raises(UsageError, match="Nothing has been saved"):
+                rank.steering._commands.checkpoint({}, {})
+    assert outcomes(user) == before
+    assert not resume(world, revise=[1]).refusal and outcomes(user) != before
+    assert not world.replay(70).refusal
+
+
+def test_a_waiting_command_in_another_unit_is_rejected(boot, monkeypatch):
+    world = boot(toy=Plant)
+    user = world.user("ann").ready()
+    world.job.kill()
+    ticket = user.call(lambda run: run["inlet"].set(flow=5))
+    monkeypatch.setattr(Plant, "flow_unit", "l/s")
+    job = resume(world)
+    ended = user.call(lambda run: ticket.wait())
+    assert (ended.status, ended.cause) == ("rejected", Cause.DECLARATION) and job.ranks[0].inlet["flow"] == 0
+
+
+def test_a_checkpoints_values_are_not_taken_in_another_unit(boot, monkeypatch):
+    world = boot(toy=Plant)
+    run_to(world, 15)
+    monkeypatch.setattr(Plant, "flow_unit", "l/s")
+    assert "the unit of flow was m3/s" in resume(world, world.job.checkpoints[-1]).refusal
+
+
+def test_an_action_has_its_schedules_index_whatever_is_skipped(boot):
+    world = boot(toy=Plant)
+    user = world.user("ann").ready()
+    done(user, lambda run: run.schedule("inlet", "number", {}, at_step=35))
+    steer(user, "inlet", "set", flow=1)
+    run_to(world, 45)
+    checkpoint = world.job.checkpoints[-1]
+    late = steer(user, "inlet", "set", flow=2)
+    job = resume(world, checkpoint, skip=(late.index,))
+    assert {rank.inlet["id"] for it in (world.jobs[0], job, world.replay(job.step)) for rank in it.ranks} == {1}
+
+
+@pytest.mark.parametrize("first", [True, False])
+@pytest.mark.parametrize("shape", [{}, {"like_mpi": True}])
+def test_a_handler_that_raises_on_one_rank_ends_no_run_and_its_outcome_says_what_changed(boot, first, shape):
+    world = boot(toy=Plant, **shape)
+    user = world.user("ann").ready()
+    ended = steer(user, "pond", "dredge", failing=2, first=first)
+    assert (ended.status, ended.cause, ended.ranks, ended.changed) == ("failed", Cause.HANDLER, (2,), ("pond.silt",))
+    assert "the dredger has sunk; what was written to pond.silt stays" in ended.error
+    assert steer(user, "pond", "dredge", failing=-1, first=False).status == "applied"
+    assert {rank.least for rank in world.job.ranks} == {0} and not resume(world).refusal
+
+
+def test_a_write_that_is_clipped_is_partial_and_is_repeated_so(boot):
+    world = boot(toy=Plant)
+    user = world.user("ann").ready()
+    ended = steer(user, "pond", "add", field="silt", value=15, region=(0, 0, 2.5, 1))
+    assert (ended.status, ended.shortfall.clipped, ended.shortfall.changed) == ("partial", 3, 36)
+    assert not resume(world).refusal and outcomes(user) == [ended]
+
+
+class Cycling(Timed):
+    """It begins each cycle of 20 steps with a new object, and `cure` is how its resumed start-up is written."""
+
+    may_stop = True
+    cure = ""
+
+    def declare(self):
+        super().declare()
+        if self.step >= 0 and self.cure:
+            self._make()
+        if self.step < 0 or self.cure != "keep it":
+            self._renew()
+
+    def between_steps(self):
+        if self.step % 20 == 1 and self.step > 1 and not (self.job.resume and self.step == self.job.resume.step + 1):
+            self._renew()
+
+    def _renew(self):
+        self.steering.delete("dye")
+        self._make()
+
+    def _make(self):
+        self.dye = self.steering.parameters("dye", mass=Param(0), hue=Param(0))
+
+
+@pytest.mark.parametrize(
+    ("cure", "hue", "fate"), [("", None, None), ("keep it", 2, "applied"), ("declare it first", 0, "deleted")]
+)
+def test_a_resume_says_whether_its_first_delete_means_the_checkpoints_object(boot, monkeypatch, cure, hue, fate):
+    """Neither the saved value nor the waiting action goes to the other object, and neither is lost by a guess."""
+    world = boot(toy=Cycling)
+    user = world.user("ann").ready()
+    steer(user, "dye", "set", hue=2)
+    done(user, lambda run: run.schedule("dye", "set", {"mass": 4}, at_step=30))
+    world.until(lambda: world.job.checkpoints and world.job.checkpoints[-1].step == 20, "there is no checkpoint")
+    monkeypatch.setattr(Cycling, "cure", cure)
+    restart_ranks(world, world.job.checkpoints[-1])
+    world.until(lambda: world.job.ended or world.job.step > 38, "the attempt has not got on")
+    if not cure:
+        assert "deletes 'dye' before declaring it" in world.job.refusal
+        return
+    assert {(it.dye["hue"], it.dye["mass"]) for it in world.job.ranks} == {(hue, 4 * (fate == "applied"))}
+    assert outcomes(user)[-1].status == fate
+
+
+def test_a_write_for_a_later_object_does_not_reach_the_one_that_a_skip_has_kept(boot):
+    class Replacing(Timed):
+        def declare(self):
+            super().declare()
+            self.dye = self.steering.parameters("dye", mass=Param(0))
+            self.steering.parameters("vat").command(self.replace)
+
+        def replace(self, target):
+            self.steering.delete("dye")
+            self.dye = self.steering.parameters("dye", mass=Param(0))
+
+    world = boot(toy=Replacing)
+    user = world.user("ann").ready()
+    replaced = steer(user, "vat", "replace")
+    world.run(1)
+    user.call(lambda run: run.objects())
+    world.job.kill()
+    ticket = user.call(lambda run: run["dye"].set(mass=4))
+    job = resume(world, skip=(replaced.index,))
+    assert user.call(lambda run: ticket.wait()).status == "deleted" and job.ranks[0].dye["mass"] == 0
