@@ -93,8 +93,11 @@ def test_a_parameter_adds_no_wait_for_a_slow_reduction_and_a_handler_adds_one(bo
     world = boot(toy=Knobbed, step_s=0.05, collective_s=0.05, unevenness=0.0, checkpoint_every=1000)
     user = world.user("ann").ready()
 
+    async def turn():
+        await user.run["knobs"].set(gain=2.0)
+
     def send():
-        user.send() if command == "own" else user.process.create_task(user.run["knobs"].set(gain=2.0))
+        user.send() if command == "own" else user.process.create_task(turn())
 
     send()
     world.run(1)

@@ -478,9 +478,9 @@ class Commands:
     def _disagree(self, saved: Outcome, now: str) -> NoReturn:
         index, reason = saved.index, f" ({saved.error})" * (saved.status == "failed")
         self._go_astray(
-            f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. Nothing "
-            f"has been saved. Mend the cause and start again. Or leave it out with skip=[{index}], or accept its new "
-            f"outcome with revise=[{index}]. LIVESTEER_SKIP and LIVESTEER_REVISE do the same, and "
+            f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. "
+            f"Nothing has been saved. Mend the cause and start again. Or leave it out with skip=[{index}], or accept "
+            f"the change with revise=[{index}]. LIVESTEER_SKIP and LIVESTEER_REVISE do the same, and "
             f"LIVESTEER_REVISE={index}-{max(self._repeats.last_saved, index)} accepts those of all later commands too"
         )
 
