@@ -1,21 +1,21 @@
-"""A listener that takes a gateway's port gets no token from a console that is open."""
+"""A listener that takes a gateway's port gets nothing of use from a console or a link."""
 
 from __future__ import annotations
 
 import asyncio
+import http.client
 import json
 import os
 import socket
 import sys
 import threading
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import pytest
-from aiohttp import ClientSession, web
-from playwright.sync_api import expect
+from aiohttp import web
 
+from livesteer.cli.console import console_link
 from livesteer.front import tokens
-from livesteer.front.proofs import RIDDLES
 from livesteer.model.cluster import split_address
 from tests.console import cloud
 from tests.console.support import Console
@@ -50,7 +50,7 @@ def listener(cluster, answer):
 
     async def start():
         await runner.setup()
-        await web.TCPSite(runner, *address, reuse_port=True).start()  # as only the run's own user can
+        await web.TCPSite(runner, *address, reuse_port=True).start()
 
     (thread := threading.Thread(target=loop.run_forever)).start()
     try:
@@ -61,10 +61,6 @@ def listener(cluster, answer):
         loop.call_soon_threadsafe(loop.stop)
         thread.join()
         loop.close()
-
-
-async def guess(stream, request):
-    await stream.send_json({"type": "Proof", "id": request["id"], "answer": "0", "riddles": [], "pad": [0] * 128})
 
 
 async def hang_up(stream, request):
@@ -83,54 +79,54 @@ def test_the_port_is_not_free_while_a_supervised_gateway_is_down(cluster):
         cluster.wait_ready()
 
 
-@pytest.mark.parametrize("answer", [guess, hang_up])
-def test_an_open_console_sends_no_token_to_another_listener(cluster, page, answer):
-    console = Console(page).open(cluster)
-    cluster.hold("gateway0")
-    with listener(cluster, answer) as heard:
+def opens(cluster, secret):
+    headers = {"Authorization": f"Bearer {secret}"}
+    with closing(http.client.HTTPConnection(cluster.cluster.gateways[0].public, timeout=60)) as connection:
+        connection.request("GET", "/api/session", headers=headers)
+        return connection.getresponse().status == 200
+
+
+@pytest.mark.parametrize("given", ["link", "token"])
+def test_what_a_console_tells_the_ports_next_holder_is_of_no_use(start_cluster, page, given):
+    """The listener is sent a login, and after a reload its own script can read the browser's storage."""
+    cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
+    page.goto(console_link(cluster.connection) if given == "link" else f"{cluster.urls[0]}/#token={cluster.token}")
+    Console(page).drawn()
+    cluster.close()
+    with listener(cluster, hang_up) as heard:
         wait_until(lambda: heard)
-        assert cluster.token not in heard[0]
-        console.shows("#login-problem", "has not proved")
-    expect(page.locator("#token")).to_be_hidden()
-    assert cluster.token not in "".join(heard)
-    assert len({json.loads(it)["riddle"] for it in heard}) == len(heard)
-    cluster.release("gateway0")
-    cluster.wait_ready()
-    console.open(cluster).shows("#state", "running")
-
-
-def test_the_answer_of_another_of_the_runs_gateways_is_no_proof(start_cluster, page):
-
-    cluster = start_cluster(nodes=1, ranks=1, gateways=3, command=COMMAND)
-
-    async def relay(stream, request):
-        async with ClientSession() as session, session.ws_connect(f"{cluster.urls[1]}/api/ws") as other:
-            await other.send_json(request)
-            await stream.send_str(await other.receive_str())
-
-    console = Console(page).open(cluster)
-    cluster.hold("gateway0")
-    with listener(cluster, relay) as heard:
-        wait_until(lambda: heard)
-        assert cluster.token not in heard[0]
-        console.shows("#login-problem", "has not proved")
-    assert len(heard) == 1
-
-
-def test_what_a_reload_shows_another_listener_is_of_no_use(cluster, page):
-    console = Console(page).open(cluster)
-    cluster.hold("gateway0")
-    with listener(cluster, hang_up):
         page.reload()
         assert page.title() == "another's"
-        assert cluster.token not in page.evaluate("JSON.stringify([sessionStorage, localStorage, location.href])")
-    cluster.release("gateway0")
-    cluster.wait_ready()
-    page.reload()  # The console's own script can make nothing of it either.
-    console.shows("#login-problem", "has restarted")
-    page.fill("#token", cluster.token)
-    console.press("Connect")
-    console.drawn()
+        stored = page.evaluate("[sessionStorage, localStorage].flatMap(Object.values)")
+    learnt = {*stored, *(json.loads(it)["token"] for it in heard)}
+    resumed = start_cluster(cluster.folder, nodes=1, ranks=1, command=COMMAND, resume=True)
+    assert opens(resumed, cluster.token) and not any(opens(resumed, secret) for secret in learnt)
+    page.goto(console_link(resumed.connection))
+    Console(page).drawn()
+
+
+def test_a_link_that_is_opened_at_the_ports_next_holder_is_of_no_use(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
+    link = console_link(cluster.connection)
+    cluster.close()
+    with listener(cluster, hang_up):
+        page.goto(link)
+        learnt = page.evaluate("location.hash").partition("=")[2]
+    resumed = start_cluster(cluster.folder, nodes=1, ranks=1, command=COMMAND, resume=True)
+    assert learnt and not opens(resumed, learnt)
+
+
+def test_a_used_link_opens_again_only_in_the_browser_that_used_it(cluster, page, browser):
+    link = console_link(cluster.connection)
+    for tab in (page, page.context.new_page()):
+        tab.goto(link)
+        Console(tab).drawn().shows("#user", "owner")
+    with browser.new_page() as other:
+        other.goto(link)
+        Console(other).shows("#login-problem", "has been used")
+        other.fill("#token", console_link(cluster.connection))
+        other.press("#token", "Enter")
+        Console(other).drawn()
 
 
 def test_a_console_outlasts_restarts_and_reloads_in_turn(cluster, page):
@@ -150,11 +146,11 @@ def test_a_console_outlasts_a_gateway_that_is_long_in_reading_its_tokens(cluster
     os.mkfifo(stalling := cluster.folder / tokens.FOLDER_NAME / f"{'0' * 64}.json")
     page.on("websocket", lambda it: it.on("framesent", lambda _: it in sockets or sockets.append(it)))
     cluster.release("gateway0")
-    while len(sockets) <= RIDDLES and page.inner_text("#state") not in ("signed out", "running"):
+    while len(sockets) <= 3 and page.inner_text("#state") not in ("signed out", "running"):
         page.wait_for_timeout(200)
     with open(stalling, "w"):
         stalling.unlink()
-    assert len(sockets) > RIDDLES
+    assert len(sockets) > 3
     console.shows("#state", "running")
 
 
@@ -170,11 +166,3 @@ def test_over_https_a_reload_outlasts_a_restart(cluster, browser):
         page.go_back()
         page.reload()
         console.drawn()
-
-
-@pytest.mark.xfail(strict=True, reason="bug 121: over plain HTTP, a link runs the script of whoever holds the port")
-def test_a_link_that_is_opened_afresh_shows_another_listener_no_token(cluster, page):
-    cluster.hold("gateway0")
-    with listener(cluster, hang_up):
-        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
-        assert cluster.token not in page.evaluate("location.hash")

@@ -67,7 +67,8 @@ def test_the_demo_restarts_the_dead_and_leaves_the_stopped(tmp_path):
         assert first["rank3"]["node"] == first["agent2"]["node"] == "node2"
         assert stat.S_IMODE((folder / "connection.json").stat().st_mode) == 0o600
         connection = json.loads((folder / "connection.json").read_text())
-        wait_until(lambda: f"{connection['gateways'][0]}/#token={connection['token']}" in printed(folder))
+        wait_until(lambda: f"livesteer console --dir {folder}" in printed(folder))
+        assert connection["token"] not in printed(folder) and "#ticket=" not in printed(folder)
         wait_for_step(run)
         for name, process in first.items():
             loaded_numba = "llvmlite" in Path(f"/proc/{process['pid']}/maps").read_text()

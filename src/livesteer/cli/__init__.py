@@ -10,7 +10,14 @@ import click
 
 from livesteer.model.errors import SteeringError, UsageError
 
-_FAMILIES = ("demo", "cluster", "client", "bulk", "config")  # modules beside this one, each with a list COMMANDS
+_FAMILIES = (
+    "demo",
+    "cluster",
+    "client",
+    "bulk",
+    "console",
+    "config",
+)  # modules with a list COMMANDS
 _LAUNCHING = ("demo", "run", "init", "gateway", "station", "agent", "log", "ps")  # those of the first two families
 
 

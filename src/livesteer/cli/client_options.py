@@ -25,7 +25,7 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, 
 last_kept_option = click.option(
     "--last-kept", is_flag=True, help="If the run has hung or died, answer from its last kept step."
 )
-_OPTIONS = (
+_TARGET_OPTIONS = (
     click.option(
         "--dir",
         "--connect",
@@ -41,15 +41,20 @@ _OPTIONS = (
         help="A file holding your token. [default: the one in connection.json, or $LIVESTEER_TOKEN]",
     ),
     click.option("--ca", type=FILE, help="The certificate to trust, for https:// gateways."),
-    click.option("--timeout", type=float, metavar="SECONDS", help=f"How long to wait. [default: {TIMEOUT_S:g}]"),
-    json_option,
+)
+_timeout_option = click.option(
+    "--timeout", type=float, metavar="SECONDS", help=f"How long to wait. [default: {TIMEOUT_S:g}]"
 )
 
 
-def connection_options(function: Callable[..., Any]) -> Callable[..., Any]:
-    for option in reversed(_OPTIONS):
+def target_options(function: Callable[..., Any]) -> Callable[..., Any]:
+    for option in reversed(_TARGET_OPTIONS):
         function = option(function)
     return function
+
+
+def connection_options(function: Callable[..., Any]) -> Callable[..., Any]:
+    return target_options(_timeout_option(json_option(function)))
 
 
 def connected(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -69,15 +74,19 @@ def open_run(target: str | None, token_file: Path | None, ca: Path | None, timeo
         os.environ["OPENBLAS_NUM_THREADS"] = "1"
     from livesteer.client import connect
 
+    run = connect(target, read_token(token_file), timeout=CONNECT_S if timeout is None else timeout, ca=ca)
+    run.timeout = timeout or TIMEOUT_S
+    return run
+
+
+def read_token(token_file: Path | None) -> str | None:
     try:
         token = token_file.read_text("utf-8-sig") if token_file else None
     except UnicodeDecodeError:
         raise BadRequest(f"{token_file} is not UTF-8 text; save it as UTF-8") from None
     if token is not None and not token.strip():
         raise BadRequest(f"{token_file} is empty; it should hold a token")
-    run = connect(target, token, timeout=CONNECT_S if timeout is None else timeout, ca=ca)
-    run.timeout = timeout or TIMEOUT_S
-    return run
+    return token
 
 
 def split_line(line: str) -> list[str]:

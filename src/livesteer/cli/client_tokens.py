@@ -10,6 +10,7 @@ from pathlib import Path
 import click
 
 from livesteer.cli.client_options import json_option
+from livesteer.cli.console import refuse_shared_output
 from livesteer.front import tokens
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.errors import Unavailable, UsageError
@@ -39,6 +40,7 @@ def add(folder: Path, user: str, steer: bool, out: Path | None) -> None:
     """Make a token and print it. Only its hash is kept, so it can't be shown again. USER appears in the history."""
     load_cluster(folder)
     if out is None:
+        refuse_shared_output("write it in a private one with --out FILE")
         return click.echo(tokens.issue(folder, user, steer))
     from livesteer.client.places import load_connection
 
@@ -51,9 +53,22 @@ def add(folder: Path, user: str, steer: bool, out: Path | None) -> None:
         with open(out, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
             print(json.dumps(theirs), file=file)
     except OSError:
-        tokens.revoke(folder, tokens.Keyring(folder).check(made).id)
+        tokens.revoke_digests(folder, [tokens.digest_of(made)])
         raise
     click.echo(f"Wrote {out}. With it, {user} may {'steer' if steer else 'watch'}.")
+
+
+@token.command()
+@_folder
+def adopt(folder: Path) -> None:
+    """Keep the tokens that an earlier release made. Run this in the folder where you revoke, not in a copy of it."""
+    load_cluster(folder)
+    adopted = tokens.adopt(folder)
+    for permit in adopted:
+        click.echo(f"Kept {permit.id}, of {permit.user}")
+    if not adopted:
+        click.echo("Every token here is in use already.")
+    click.echo("If a gateway has its own copy of the folder, copy tokens/ there.")
 
 
 @token.command("list")

@@ -20,6 +20,7 @@ from typing import Any, cast
 
 from msgspec import Struct
 
+from livesteer.front.sessions import Sessions
 from livesteer.front.tokens import Keyring, Permit
 from livesteer.gateway import Caller, Gateway, memory
 from livesteer.model.errors import Overloaded, Unauthorized
@@ -28,7 +29,10 @@ from livesteer.wire.link import Link
 
 MAGIC_BYTES = 4
 NO_ROOM = "the gateway holds as many requests and unread replies as it can; keep fewer open at once, or try again"
-IN_THE_CLEAR = "a token is not taken in the clear from another machine; use https://, or forward a port to localhost"
+IN_THE_CLEAR = (
+    "a token is not taken in the clear from another machine; use https://, also from a proxy, or forward a port to "
+    "localhost. If you have just sent one, it has crossed the network: revoke it"
+)
 _UNCOUNTED_BYTES = 4 << 10  # each way, on each connection
 _QUEUED_BYTES = 200  # what a message takes in the queue, beside its own
 
@@ -47,7 +51,6 @@ class Limits(Struct):
     subscriptions_max: int = 32  # on one WebSocket
     memory_bytes_max: int = memory.BYTES_MAX
     sweep_s: float = 0.25
-    allow_plain_http: bool = False  # from other machines
 
 
 class Connection(asyncio.Protocol, asyncio.Transport):
@@ -81,11 +84,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self.is_tls = transport.get_extra_info("sslcontext") is not None
         peer = transport.get_extra_info("peername")  # empty for a Unix socket
         self.is_private = (
-            self.is_tls
-            or self.all.limits.allow_plain_http
-            or not peer
-            or public.is_loopback(peer[0])
-            or peer[0] == transport.get_extra_info("sockname")[0]
+            self.is_tls or not peer or public.is_loopback(peer[0]) or peer[0] == transport.get_extra_info("sockname")[0]
         )
         self.all.enter(self)
 
@@ -261,6 +260,7 @@ class Connections:
         self.command_memory = memory.Memory(memory.COMMAND_BYTES)
         self.loop = asyncio.get_running_loop()
         self.clock = self.loop.time
+        self.sessions = Sessions(lambda: self.clock())
         self.open: dict[Connection, None] = {}
         self.counters: Counter[str] = Counter()
         self._strangers: dict[Connection, None] = {}  # oldest first
@@ -280,13 +280,13 @@ class Connections:
         if connection.caller is not None:
             connection.caller.gone = True
 
-    def admit(self, connection: Connection, token: str) -> Caller:
-        """The Caller for a token. The connection then counts as that token's, and is dropped if it is revoked."""
+    def admit(self, connection: Connection, secret: str) -> Caller:
+        """The Caller for a token, ticket or session key. The connection is dropped if that token is revoked."""
         if not connection.is_private:
             self.counters["tokens_in_the_clear"] += 1
             raise Unauthorized(IN_THE_CLEAR)
         try:
-            permit = self.keyring.check(token)
+            permit = self.keyring.check_digest(self.sessions.token_digest(secret))
         except Unauthorized:
             self.counters["bad_tokens"] += 1
             raise

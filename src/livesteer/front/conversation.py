@@ -9,6 +9,7 @@ from typing import Any
 from msgspec import Struct
 
 from livesteer.front.connections import NO_ROOM, Connection
+from livesteer.front.sessions import AskTicket, NewTicket
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized
 from livesteer.wire import api, codec, link, sizes
 
@@ -19,7 +20,7 @@ class Numbered(Struct):
     id: int = 0
 
 
-_DECODER, _NUMBERED = codec.decoder(api.Request), codec.decoder(Numbered)
+_DECODER, _NUMBERED = codec.decoder(api.Request | AskTicket), codec.decoder(Numbered)
 _DECODED_BYTES_MAX = 32 << 20
 _READS = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
 _OF_COMMANDS = frozenset((api.Submit, api.Await))
@@ -135,6 +136,9 @@ class Exchange(Conversation):
         """Close, once what was sent has gone."""
         raise NotImplementedError
 
+    def welcome(self, id: int) -> api.Session:
+        return self.all.welcome(id, self.connection.caller)
+
     def receive(self, request: Any, size: int) -> None:
         kind = type(request)
         if not self.logged_in or kind is api.Login:
@@ -166,7 +170,7 @@ class Exchange(Conversation):
             return self._refuse(request.id, error)
         self.logged_in = True
         connection.on_revoked = lambda: self._refuse(0, Unauthorized("the token has been revoked; ask for a new one"))
-        self.send(self.all.welcome(request.id, connection.caller))
+        self.send(self.welcome(request.id))
 
     def _refuse(self, id: int, error: SteeringError) -> None:
         self.send(api.Failure.of(id, error))
@@ -195,9 +199,22 @@ class Native(Exchange):
             return self.send(request)
         if type(request) is api.Query and self.logged_in:
             return self.ask(request, size, self.send)
+        if type(request) is AskTicket:
+            return self._give_ticket(request)
         self.receive(request, size)
         if self.logged_in:
             source.bytes_max = self.all.limits.request_bytes_max
+
+    def _give_ticket(self, request: AskTicket) -> None:
+        try:
+            if self.logged_in:
+                raise BadRequest("ask for a ticket on a connection of its own")
+            self.all.admit(self.connection, request.token)
+        except SteeringError as error:
+            return self._refuse(request.id, error)
+        assert self.connection.permit is not None
+        self.send(NewTicket(request.id, self.all.sessions.issue_ticket(self.connection.permit)))
+        self.hang_up()
 
 
 def _decode_bounded(data: memoryview) -> tuple[Any, int]:

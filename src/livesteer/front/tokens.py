@@ -3,6 +3,9 @@
 With a file apiece, issuing and revoking need no lock, and gateways that share the folder need no message. Revoking
 adds a file too, so copying the folder in either direction can only spread it. Beside them is the authority by which
 clients know those gateways, so that it is copied with them and lasts as they do.
+
+Release 8e7a9b2 revoked a token by deleting its file, which left it in every copy of the folder. So an earlier release's
+token counts only once it has been adopted, which is done in the original folder alone.
 """
 
 from __future__ import annotations
@@ -30,6 +33,10 @@ REVOKED = ".revoked"
 USER_CHARS_MAX = 64
 ID_CHARS = 8
 DISK_WAIT_S, SWEEP_WAIT_S = 0.25, 0.02
+NOT_ADOPTED = (
+    "the token is from an earlier release, which may have revoked it in another copy of the run's folder. To keep such "
+    "tokens, the run's owner runs `livesteer token adopt` in the original folder, and copies tokens/ to any copies"
+)
 
 
 class Permit(msgspec.Struct, frozen=True):
@@ -37,6 +44,7 @@ class Permit(msgspec.Struct, frozen=True):
     user: str
     can_steer: bool
     issued_at: float  # Unix time
+    adopted: bool = False  # Earlier releases' files lack this.
 
     @property
     def id(self) -> str:
@@ -49,10 +57,21 @@ def issue(folder: str | Path, user: str, can_steer: bool) -> str:
     if not 0 < len(user) <= USER_CHARS_MAX or not user.isprintable() or user != user.strip():
         raise BadRequest(f"a user's name has 1 to {USER_CHARS_MAX} printable characters, and no space at either end")
     token = public.new_token(pin(authority(folder)))
-    permit = Permit(_digest(token), user, can_steer, time.time())
+    permit = Permit(digest_of(token), user, can_steer, time.time(), adopted=True)
     home = Path(folder) / FOLDER_NAME
     _create(home / f"{permit.digest}.json", msgspec.json.encode(permit))
     return token
+
+
+def adopt(folder: str | Path) -> list[Permit]:
+    """Keep the tokens that earlier releases left in this folder. Returns them."""
+    home = Path(folder) / FOLDER_NAME
+    earlier = [permit for permit in permits(folder) if not permit.adopted]
+    for permit in earlier:
+        draft = _draft(home, msgspec.json.encode(msgspec.structs.replace(permit, adopted=True)))
+        os.replace(draft, home / f"{permit.digest}.json")
+        sync_folder(home)
+    return earlier
 
 
 def authority(folder: str | Path) -> bytes:
@@ -75,13 +94,19 @@ def _certificate(authority_pem: bytes) -> str:
     return "".join(authority_pem.decode().partition(ssl.PEM_FOOTER + "\n")[:2])
 
 
-def _create(path: Path, content: bytes) -> None:
-    """Whole or not at all, and only for this user. If two processes race, the first one's stays."""
-    draft = path.with_name(f"{secrets.token_urlsafe(8)}.new")
+def _draft(home: Path, content: bytes) -> Path:
+    """A new file on the disk, for this user alone."""
+    draft = home / f"{secrets.token_urlsafe(8)}.new"
     with open(draft, "xb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
+    return draft
+
+
+def _create(path: Path, content: bytes) -> None:
+    """Whole or not at all. If two processes race, the first one's stays."""
+    draft = _draft(path.parent, content)
     with suppress(FileExistsError):
         os.link(draft, path)
     draft.unlink()
@@ -149,14 +174,18 @@ class Keyring:
     def ban(self, digests: Iterable[str]) -> None:
         """Revoke tokens here, whatever the folder says."""
         self._banned.update(digests)
-        self.permits = {digest: permit for digest, permit in self._found.items() if digest not in self._banned}
+        self.permits = {digest: it for digest, it in self._found.items() if it.adopted and digest not in self._banned}
 
     def check(self, token: str) -> Permit:
-        digest = _digest(token)
+        return self.check_digest(digest_of(token))
+
+    def check_digest(self, digest: str) -> Permit:
         is_sure = digest in self.permits or digest in self._banned or self.refresh(DISK_WAIT_S)
         permit = self.permits.get(digest)
         if permit is None and not is_sure:
             raise Unavailable("this gateway doesn't know the token, and can't read the run's folder just now")
+        if permit is None and digest in self._found and digest not in self._banned:
+            raise Unauthorized(NOT_ADOPTED)
         if permit is None or self.revoked(permit):
             raise Unauthorized("the token is wrong or has been revoked; `livesteer token add` makes a new one")
         return permit
@@ -169,7 +198,7 @@ class Keyring:
 
     def _look(self) -> None:
         """On the thread. A slow reading counts at the next refresh."""
-        self._found = _valid(self._home, self._found)
+        self._found = _valid(self._home, {name: it for name, it in self._found.items() if it.adopted})
         with suppress(FileNotFoundError):
             self.authority = (self._home / AUTHORITY).read_bytes()
 
@@ -197,6 +226,6 @@ def _read(home: Path, digest: str, suffix: str = ".json") -> Permit | None:
     return permit if permit.digest == digest and digest.isascii() else None
 
 
-def _digest(token: str) -> str:
+def digest_of(token: str) -> str:
     """A token has 192 random bits, so a fast hash with no salt is enough, and timing its look-up reveals nothing."""
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()

@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import WSMsgType, web
 
 from livesteer.client.follow import Follower
-from livesteer.front import proofs, text
+from livesteer.front import sessions, text
 from livesteer.front.connections import Connection
 from livesteer.front.conversation import Exchange, Numbered, held_bytes
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
@@ -42,7 +42,11 @@ class Cancel(api.Message):
     """Ends the subscription with this id. It has no answer."""
 
 
-_DECODER = msgspec.json.Decoder(api.Request | Subscribe | Cancel | proofs.Challenge)
+class Session(api.Session):
+    key: str = ""  # The page logs in with this from now on.
+
+
+_DECODER = msgspec.json.Decoder(api.Request | Subscribe | Cancel)
 _AS_ROUTES = (api.Describe, api.History, api.Inspect, api.SetBudget)  # these take their route's options
 
 
@@ -90,8 +94,6 @@ class Browser(Exchange):
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             self.send(api.Failure.of(_id_of(data), BadRequest(f"the message is not a valid request: {error}")))
             return None if self.logged_in else self.hang_up()
-        if isinstance(request, proofs.Challenge):
-            return self._prove(request)
         if not self.logged_in or not isinstance(request, Subscribe | Cancel):
             return self.receive(request, len(data))
         if (old := self._subscriptions.pop(request.id, None)) is not None:
@@ -117,10 +119,10 @@ class Browser(Exchange):
         for task in self._subscriptions.values():
             task.cancel()
 
-    def _prove(self, challenge: proofs.Challenge) -> None:
-        if (authority := self.all.keyring.authority) is None:
-            return self._refuse(challenge.id, Unavailable("this gateway can't read the run's folder just now"))
-        self.send(proofs.prove(challenge, authority, self.all.gateway.index))
+    def welcome(self, id: int) -> Session:
+        assert self.connection.permit is not None
+        key = sessions.session_key(self.connection.permit.digest)
+        return Session(**msgspec.structs.asdict(super().welcome(id)), key=key)
 
     def _subscribe(self, request: Subscribe, size: int) -> None:
         self._subscriptions = {id: task for id, task in self._subscriptions.items() if not task.done()}

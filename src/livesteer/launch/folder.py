@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from livesteer.front.tokens import issue, permits, revoke
+from livesteer.front.tokens import adopt, issue, permits, revoke
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -94,4 +94,5 @@ def issue_owner_token(folder: Path, resumed: bool) -> str:
     """An earlier run's connection file doesn't open a new run. Researchers' own tokens stay valid."""
     if not resumed:
         revoke(folder, OWNER)
+    adopt(folder)
     return issue(folder, OWNER, True)

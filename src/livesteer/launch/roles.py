@@ -97,13 +97,15 @@ def preload(kind: str) -> None:
 
 
 def hold_port(role: Role) -> None:
-    """For a supervisor. Browsers and curl would give their tokens to whoever took a gateway's port while it is down."""
+    """For a supervisor. Whoever took a gateway's port while it is down would be sent users' keys and tokens."""
     if role.kind == "gateway":
+        from livesteer.front.sessions import port_secret
         from livesteer.wire import secure
 
         with suppress(OSError, UsageError):  # the gateway meets the same obstacle, and reports it
             host, port = split_address(load_cluster(role.cluster_folder or role.folder).gateways[role.index].public)
             secure.hold(role.listen or host, port)
+            port_secret()
 
 
 def run(role: Role) -> None:
@@ -215,7 +217,7 @@ async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
 
 
 async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tuple[str, InUse]:
-    from livesteer.front.connections import Limits
+    from livesteer.front import tokens
     from livesteer.front.revocations import Revocations
     from livesteer.front.server import Front
     from livesteer.gateway import Gateway
@@ -230,8 +232,9 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     stack.push_async_callback(log.close)
     gateway = Gateway(cluster, role.index, log, data, role.listen)
     address = _bound(role, place.public)
-    limits = Limits(allow_plain_http=os.environ.get("LIVESTEER_ALLOW_PLAIN_HTTP") == "1")
-    front = Front(gateway, Path(role.folder), place.public, tls, limits, role.listen)
+    if cluster.home == Path(role.folder).stat().st_ino:  # This is the original folder, and not a copy.
+        tokens.adopt(role.folder)
+    front = Front(gateway, Path(role.folder), place.public, tls, listen=role.listen)
     revocations = Revocations(Path(role.folder), cluster, front.connections.keyring)
     gateway.services[tree.Revoked] = revocations.answer
     await _start(gateway, stack)

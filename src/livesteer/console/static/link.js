@@ -1,6 +1,6 @@
-// The connection to the gateway. It logs in, matches answers to requests, and reconnects until the token is refused.
+// The connection to the gateway. It logs in, matches answers to requests, and reconnects until its login is refused.
 
-import { SignedOut, Token } from "./token.js";
+import { Login } from "./login.js";
 import { decode, encodeMessage } from "./wire.js";
 
 const TIMEOUT_S = 5;
@@ -20,13 +20,13 @@ export class Failure extends Error {
 
 const lost = () => new Failure({ code: "unavailable", message: "the gateway can't be reached" });
 
-/** Events: "up" once logged in, "down", and "refused" with a SignedOut as its detail. */
+/** Events: "up" once logged in, "down", and "refused" with the reason as its detail. */
 export class Link extends EventTarget {
   session = null;
-  isSignedOut = false; // until the user gives a token that is accepted
+  isSignedOut = false; // until the user gives a link or token that is accepted
   stepS = 0; // how long the run's steps take
-  #token = new Token();
-  #login = null; // for the present socket, whose listener has proved itself
+  #login = new Login();
+  #refusal = ""; // of the first secret that was tried
   #socket = null;
   #up = false;
   #waiting = new Map();
@@ -35,11 +35,20 @@ export class Link extends EventTarget {
   #retryMs = 0;
   #seen = [0, -1, 0];
 
-  /** With no token, the tab's stored one is used. */
-  open(token = null) {
+  /** With no ticket or token, the browser's stored key is used. */
+  open(secret = "") {
+    this.#login.begin(secret);
+    this.#refusal = "";
+    this.#connect();
+  }
+
+  #connect() {
     clearTimeout(this.#retry);
     if (this.#socket?.onclose) this.#close();
-    if (token !== null) this.#token.set(token);
+    if (!this.#login.secret) {
+      this.isSignedOut = true;
+      return this.dispatchEvent(new CustomEvent("refused", { detail: this.#refusal }));
+    }
     const address = new URL("api/ws", location.href);
     address.protocol = address.protocol.replace("http", "ws");
     const socket = (this.#socket = new WebSocket(address));
@@ -93,23 +102,22 @@ export class Link extends EventTarget {
   }
 
   async position() {
-    return (await this.ask("Login", this.#login)).position;
+    return (await this.ask("Login", { token: this.#login.secret })).position;
   }
 
   async #logIn() {
     const socket = this.#socket;
     try {
-      this.#login = { token: await this.#token.release((fields) => this.#send("Challenge", fields)) };
-      const session = await this.#send("Login", this.#login);
-      this.#token.store();
+      const session = await this.#send("Login", { token: this.#login.secret });
+      this.#login.accepted(session.key);
+      this.#refusal = "";
       // Nothing shown or unsent may carry over to another run or user.
       const differs = (name) => this.session && session[name] !== this.session[name];
       if (["run_id", "user", "can_steer"].some(differs)) return location.reload();
       [this.session, this.isSignedOut, this.#up, this.#retryMs] = [session, false, true, 0];
       this.dispatchEvent(new Event("up"));
     } catch (error) {
-      if (error instanceof SignedOut) this.#drop(error);
-      else if (error.code === "unauthorized") this.#drop(new SignedOut(error.message));
+      if (error.code === "unauthorized") this.#refuse(error.message);
       else if (socket.onclose) this.#drop();
     }
   }
@@ -124,7 +132,7 @@ export class Link extends EventTarget {
   }
 
   #receive(message) {
-    if (message.id === 0 && message.code === "unauthorized") return this.#drop(new SignedOut(message.message));
+    if (message.id === 0 && message.code === "unauthorized") return this.#refuse(message.message);
     const waiter = this.#waiting.get(message.id);
     if (!waiter) return;
     this.#waiting.delete(message.id);
@@ -143,15 +151,16 @@ export class Link extends EventTarget {
     this.#waiting.clear();
   }
 
-  #drop(refusal = null) {
+  #refuse(reason) {
+    this.#refusal ||= reason;
+    this.#login.refused();
+    this.#connect();
+  }
+
+  #drop() {
     this.#close();
-    if (refusal) {
-      this.#token.set(null);
-      this.isSignedOut = true;
-      return this.dispatchEvent(new CustomEvent("refused", { detail: refusal }));
-    }
     this.dispatchEvent(new Event("down"));
     this.#retryMs = Math.min(RETRY_MS_MAX, 2 * this.#retryMs + 200);
-    this.#retry = setTimeout(() => this.open(), this.#retryMs * (0.5 + Math.random() / 2));
+    this.#retry = setTimeout(() => this.#connect(), this.#retryMs * (0.5 + Math.random() / 2));
   }
 }

@@ -4,11 +4,11 @@ import { byId } from "./dom.js";
 import { showState, showStatus } from "./health.js";
 import { History } from "./history.js";
 import { Link } from "./link.js";
+import { secretIn } from "./login.js";
 import { MapView } from "./map.js";
 import { Plots } from "./plots.js";
 import { poll } from "./poll.js";
 import { Steer } from "./steer.js";
-import { hasStoredToken } from "./token.js";
 import { encode } from "./wire.js";
 
 const link = new Link();
@@ -37,21 +37,18 @@ const catalogue = poll(link, 3000, async () => {
   status.wake();
 });
 
-function signOut({ message = "", isStranger = false } = {}) {
+function signOut(reason) {
   showState("signed out");
   document.querySelector("main").hidden = true;
   byId("login").hidden = false;
-  for (const part of byId("login").children) part.hidden = isStranger && part.id !== "login-problem";
-  const advice = isStranger ? " Open your link again only once you know that the gateway is back." : "";
-  byId("login-problem").textContent = message + advice;
+  byId("login-problem").textContent = reason;
 }
 
-/** The token leaves the address, where it would be bookmarked or shown on a shared screen. */
-function takeToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+/** The secret leaves the address, where it would be bookmarked or shown on a shared screen. */
+function openAddress() {
+  const secret = secretIn(location.hash);
   history.replaceState(null, "", location.pathname);
-  if (token) link.open(token);
-  return token;
+  link.open(secret);
 }
 
 link.addEventListener("up", () => {
@@ -64,12 +61,11 @@ link.addEventListener("up", () => {
 });
 link.addEventListener("down", () => showState("reconnecting"));
 link.addEventListener("refused", (event) => signOut(event.detail));
-// After a stranger, a link is a first visit: it may be to another run, which can't answer this page's riddles.
-addEventListener("hashchange", () => (byId("token").hidden ? location.reload() : takeToken()));
+addEventListener("hashchange", openAddress);
 byId("login").onsubmit = (event) => {
   event.preventDefault();
-  link.open(byId("token").value.trim());
+  link.open(secretIn(byId("token").value));
   byId("token").value = byId("login-problem").textContent = "";
 };
 
-if (!takeToken()) hasStoredToken() ? link.open() : signOut();
+openAddress();

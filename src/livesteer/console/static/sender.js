@@ -6,7 +6,6 @@
 import { fate } from "./history.js";
 import { Failure, sleep } from "./link.js";
 import * as outbox from "./outbox.js";
-import { newName } from "./token.js";
 import { encode, encodeMessage, parse } from "./wire.js";
 
 const PASSING = ["unavailable", "overloaded"];
@@ -15,6 +14,7 @@ const ENDED_REST_MS = 2000;
 const TOUCH_MS = 1000;
 const ABANDONED_MS = 10_000; // without a touch, after which a command's tab counts as closed or signed out
 
+const newName = () => [...crypto.getRandomValues(new Uint32Array(4))].map((it) => it.toString(16)).join("-");
 const nameOf = ({ object, command }) => `${object}.${command}`;
 const contentOf = ({ object, command, args }) => encode([object, command, args]);
 

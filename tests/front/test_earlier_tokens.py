@@ -1,0 +1,72 @@
+"""Earlier releases' tokens are kept, and one that they revoked works in no copy of the folder."""
+
+from __future__ import annotations
+
+import json
+import shutil
+import subprocess
+import sys
+from functools import cache
+
+import pytest
+
+import livesteer
+from tests.found.deployment_support import ROOT, deployment, free_ports
+from tests.support import wait_until
+
+
+@pytest.fixture(scope="module")
+def environment_of(tmp_path_factory):
+    @cache
+    def unpack(release: str) -> dict[str, str]:
+        source = tmp_path_factory.mktemp("release")
+        archive = subprocess.run(
+            ["git", "archive", release, "src", "native"], cwd=ROOT, capture_output=True, check=False
+        )
+        if archive.returncode:
+            pytest.skip(f"the repository lacks release {release}")
+        subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
+        subprocess.run([sys.executable, source / "native" / "build.py"], check=True)
+        return {"PYTHONPATH": str(source / "src")}
+
+    return unpack
+
+
+def refusal(site, user: str) -> str:
+    """Why the gateway refuses this user's token, or nothing."""
+    try:
+        with livesteer.connect(json.loads((site.home / f"{user}.json").read_text()), timeout=60) as run:
+            run.status()
+    except livesteer.Unauthorized as error:
+        return str(error)
+    return ""
+
+
+@pytest.mark.parametrize(
+    ("release", "gateway_folder", "step"),
+    [
+        ("8e48277", "original", None),
+        ("8e48277", "copy", "adopt"),
+        ("8e7a9b2", "original", "init"),
+        ("8e7a9b2", "original", "adopt"),
+        ("8e7a9b2", "copy", "adopt"),
+    ],
+)
+def test_only_the_tokens_that_were_not_revoked_are_kept(tmp_path, environment_of, release, gateway_folder, step):
+    earlier = environment_of(release)
+    with deployment(tmp_path) as site:
+        init = ("livesteer", "init", "--port", free_ports(20), "--shm-dir", site.shm)
+        site.must(*init, env=earlier)
+        for user in ("ada", "ben"):
+            site.must("livesteer", "token", "add", user, "--steer", "--out", f"{user}.json", env=earlier)
+        copy = shutil.copytree(site.folder, site.home / "copy")
+        site.call("livesteer", "token", "revoke", "ada", env=earlier)
+        if step == "init":
+            site.must(*init, "--resume")
+        site.start("gateway", "livesteer", "gateway", "--dir", copy if gateway_folder == "copy" else site.folder)
+        if step == "adopt":
+            assert refusal(site, "ada") and "`livesteer token adopt`" in refusal(site, "ben")
+            site.must("livesteer", "token", "adopt")
+            shutil.copytree(site.folder / "tokens", copy / "tokens", dirs_exist_ok=True)
+        wait_until(lambda: not refusal(site, "ben"))
+        assert refusal(site, "ada")

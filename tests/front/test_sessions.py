@@ -1,0 +1,87 @@
+"""Tickets and session keys: what they open, and what ends them."""
+
+from __future__ import annotations
+
+import asyncio
+import subprocess
+
+import aiohttp
+import pytest
+
+from livesteer import Unavailable
+from livesteer.cli.console import console_link
+from livesteer.front import sessions, tokens
+from tests.front.fake import serving
+from tests.system.support import LIVESTEER
+
+
+async def new_ticket(url: str, token: str) -> str:
+    link = await asyncio.to_thread(console_link, url, token)
+    assert link.startswith(f"{url}/#ticket=") and token not in link
+    return link.partition("=")[2]
+
+
+async def log_in(url: str, secret: str) -> dict:
+    async with aiohttp.ClientSession() as web, web.ws_connect(f"{url}/api/ws") as socket:
+        await socket.send_json({"type": "Login", "id": 1, "token": secret})
+        return await socket.receive_json()
+
+
+async def test_a_ticket_works_once_and_has_its_tokens_rights(served):
+    ticket = await new_ticket(served.url, tokens.issue(served.folder, "ben", False))
+    answers = await asyncio.gather(*(log_in(served.url, ticket) for _ in range(4)))
+    (session,) = [it for it in answers if it["type"] == "Session"]
+    assert (session["user"], session["can_steer"]) == ("ben", False)
+    assert sum("has been used" in it.get("message", "") for it in answers) == 3
+    assert await log_in(served.url, session["key"]) == session
+
+
+async def test_a_ticket_expires(served, monkeypatch):
+    early, late = [await new_ticket(served.url, served.token) for _ in range(2)]
+    clock = served.front.connections.clock
+    for ticket, age_s, kind in ((early, sessions.TICKET_S - 100, "Session"), (late, sessions.TICKET_S, "Failure")):
+        monkeypatch.setattr(served.front.connections.sessions, "_clock", lambda age_s=age_s: clock() + age_s)
+        assert (await log_in(served.url, ticket))["type"] == kind
+
+
+async def test_a_ticket_is_known_only_to_its_gateway(tmp_path):
+    async with serving(tmp_path, 2) as served:
+        ticket = await new_ticket(served.urls[0], served.token)
+        assert [(await log_in(url, ticket))["type"] for url in served.urls[::-1]] == ["Failure", "Session"]
+
+
+async def test_one_users_many_tickets_displace_only_their_own(served, monkeypatch):
+    monkeypatch.setattr(sessions, "TICKETS_MAX", 2)
+    made = [await new_ticket(served.url, tokens.issue(served.folder, "ben", False))]
+    made += [await new_ticket(served.url, served.token) for _ in range(3)]
+    assert [(await log_in(served.url, it)).get("user") for it in made] == ["ben", None, "ada", "ada"]
+
+
+async def test_revoking_a_token_ends_its_tickets_and_keys(served):
+    ticket = await new_ticket(served.url, served.token)
+    key = (await log_in(served.url, served.token))["key"]
+    tokens.revoke(served.folder, "ada")
+    for secret in (ticket, key):
+        assert "revoked" in (await log_in(served.url, secret))["message"]
+    with pytest.raises(Unavailable, match="revoked"):
+        await new_ticket(served.url, served.token)
+
+
+async def test_a_key_cannot_be_changed_into_anothers(served):
+    key = (await log_in(served.url, tokens.issue(served.folder, "ben", False)))["key"]
+    steerer = sessions.KEY_PREFIX + tokens.digest_of(served.token)
+    for forged in (steerer, f"{steerer}.{key.partition('.')[2]}", f"{steerer}.é", key[:-1]):
+        assert (await log_in(served.url, forged))["code"] == "unauthorized"
+
+
+@pytest.mark.parametrize(("mode", "is_printed"), [(0o600, True), (0o640, False), (0o604, False)])
+@pytest.mark.parametrize("words", [("console",), ("token", "add", "ben")])
+def test_no_secret_is_printed_into_a_file_that_others_can_read(start_cluster, tmp_path, words, mode, is_printed):
+    cluster = start_cluster(nodes=1, ranks=1)
+    output = tmp_path / "slurm-1.out"
+    with output.open("w") as file:
+        output.chmod(mode)
+        done = subprocess.run([*LIVESTEER, *words, "--dir", cluster.folder], stdout=file, stderr=file, check=False)
+    assert (done.returncode == 0) == is_printed
+    assert ("others can read" in output.read_text()) != is_printed
+    assert ("ls_" in output.read_text() or "lst_" in output.read_text()) == is_printed
