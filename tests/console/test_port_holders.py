@@ -101,6 +101,7 @@ def test_what_a_console_tells_the_ports_next_holder_is_of_no_use(start_cluster, 
     learnt = {*stored, *(json.loads(it)["token"] for it in heard)}
     resumed = start_cluster(cluster.folder, nodes=1, ranks=1, command=COMMAND, resume=True)
     assert opens(resumed, cluster.token) and not any(opens(resumed, secret) for secret in learnt)
+    page.goto("about:blank")
     page.goto(console_link(resumed.connection))
     Console(page).drawn()
 

@@ -58,6 +58,7 @@ def test_a_repeat_after_the_upgrade_gets_the_first_answer(site, first):
     index = post_note(site)["index"]
     site.end(solver, *roles)
 
+    site.must("livesteer", "token", "adopt", "--dir", site.folder)
     site.roles()
     solver = site.solver("--resume", "state")
     site.connect(attempt=2).close()
@@ -91,6 +92,7 @@ def test_an_old_token_works_on_the_gateways_machine(site, host):
     except OSError:
         pytest.skip("this machine's name doesn't lead to it")
     site.init("--gateway-hosts", name, program=earlier_release(site.home))
+    site.must("livesteer", "token", "adopt", "--dir", site.folder)
     site.role("gateway")
     assert not can_connect(site.folder)
 
@@ -101,7 +103,7 @@ def test_a_new_token_works_once_it_is_copied_to_a_gateway_with_its_own_folder(si
     own = shutil.copytree(site.folder, site.home / "own")
     if copied == "while running":
         site.start("gateway", "livesteer", "gateway", "--dir", own)
-        assert not can_connect(site.folder)
+        assert "token adopt" in can_connect(site.folder)
     site.must("livesteer", "token", "add", "ada", "--dir", site.folder, "--out", "ada.json")
     site.must("cp", "-a", site.folder / "tokens", own)
     if copied == "before the start":

@@ -5,7 +5,7 @@ adds a file too, so copying the folder in either direction can only spread it. B
 clients know those gateways, so that it is copied with them and lasts as they do.
 
 Release 8e7a9b2 revoked a token by deleting its file, which left it in every copy of the folder. So an earlier release's
-token counts only once it has been adopted, which is done in the original folder alone.
+token counts only in the original folder, or once it has been adopted there.
 """
 
 from __future__ import annotations
@@ -158,6 +158,7 @@ class Keyring:
         self._home = Path(folder) / FOLDER_NAME
         self.permits: dict[str, Permit] = {}  # by digest
         self.authority: bytes | None = None  # as last read
+        self.is_original = False  # True if the folder is known not to be a copy.
         self._found: dict[str, Permit] = {}
         self._banned: set[str] = set()
         self._disk = Impatient("tokens", DISK_WAIT_S)
@@ -174,7 +175,11 @@ class Keyring:
     def ban(self, digests: Iterable[str]) -> None:
         """Revoke tokens here, whatever the folder says."""
         self._banned.update(digests)
-        self.permits = {digest: it for digest, it in self._found.items() if it.adopted and digest not in self._banned}
+        self.permits = {
+            digest: permit
+            for digest, permit in self._found.items()
+            if (permit.adopted or self.is_original) and digest not in self._banned
+        }
 
     def check(self, token: str) -> Permit:
         return self.check_digest(digest_of(token))
@@ -198,7 +203,9 @@ class Keyring:
 
     def _look(self) -> None:
         """On the thread. A slow reading counts at the next refresh."""
-        self._found = _valid(self._home, {name: it for name, it in self._found.items() if it.adopted})
+        self._found = _valid(
+            self._home, {name: it for name, it in self._found.items() if it.adopted or self.is_original}
+        )
         with suppress(FileNotFoundError):
             self.authority = (self._home / AUTHORITY).read_bytes()
 

@@ -217,7 +217,6 @@ async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
 
 
 async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tuple[str, InUse]:
-    from livesteer.front import tokens
     from livesteer.front.revocations import Revocations
     from livesteer.front.server import Front
     from livesteer.gateway import Gateway
@@ -232,9 +231,8 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     stack.push_async_callback(log.close)
     gateway = Gateway(cluster, role.index, log, data, role.listen)
     address = _bound(role, place.public)
-    if cluster.home == Path(role.folder).stat().st_ino:  # This is the original folder, and not a copy.
-        tokens.adopt(role.folder)
     front = Front(gateway, Path(role.folder), place.public, tls, listen=role.listen)
+    front.connections.keyring.is_original = cluster.home == Path(role.folder).stat().st_ino
     revocations = Revocations(Path(role.folder), cluster, front.connections.keyring)
     gateway.services[tree.Revoked] = revocations.answer
     await _start(gateway, stack)
