@@ -18,7 +18,7 @@ BALLOTS_SHARE = 0.1
 DRIFT_SHARE = 0.6  # for the waits of ranks that drift apart, before ballots grow longer than a few seconds
 FRAMES_SHARE = 0.4
 FOLLOWED_SHARE = 0.6  # for a frame at each short step, while somebody subscribes
-UNWATCHED_SHARE = 0.02  # for frames that nobody has asked for, so that a hung or dead run can be inspected
+UNWATCHED_SHARE = 0.04  # for frames that nobody has asked for, so that a hung or dead run can be inspected
 STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile code and fault pages in
 
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
@@ -122,6 +122,6 @@ class Rhythm:
         self._copy_credit_s = min(self._copy_credit_s + rate * reading.elapsed_s - spent_s, budget)
         self._uncopied_s += reading.elapsed_s
         wanted = reading.signals.wanted and self._copy_credit_s >= 0
-        spare = self._uncopied_s >= max(_SPARE_COPY_GAP_S, reading.copy_s / (UNWATCHED_SHARE * budget))
+        spare = self._uncopied_s >= max(_SPARE_COPY_GAP_S, 2 * reading.copy_s / (UNWATCHED_SHARE * budget))
         self._copy_was_wanted = wanted or (self._copy_was_wanted and self.copy_due)
         self.copy_due = self.copy_due or wanted or spare or (self._copies < _FIRST_COPIES and not self.regular)
