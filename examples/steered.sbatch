@@ -19,17 +19,21 @@
 # running, and takes over from one that is stopped or unreachable.
 set -euo pipefail
 
+# After `sbatch --export=...`, srun would otherwise pass on only the variables that were named there.
+export SLURM_EXPORT_ENV=ALL
 export LIVESTEER_DIR
 LIVESTEER_DIR=$(realpath -m "${RUN:-run-$SLURM_JOB_ID}")
 [ $# -gt 0 ] || set -- saltmarsh --patches 100000 --steps 0
 shm="${SHM:-/dev/shm}/livesteer-job-$SLURM_JOB_ID"
 
-# Cells, addresses and secrets all follow from the host list. The gateway goes on the first node.
+# Cells and secrets follow from the host list. The gateway goes on the first node.
 options=(--nodes "$SLURM_JOB_NODELIST" --cell-size "${CELL_SIZE:-32}" --port "${PORT:-7400}" --shm-dir "$shm")
 [ ! -e "$LIVESTEER_DIR/cluster.json" ] || options+=(--resume)
-livesteer init "${options[@]}"
+# Slurm's name for a node need not be an address, so it is asked for those.
+scontrol --oneliner show nodes "$SLURM_JOB_NODELIST" |
+    sed -E 's/^NodeName=(\S+).* NodeAddr=(\S+).*/\1 \2/' | livesteer init "${options[@]}" --addresses -
 
-# Slurm's name for a node need not be its host name, so each task is told it. srun passes LIVESTEER_DIR on.
+# Slurm's name for a node need not be its host name, so each task is told it.
 as_node=(sh -c 'LIVESTEER_NODE=$SLURMD_NODENAME exec "$@"' task)
 
 # A job that is cancelled or out of time can start no step to clean up, so the agents' tasks do it as they end.
@@ -66,8 +70,15 @@ for role in gateway station agent; do
     steps+=($!)
 done
 
-gateway=$(head -n 1 "$LIVESTEER_DIR/hosts/gateway")
+ready=(livesteer ready --timeout "${READY_S:-300}")
+if ! "${ready[@]}" || ! (on_hosts agent "${as_node[@]}" "${ready[@]}" --agent); then
+    tail -n 5 "$LIVESTEER_DIR"/{gateway,station,agent}.log >&2
+    exit 1
+fi
+
+gateway=$(scontrol show node "$(head -n 1 "$LIVESTEER_DIR/hosts/gateway")" | sed -nE 's/.*NodeAddr=(\S+).*/\1/p')
 echo "From a login node:  livesteer status --dir $LIVESTEER_DIR"
+echo "For the console:    livesteer console --dir $LIVESTEER_DIR"
 echo "From elsewhere:     ssh -L ${PORT:-7400}:$gateway:${PORT:-7400} LOGIN-NODE"
 
 srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"

@@ -16,4 +16,4 @@ exited with 1 and "Address already in use", naming the address. That the origina
 It refuses with the cause, and with `--supervise` it serves as soon as the port is free.
 Letting an unsupervised gateway wait too was weighed, and not built: a second gateway started by mistake would then seem to run, and the first case's port may never be free.
 
-**Test.** `tests/system/test_taken_port.py` shows both. It needed no change to pass. A third case, in which the port stays taken and the gateway must serve, is expected to fail.
+**Test.** `tests/system/test_taken_port.py` shows both. It needed no change to pass. It is a stated limit, and `livesteer ready` keeps a job from running on without its gateway.

@@ -1,6 +1,6 @@
 # Bug 361: a solver gets a second SIGTERM if its job script ends after an inner `timeout`
 
-State: partly fixed
+State: fixed. Scripts now go outside `livesteer run`: see [the rule](launch-signals.md). The rest of this page is about the earlier design.
 
 Found by a model, trying to break the fix of bug 346. A job script runs `timeout 1h wrapper.sh`, and the wrapper runs the solver without `exec`. At the limit the wrapper dies, `timeout` returns, and the script ends while the solver saves.
 A second later the launcher tells what is left, which cuts short a save that a second SIGTERM can interrupt.

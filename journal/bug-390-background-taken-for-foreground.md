@@ -1,6 +1,6 @@
 # Bug 390: a background solver in a pipe or subshell got SIGTERM from both the launcher and its trap
 
-State: partly fixed
+State: fixed. Scripts now go outside `livesteer run`: see [the rule](launch-signals.md). The rest of this page is about the earlier design.
 
 Found by a model, trying to break the launcher's fixes. Release 8e7a9b2 saved in two of its three forms.
 

@@ -1,6 +1,6 @@
 # Bug 394: after SIGTERM, a script's next line ran under dash, `time` or `flock`
 
-State: partly fixed
+State: fixed. Scripts now go outside `livesteer run`: see [the rule](launch-signals.md). The rest of this page is about the earlier design.
 
 Found by a model, trying to break the launcher's fixes. A late change to the fix of bug 271 had caused it.
 

@@ -1,6 +1,6 @@
 # Bug 412: a background solver behind `timeout`, or a slow trap, got SIGTERM twice
 
-State: partly fixed
+State: fixed. Scripts now go outside `livesteer run`: see [the rule](launch-signals.md). The rest of this page is about the earlier design.
 
 Found by a model, trying to break the launcher's fixes. Release 8e7a9b2 told only the script, and saved.
 

@@ -1,6 +1,6 @@
 # Bug 424: after SIGTERM, a Python driver went on to its next case
 
-State: partly fixed
+State: fixed. Scripts now go outside `livesteer run`: see [the rule](launch-signals.md). The rest of this page is about the earlier design.
 
 Found by a model, testing launchers. In release 8e7a9b2 the driver died at once, and its solver didn't save.
 

@@ -1,6 +1,6 @@
 # Bug 428: a Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM
 
-State: tried and failed
+State: fixed. Scripts now go outside `livesteer run`: see [the rule](launch-signals.md). The rest of this page is about the earlier design.
 
 Found by a model, trying to break the fix of bug 424. With `shell=True, check=True`, a good save also gives status 1.
 

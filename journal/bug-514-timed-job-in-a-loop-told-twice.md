@@ -1,6 +1,6 @@
 # Bug 514: a background `timeout` that kept its script's input lost its solver's save
 
-State: partly fixed
+State: fixed. Scripts now go outside `livesteer run`: see [the rule](launch-signals.md). The rest of this page is about the earlier design.
 
 Found by a model, trying to break the fix of [bug 502](bug-502-timeout-kills-before-its-limit.md), which caused it. A trap passes SIGTERM on to `timeout 1h solver &`, in a loop that reads its cases from a file.
 The solver was told twice, and lost its save with status 0, four times of four. Release 8e7a9b2 saved three times of four.

@@ -1,6 +1,6 @@
 # Bug 515: `run` doesn't end if a timed wrapper leaves both a rank and a helper behind
 
-State: not reached
+State: fixed. Scripts now go outside `livesteer run`: see [the rule](launch-signals.md). The rest of this page is about the earlier design.
 
 Found by a model, trying to break the fix of [bug 509](bug-509-timed-wrappers-helper-hangs-run.md). A wrapper under `timeout` starts `tail -f` and its solver in the background, and ends before the solver has.
 The solver saves and exits, but `run` waits until it is signalled. Release 8e7a9b2 ended, and cut the save short.

@@ -23,6 +23,8 @@ environment, and by session and descent for those that clear it. The supervisors
 
 ## Whom to signal
 
+This section and the next two describe a design that [a simpler rule](launch-signals.md) has replaced.
+
 The first idea was the whole process group, as a terminal does. Thinking it through gave three ways in which that loses the state:
 
 - Under `mpiexec`, a wrapper shell that dies of the signal makes MPI kill every rank.

@@ -75,6 +75,7 @@ def launch(options: Options, hook: Hook | None = None) -> Summary:
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     _warm_up(options)
+    _state_that_this_starts_ranks()
     listeners = {
         rank: rendezvous.listen(options.listen, options.base_port and options.base_port + index)
         for index, rank in enumerate(options.ranks_here)
@@ -101,6 +102,12 @@ def launch(options: Options, hook: Hook | None = None) -> Summary:
         _signal_all(ranks, signal.SIGKILL)
         for pid in ranks:
             os.waitpid(pid, 0)
+
+
+def _state_that_this_starts_ranks() -> None:
+    """`livesteer run` refuses ranks under any program that isn't known to wait for them and pass their status on."""
+    stated = os.environ.get("LIVESTEER_LAUNCHERS", "")
+    os.environ["LIVESTEER_LAUNCHERS"] = f"{stated},{Path('/proc/self/comm').read_text().strip()}"
 
 
 @collector_off()

@@ -25,8 +25,8 @@ def output_of(*command, cwd):
 
 
 @contextmanager
-def in_a_terminal(command, folder):
-    """Yields what it has printed once the simulation is stepping, and ends it with Ctrl-C."""
+def in_a_terminal(command, folder, status=128 + signal.SIGTERM):
+    """Yields what it has printed once the simulation is stepping, and ends it with Ctrl-C, which it doesn't handle."""
     screen = folder / "screen.txt"
     with screen.open("w") as file, subprocess.Popen(command, cwd=folder, stdout=file, stderr=file) as process:
         try:
@@ -37,7 +37,7 @@ def in_a_terminal(command, folder):
             yield screen
         finally:
             process.send_signal(signal.SIGINT)
-    assert process.returncode == 0, screen.read_text()
+    assert process.returncode == status, screen.read_text()
 
 
 def test_the_tutorial_shows_the_examples_own_15_lines():
@@ -73,7 +73,7 @@ def test_the_tutorial_runs_as_written(tmp_path):
 
 def test_run_finds_a_module_beside_the_script_and_can_stay(tmp_path):
     command = ["livesteer", "run", "--stay", "--", "python", EXAMPLES / "anuga/river.py", "2"]
-    with in_a_terminal(command, tmp_path) as screen, livesteer.connect(tmp_path / "run", timeout=60) as run:
+    with in_a_terminal(command, tmp_path, 0) as screen, livesteer.connect(tmp_path / "run", timeout=60) as run:
         wait_until(lambda: "The command log is" in screen.read_text())
         wait_until(lambda: run["triangles"].sum("volume").ended)
         assert f"{run['triangles'].sum('volume').value:.1f} m3\nThe command log" in screen.read_text()

@@ -24,4 +24,4 @@ def test_a_slow_reader_gets_all_the_output(tmp_path, blocking):
         os.close(writer)
         until((tmp_path / "printed").exists, "the output")
         time.sleep(1)
-        assert (output.read().count(b"\nline"), job.wait(90)) == (LINES, 0)
+        assert (output.read().count(b"line"), job.wait(90)) == (LINES, 0)

@@ -1,4 +1,4 @@
-"""`livesteer run` and MPI. docs/compiled.md starts a solver as `livesteer run -- mpiexec -n 2 PROGRAM`."""
+"""`livesteer run` and MPI. A solver may be started as `livesteer run -- mpiexec -n 2 PROGRAM`."""
 
 from __future__ import annotations
 

@@ -3,11 +3,16 @@
 import os
 import shutil
 import subprocess
+import sys
+from types import SimpleNamespace
 
 import pytest
 
 from livesteer.launch import LaunchError
 from livesteer.launch.mpi import under_mpi
+from livesteer.model.errors import UsageError
+from livesteer.rank.comm import adapt
+from livesteer.rank.launched import check_launch
 
 pytestmark = pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
 
@@ -43,5 +48,28 @@ def test_with_no_such_launcher_it_is_refused(tmp_path, monkeypatch):
     launcher(tmp_path / "path/mpiexec", "HYDRA build details:")
     (tmp_path / "path/ldd").symlink_to(shutil.which("ldd"))
     monkeypatch.setenv("PATH", str(tmp_path / "path"))
-    with pytest.raises(LaunchError, match="built with Open MPI"):
+    with pytest.raises(LaunchError, match="from Open MPI"):
         under_mpi([program], 2, ["node0"])
+
+
+def test_a_python_whose_mpi4py_loads_open_mpi_gets_its_launcher(tmp_path, monkeypatch):
+    build(tmp_path, "libmpi.so.40")
+    (tmp_path / "mpi4py").mkdir()
+    (tmp_path / "mpi4py/__init__.py").write_text("class rc: pass")
+    (tmp_path / "mpi4py/MPI.py").write_text(f"import ctypes; ctypes.CDLL({str(tmp_path / 'lib/libmpi.so.40')!r})")
+    wanted = launcher(tmp_path / "bin/mpiexec", "mpiexec (Open MPI) 5.0.11")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    assert under_mpi([sys.executable, "model.py"], 2, ["node0"])[0] == wanted
+
+
+def test_a_rank_that_is_alone_in_a_job_of_several_is_refused(tmp_path, monkeypatch):
+    world = SimpleNamespace(size=1)
+    mpi = SimpleNamespace(
+        COMM_WORLD=world, Is_initialized=lambda: True, Is_finalized=lambda: False, get_vendor=lambda: ("Open MPI", ())
+    )
+    monkeypatch.setitem(sys.modules, "mpi4py.MPI", mpi)
+    monkeypatch.setenv("PMI_SIZE", "2")
+    with pytest.raises(UsageError, match=r"started 2 processes.* has loaded Open MPI"):
+        check_launch(adapt(None))
+    world.size = 2
+    check_launch(adapt(None))

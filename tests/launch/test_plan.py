@@ -282,3 +282,13 @@ def test_a_moved_run_keeps_the_settings_that_are_not_given_again(tmp_path):
     assert (moved.budget, moved.shared_cores, scheme()) == (0.01, False, "https")
     moved = init(tmp_path, "--resume", "--budget", "0.05", "--no-https")
     assert (moved.budget, moved.shared_cores, scheme()) == (0.05, False, "http")
+
+
+def test_hosts_keep_their_names_and_are_reached_at_their_addresses(tmp_path):
+    (tmp_path / "addresses").write_text("a 127.0.0.2\nb 127.0.0.2\n\nc 127.0.0.3\n")
+    cluster = init(tmp_path / "run", "--nodes", "a,b,c", "--cell-size", 1, "--addresses", tmp_path / "addresses")
+    assert cluster.stations == ["127.0.0.2:7402", "127.0.0.2:7403", "127.0.0.3:7400"]
+    assert cluster.nodes == (tmp_path / "run/hosts/station").read_text().split() == ["a", "b", "c"]
+    (tmp_path / "addresses").write_text("Node a not found\n")
+    refused = livesteer("init", "--dir", tmp_path / "other", "--nodes", "a", "--addresses", tmp_path / "addresses")
+    assert refused.exit_code == 2 and "is not a name followed by" in refused.output

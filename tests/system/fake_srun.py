@@ -9,9 +9,10 @@ import signal
 import subprocess
 import sys
 from contextlib import suppress
+from itertools import chain
 
 from livesteer.launch.hosts import expand_hosts
-from livesteer.launch.mpi import under_mpi
+from livesteer.launch.mpi import find_mpiexec
 
 parser = argparse.ArgumentParser(allow_abbrev=False)
 for flag in ("overlap", "no-kill", "label", "disable-status"):
@@ -25,9 +26,14 @@ allocation = expand_hosts(os.environ["SLURM_JOB_NODELIST"])
 hosts = expand_hosts(given.nodelist) if given.nodelist else allocation
 assert set(hosts) <= set(allocation) and given.overlap
 
+if (exported := os.environ.get("SLURM_EXPORT_ENV", "ALL")) != "ALL":  # as after `sbatch --export=...`
+    for name in set(os.environ) - set(exported.split(",")):
+        del os.environ[name]
+
 if given.mpi != "none":
-    argv = under_mpi(given.command, len(hosts), hosts)
-    os.execv(argv[0], [word.replace("export LIVESTEER_NODE=", "export SLURMD_NODENAME=") for word in argv])
+    blocks = [[":", "-n", "1", "env", f"SLURMD_NODENAME={host}", *given.command] for host in hosts]
+    mpiexec = find_mpiexec()
+    os.execv(mpiexec, [mpiexec, *list(chain(*blocks))[1:]])
 
 assert int(given.nodes) == int(given.ntasks) == len(hosts)
 output = open(given.output, "a") if given.output else None  # noqa: SIM115
@@ -43,6 +49,8 @@ def tell_tasks(number):
 signal.signal(signal.SIGTERM, lambda *_: tell_tasks(signal.SIGKILL))
 signal.signal(signal.SIGINT, lambda *_: given.disable_status and tell_tasks(signal.SIGINT))
 for host in hosts:
+    if host == os.environ.get("BROKEN_NODE") and given.output:
+        continue
     env = os.environ | {"SLURMD_NODENAME": host}
     tasks.append(subprocess.Popen(given.command, env=env, stdout=output, stderr=output, process_group=0))
-sys.exit(max(abs(task.wait()) for task in tasks))
+sys.exit(max((abs(task.wait()) for task in tasks), default=1))

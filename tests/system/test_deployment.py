@@ -68,21 +68,35 @@ def test_roles_run_from_copies_of_the_folder_under_supervision_and_tls(tmp_path,
         assert started_at(last) is None
 
 
+def in_a_slurm_job(home, port, addresses):
+    """The environment of a job that was submitted with --export, on nodes whose names are not their addresses."""
+    for folder in ("bin", "shm"):
+        (home / folder).mkdir()
+    for name in ("srun", "scontrol"):
+        stand_in = Path(__file__).with_name(f"fake_{name}.py")
+        (home / "bin" / name).write_text(f'#!/bin/sh\nexec "{sys.executable}" "{stand_in}" "$@"\n')
+        (home / "bin" / name).chmod(0o700)
+    env = os.environ | {"PATH": f"{home / 'bin'}:{os.environ['PATH']}", "SLURM_EXPORT_ENV": "PATH,HOME"}
+    env |= {"SHM": str(home / "shm"), "PORT": str(port), "CELL_SIZE": "1", "RUN": "run"}
+    return env | {"ADDRESSES": " ".join(addresses)}
+
+
+def test_the_slurm_script_starts_no_simulation_that_could_not_be_steered(tmp_path, hosts):
+    env = in_a_slurm_job(tmp_path, *hosts) | {"SLURM_JOB_ID": "1", "SLURM_JOB_NODELIST": "node-[1-2]"}
+    argv = ["bash", ROOT / "examples" / "steered.sbatch", "touch", "started"]
+    env |= {"BROKEN_NODE": "node-2", "READY_S": "10"}
+    with running(argv, tmp_path / "job.out", env=env, cwd=tmp_path) as script:
+        assert script.wait(2 * TIMEOUT_S) == 1
+    assert "can't be steered" in (tmp_path / "job.out").read_text() and not (tmp_path / "started").exists()
+
+
 def test_the_slurm_script_runs_and_resumes_a_job_with_a_stand_in_for_srun(tmp_path, hosts):
-    port, names = hosts
-    srun = tmp_path / "bin" / "srun"
-    srun.parent.mkdir()
-    srun.write_text(f'#!/bin/sh\nexec "{sys.executable}" "{Path(__file__).with_name("fake_srun.py")}" "$@"\n')
-    srun.with_name("scontrol").write_text("#!/bin/sh\necho 'KillWait = 30 sec'\n")
-    for program in srun.parent.iterdir():
-        program.chmod(0o700)
-    (tmp_path / "shm").mkdir()
-    env = os.environ | {"PATH": f"{srun.parent}:{os.environ['PATH']}", "SHM": str(tmp_path / "shm")}
-    env |= {"PORT": str(port), "CELL_SIZE": "1", "RUN": "run"}
+    env = in_a_slurm_job(tmp_path, *hosts)
+    names = ["node-1", "node-2", "node-3"]
     model = ["saltmarsh", *CHURN, "--steps", 0, "--checkpoint-dir", "saved", "--pid-file", "ranks.json"]
 
     for job, (nodes, words) in enumerate([("[1-2]", []), ("[2-3]", ["--resume"])], start=1):
-        env |= {"SLURM_JOB_ID": str(job), "SLURM_JOB_NODELIST": names[0][:-1] + nodes}
+        env |= {"SLURM_JOB_ID": str(job), "SLURM_JOB_NODELIST": f"node-{nodes}"}
         argv = ["bash", ROOT / "examples" / "steered.sbatch", *model, *words]
         with running(argv, tmp_path / "job.out", env=env, cwd=tmp_path) as script:
             wait_until(lambda: "From elsewhere" in (tmp_path / "job.out").read_text() or script.poll() is not None)

@@ -85,7 +85,7 @@ def test_a_second_ctrl_c_kills_the_solver_and_is_no_success(tmp_path):
         process.send_signal(signal.SIGINT)
         time.sleep(1.5)
         process.send_signal(signal.SIGINT)
-        assert process.wait(TIMEOUT_S) == 1 and not (tmp_path / "state").exists()
+        assert process.wait(TIMEOUT_S) == 128 + signal.SIGKILL and not (tmp_path / "state").exists()
 
 
 def test_a_crashed_run_stays_to_be_inspected(tmp_path):
@@ -97,7 +97,7 @@ def test_a_crashed_run_stays_to_be_inspected(tmp_path):
         assert reply.value == 16 and 0 < reply.step <= run.status().step
         assert "rank0" not in ps(tmp_path / "run")
         process.terminate()
-        assert process.wait(TIMEOUT_S) == 1
+        assert process.wait(TIMEOUT_S) == 128 + signal.SIGKILL
 
 
 def test_forgetting_to_resume_does_not_lose_the_run(tmp_path):

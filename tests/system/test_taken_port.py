@@ -2,7 +2,6 @@
 
 import socket
 import subprocess
-from contextlib import suppress
 
 import pytest
 
@@ -26,17 +25,3 @@ def test_a_gateway_names_the_port_and_if_supervised_serves_once_it_is_free(tmp_p
             stranger.close()
             with livesteer.connect(tmp_path / "run", timeout=TIMEOUT_S) as run:
                 assert run.status().state == "waiting"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 148: nothing holds a port from init to the start")
-def test_a_gateway_serves_though_another_process_asked_for_its_port_first(tmp_path, hosts):
-    (port, (host, *_)), folder = hosts, ["--dir", tmp_path / "run"]
-    init = ["init", *folder, "--gateway-hosts", host, "--station-hosts", host, "--port", str(port)]
-    subprocess.run([*LIVESTEER, *init], check=True, capture_output=True)
-    with socket.socket() as stranger:
-        with suppress(OSError):
-            stranger.bind(split_address(load_cluster(tmp_path / "run").gateways[0].public))
-            stranger.listen()
-        with running([*LIVESTEER, "gateway", *folder], tmp_path / "out") as gateway:
-            wait_until(lambda: gateway.poll() is not None or "serving clients" in (tmp_path / "out").read_text())
-            assert gateway.poll() is None

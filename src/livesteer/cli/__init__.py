@@ -18,7 +18,7 @@ _FAMILIES = (
     "console",
     "config",
 )  # modules with a list COMMANDS
-_LAUNCHING = ("demo", "run", "init", "gateway", "station", "agent", "log", "ps")  # those of the first two families
+_LAUNCHING = ("demo", "run", "init", "gateway", "station", "agent", "log", "ready", "ps")  # of the first two families
 
 
 class _Commands(click.Group):

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import os
 import socket
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 import click
 import msgspec
@@ -19,6 +20,7 @@ from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
     CONNECTION,
     HOSTS,
+    LaunchError,
     check_replaceable,
     issue_owner_token,
     private_folder,
@@ -26,13 +28,14 @@ from livesteer.launch.folder import (
     write_connection,
     write_private,
 )
-from livesteer.launch.hosts import expand_hosts, hosts_in_machine_file
+from livesteer.launch.hosts import addresses_in, expand_hosts, hosts_in_machine_file
 from livesteer.launch.plan import CELL_SIZE_DEFAULT, PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
 from livesteer.launch.supervisor import Job, Supervisor
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster, same_host, split_address
-from livesteer.model.errors import UsageError
+from livesteer.model.errors import SteeringError, UsageError
 
 LOOPBACK = "127.0.0.1"
+ASK_S = 5.0
 KINDS = ("log", "gateway", "station", "agent")
 
 
@@ -42,6 +45,9 @@ KINDS = ("log", "gateway", "station", "agent")
 @click.option("--nodes-file", type=options.FILE, help="The same, from a machine file of MPI or a scheduler.")
 @click.option("--gateway-hosts", metavar="HOSTS", help="One host, or three and more. Default: the first node.")
 @click.option("--station-hosts", metavar="HOSTS", help="One for each cell. Default: each cell's first node.")
+@click.option(
+    "--addresses", type=click.File(), help="Lines of 'NAME ADDRESS', for hosts that can't be reached by their names."
+)
 @click.option("--cell-size", type=options.COUNT, default=CELL_SIZE_DEFAULT, help="Nodes to a station, at most.")
 @click.option("--port", type=click.IntRange(1, 65_535), default=PORT_DEFAULT, help="The first port on each host.")
 @options.etcd
@@ -62,7 +68,7 @@ def init(folder: Path, https: bool | None, ca: Path | None, resume: bool, force:
     from livesteer.client.places import load_connection
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
 
-    cluster = _plan(**given)
+    cluster, named = _plan(**given)
     check_replaceable(folder, *(f"{HOSTS}/{kind}" for kind in KINDS))
     claims = click.get_current_context().with_resource(Claims())
     with suppress(FileNotFoundError):  # which loading the run explains
@@ -82,7 +88,7 @@ def init(folder: Path, https: bool | None, ca: Path | None, resume: bool, force:
     write_connection(folder, urls, issue_owner_token(folder, resume), ca)
     lines = [f"Run {cluster.run_id} is in {folder}. Clients need {CONNECTION} from there. Start:"]
     for kind in KINDS:
-        hosts = _hosts_of(kind, cluster)
+        hosts = named.get(kind, []) if _hosts_of(kind, cluster) else []
         write_private(folder / HOSTS / kind, "".join(f"{host}\n" for host in hosts).encode())
         if hosts:
             where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / HOSTS / kind}"
@@ -121,13 +127,15 @@ def _check_not_running(old: Cluster, new: Cluster) -> None:
 def _plan(
     nodes: str | None,
     nodes_file: Path | None,
+    addresses: TextIO | None,
     gateway_hosts: str | None,
     station_hosts: str | None,
     cell_size: int,
     port: int,
     shm_dir: Path,
     **rest: Any,
-) -> Cluster:
+) -> tuple[Cluster, dict[str, list[str]]]:
+    """Also gives each role's hosts, by the names that a scheduler knows."""
     if nodes_file:
         if nodes is not None:
             raise UsageError("give --nodes or --nodes-file, not both")
@@ -141,7 +149,12 @@ def _plan(
     if len(gateways) == 2 and not rest["etcd"].endpoints:
         raise UsageError("a log on two hosts can't survive losing either; name one gateway host, or three and more")
     stations = cell_leaders(hosts, cell_size) if station_hosts is None else expand_hosts(station_hosts)
-    return plan_cluster(names, gateways, stations, count_up_from(port), shm_dir=str(shm_dir), **rest)
+    address_of = addresses_in(addresses.read()) if addresses else {}
+    allocate = count_up_from(port)
+    cluster = plan_cluster(
+        names, gateways, stations, lambda host: allocate(address_of.get(host, host)), shm_dir=str(shm_dir), **rest
+    )
+    return cluster, {"log": gateways, "gateway": gateways, "station": stations, "agent": names}
 
 
 def _hosts_of(kind: str, cluster: Cluster) -> list[str]:
@@ -159,13 +172,21 @@ def _this_node() -> str:
     return os.environ.get("LIVESTEER_NODE") or socket.gethostname()
 
 
-def _which(kind: str, cluster: Cluster, index: int | None) -> int:
+def _known_node(cluster: Cluster, host: str) -> str:
+    node = cluster.find_node(host) or host
+    cluster.home_station(node)  # This refuses a node that is not the run's.
+    return node
+
+
+def _which(kind: str, folder: Path, index: int | None) -> int:
     """The one that was asked for, the only one, or the only one on this machine."""
-    hosts = _hosts_of(kind, cluster)
+    hosts = _hosts_of(kind, load_cluster(folder))
     if not hosts:
         raise UsageError("this run has no log members of its own: its log is in SQLite, or in an existing etcd")
     if index is not None and index >= len(hosts):
         raise UsageError(f"there is no {kind} {index}: the run has {len(hosts)}, numbered from 0")
+    with suppress(FileNotFoundError):  # These are the hosts' names, where the run's addresses may be others.
+        hosts = (folder / HOSTS / kind).read_text().split()
     here = [i for i, host in enumerate(hosts) if len(hosts) == 1 or same_host(host, _this_node())]
     if index is None and len(here) != 1:
         raise UsageError(f"{len(here)} of the run's {len(hosts)} {kind}s are on {_this_node()}; name one with --index")
@@ -219,7 +240,7 @@ def gateway(folder: Path, index: int | None, **given: Any) -> None:
     """Serve clients, and log their commands."""
     if given["tls_key"] and not given["tls_cert"]:
         raise UsageError("--tls-key needs --tls-cert")
-    _run("gateway", _which("gateway", load_cluster(folder), index), folder, **given)
+    _run("gateway", _which("gateway", folder, index), folder, **given)
 
 
 @_role_command
@@ -227,7 +248,7 @@ def gateway(folder: Path, index: int | None, **given: Any) -> None:
 @_listen
 def station(folder: Path, index: int | None, **given: Any) -> None:
     """Fan requests out to one cell of nodes, and merge their answers."""
-    _run("station", _which("station", load_cluster(folder), index), folder, **given)
+    _run("station", _which("station", folder, index), folder, **given)
 
 
 @_role_command
@@ -235,9 +256,8 @@ def station(folder: Path, index: int | None, **given: Any) -> None:
 @_listen
 def agent(folder: Path, node: str | None, **given: Any) -> None:
     """Answer for this node's ranks, from their shared memory."""
-    cluster, node = load_cluster(folder), node or _this_node()
-    node = cluster.find_node(node) or node
-    cluster.home_station(node)
+    cluster = load_cluster(folder)
+    node = _known_node(cluster, node or _this_node())
     _run("agent", cluster.nodes.index(node), folder, node=node, **given)
 
 
@@ -247,7 +267,41 @@ def agent(folder: Path, node: str | None, **given: Any) -> None:
 @_data
 def log(folder: Path, index: int | None, **given: Any) -> None:
     """Run one etcd member of a replicated log."""
-    _run("log", _which("log", load_cluster(folder), index), folder, **given)
+    _run("log", _which("log", folder, index), folder, **given)
+
+
+@click.command()
+@options.folder
+@click.option("--timeout", type=options.Number(min=0), default=120.0, metavar="S", help="How long to wait.")
+@click.option("--agent", "of_agent", is_flag=True, help="Wait for this node's agent instead.")
+def ready(folder: Path, timeout: float, of_agent: bool) -> None:
+    """Wait until a gateway answers and reaches every station, and fail if it doesn't.
+
+    A job script calls this before its simulation, which would otherwise run on unsteered.
+    """
+    deadline = time.monotonic() + timeout
+    while obstacle := _lacking_agent(folder) if of_agent else _lacking_in_tree(folder):
+        if time.monotonic() > deadline:
+            raise LaunchError(f"the run can't be steered after {timeout:g} s, since {obstacle}")
+        time.sleep(0.5)
+
+
+def _lacking_in_tree(folder: Path) -> str:
+    from livesteer.client import connect
+
+    try:
+        with connect(folder, timeout=ASK_S) as run:
+            missing = [name for name, state in run.status().stations.items() if state != "ok"]
+    except SteeringError as error:
+        return f"no gateway answers: {error}"
+    return f"the gateway doesn't reach {', '.join(missing)}" if missing else ""
+
+
+def _lacking_agent(folder: Path) -> str:
+    cluster = load_cluster(folder)
+    node = _known_node(cluster, _this_node())
+    is_up = cluster.node_dir(node).exists() and process_list.live_pid(folder, f"agent{cluster.nodes.index(node)}")
+    return "" if is_up else f"{node} has no agent"
 
 
 @click.command()
@@ -265,4 +319,4 @@ def ps(folder: Path, as_json: bool) -> None:
         click.echo(f"{role:8} {name:10} {node:{width}} {pid:>8}")
 
 
-COMMANDS = [init, gateway, station, agent, log, ps]
+COMMANDS = [init, gateway, station, agent, log, ready, ps]

@@ -7,6 +7,7 @@ import math
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from collections import deque
@@ -24,11 +25,13 @@ from livesteer.launch.local import load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
-from livesteer.launch.system import WARNING_SIGNALS, adopt_orphans, hide_last_arguments
+from livesteer.launch.simulation import ENDED_BY_SIGTERM, Streams
+from livesteer.launch.system import WARNING_SIGNALS, hide_last_arguments
 from livesteer.model.errors import SteeringError, UsageError
 
 END_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 SLOW_END_S = 5.0  # after which the user is told what the wait is for
+SLOW_ATTACH_S = 60.0  # after which the user is told that nothing has attached
 EXPORT_S = 10.0
 POLL_S = 0.1
 
@@ -43,17 +46,21 @@ class _Terminal:
     All output goes through it, since Ctrl-C also ends a `tee` behind us, and a terminal may be closed.
     """
 
-    def __init__(self, cluster: LocalCluster, outlasts_hangup: bool) -> None:
+    def __init__(self, cluster: LocalCluster, wraps_a_command: bool) -> None:
+        """Around a user's command, standard output is the command's alone, and a hangup doesn't end it."""
         self.ending = False
-        self.out, self.errors = Outlet(os.dup(sys.stdout.fileno())), Outlet(os.dup(sys.stderr.fileno()))
+        self.out = Outlet(os.dup(sys.stdout.fileno()))
+        is_one_file = os.path.sameopenfile(sys.stdout.fileno(), sys.stderr.fileno())
+        self.errors = self.out if is_one_file else Outlet(os.dup(sys.stderr.fileno()))
+        self._remarks = self.errors if wraps_a_command else self.out
         self._cluster, self._caught = cluster, deque[int](maxlen=64)
         self._ended_at = self._remark_at = math.inf
         _on_signals((*END_SIGNALS, *WARNING_SIGNALS), lambda number, _: self._caught.append(number))
-        if outlasts_hangup:
+        if wraps_a_command:
             _on_signals([signal.SIGHUP], lambda *_: None)
 
     def say(self, text: str, err: bool = False) -> None:
-        (self.errors if err else self.out).write(os.fsencode(f"{text}\n"))
+        (self.errors if err else self._remarks).write(os.fsencode(f"{text}\n"))
 
     def pause(self) -> None:
         time.sleep(POLL_S)
@@ -75,7 +82,6 @@ class _Terminal:
         if not self.ending:
             self.ending, self._ended_at = True, time.monotonic()
             self._remark_at = self._ended_at + SLOW_END_S
-            adopt_orphans()  # so that a solver's status can be read if its script doesn't wait for it
             self._cluster.signal_simulation(signal.SIGTERM)
             with suppress(OSError):
                 for role in ("gateway", "log", "station", "agent"):
@@ -147,6 +153,8 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     """Run your own simulation and all the steering processes on this machine, until it ends or Ctrl-C.
 
     For example: livesteer run --ranks 4 -- python model.py
+
+    The command is the solver itself: scripts go outside. The exit status is that of the ranks.
     """
     if not shutil.which(command[0]):
         raise UsageError(f"{command[0]!r} is not a program that can be run; start a script as: python SCRIPT")
@@ -165,26 +173,39 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     cluster = LocalCluster(
         folder, settings={"shm_dir": str(shm_dir)} | given.pop("settings", {}), tentative=True, **given
     )
-    click.echo("Starting the steering processes.")
-    with suppress(_Interrupted), _started(cluster, outlasts_hangup=True) as terminal:
+    click.echo("Starting the steering processes.", err=True)
+    with suppress(_Interrupted), _started(cluster, wraps_a_command=True) as terminal:
         _follow(cluster, command, terminal)
         _name_log(cluster, terminal)
-        failed = not cluster.ended_as_asked() if terminal.ending else cluster.exit_code() != 0
+        code = cluster.exit_code() or 0
+        if not code and not stay and not cluster.has_attached():
+            terminal.say("The command never called `attach`, so it was not steered.")
         if stay and not terminal.ending:
-            terminal.say(f"The simulation has {'failed' if failed else 'ended'}. Its last step is served until Ctrl-C.")
+            terminal.say(f"The simulation has {'failed' if code else 'ended'}. Its last step is served until Ctrl-C.")
             while not terminal.ending:
                 terminal.pause()
-        if failed:
-            cluster.wait_simulation()
+        if code and not (terminal.ending and code in ENDED_BY_SIGTERM):
+            try:
+                cluster.wait_simulation()
+            except LaunchError as error:
+                terminal.say(f"Error: {error}")
+        raise click.exceptions.Exit(128 - code if code < 0 else code)
 
 
 def _follow(cluster: LocalCluster, command: tuple[str, ...], terminal: _Terminal) -> None:
     """Start the command, and echo it until it ends. It is the run to resume once it has published a step."""
     running, kept, ranks = True, False, cluster.ranks if cluster.ranks > 1 else None
     _announce(cluster, terminal)
-    cluster.start_command(command, env={"PYTHONUNBUFFERED": "1"}, ranks=ranks, echo=terminal.out)
+    # The command is in a session of its own, where it would take a terminal's input even from the background.
+    source = subprocess.DEVNULL if sys.stdin is None or sys.stdin.isatty() else sys.stdin.fileno()
+    streams = Streams(source, terminal.out, terminal.errors)
+    cluster.start_command(command, env={"PYTHONUNBUFFERED": "1"}, ranks=ranks, streams=streams)
+    remark_at = time.monotonic() + SLOW_ATTACH_S
     while running:
         terminal.pause()
+        if time.monotonic() > remark_at and not cluster.has_attached():
+            remark_at = math.inf
+            terminal.say("The command has not called `attach` yet, so it can't be steered.")
         code = cluster.exit_code()
         running = code is None
         with suppress(OSError):  # a full disk must not end the simulation
@@ -194,14 +215,14 @@ def _follow(cluster: LocalCluster, command: tuple[str, ...], terminal: _Terminal
 
 
 @contextmanager
-def _started(cluster: LocalCluster, outlasts_hangup: bool = False) -> Iterator[_Terminal]:
+def _started(cluster: LocalCluster, wraps_a_command: bool = False) -> Iterator[_Terminal]:
     """A signal to end interrupts the start."""
     _on_signals(WARNING_SIGNALS, lambda *_: None)
     _on_signals(END_SIGNALS, _interrupt)
     terminal = None
     try:
         with cluster:
-            yield (terminal := _Terminal(cluster, outlasts_hangup))
+            yield (terminal := _Terminal(cluster, wraps_a_command))
     finally:
         _on_signals(END_SIGNALS, _interrupt)
         for outlet in (terminal.errors, terminal.out) if terminal else ():

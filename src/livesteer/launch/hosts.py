@@ -53,6 +53,16 @@ def hosts_in_machine_file(text: str) -> list[str]:
     return list(dict.fromkeys(expand_hosts("\n".join(lines))))
 
 
+def addresses_in(text: str) -> dict[str, str]:
+    """From lines that each hold a host's name and its address."""
+    addresses = {}
+    for words in filter(None, map(str.split, text.splitlines())):
+        if len(words) != 2 or not all(map(_HOST.fullmatch, words)):
+            raise UsageError(f"{' '.join(words)!r} is not a name followed by a host name or an IPv4 address")
+        addresses[words[0]] = words[1]
+    return addresses
+
+
 def _hosts_on_line(line: str) -> str:
     words = _SLOTS.sub(" ", _REMARK.sub("", line)).split()
     if len(words) > 1 and words[1].isdigit() and not words[0].rstrip(",").isdigit():

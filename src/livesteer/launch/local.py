@@ -33,14 +33,12 @@ from livesteer.launch.folder import (
     write_connection,
     write_json,
 )
-from livesteer.launch.mpi import ON_THIS_MACHINE, under_mpi
-from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Pins, crowd_settings
 from livesteer.launch.plan import CELL_SIZE_DEFAULT, DIRECT_NODES_MAX, cell_leaders, plan_cluster
 from livesteer.launch.process_list import SIMULATION, Process
 from livesteer.launch.roles import Role
 from livesteer.launch.routes import Route, seen_from
-from livesteer.launch.simulation import SALTMARSH, Simulation
+from livesteer.launch.simulation import SALTMARSH, Simulation, Streams
 from livesteer.launch.supervisor import GRACE_S, Job, JobState, describe_exit
 from livesteer.launch.supervisor_process import Supervision, tail
 from livesteer.launch.system import ONE_THREAD, raise_descriptor_limit
@@ -264,7 +262,7 @@ class LocalCluster:
         node: str = "node0",
         env: Mapping[str, str] | None = None,
         ranks: int | None = None,
-        echo: Outlet | None = None,
+        streams: Streams | None = None,
     ) -> None:
         """Run a program once: on `node`, or with `ranks` under mpiexec, spread over all nodes."""
         if self.simulation_running(name):
@@ -272,11 +270,10 @@ class LocalCluster:
         if name == SIMULATION:
             self._attempt_over = self._attempt_ready
         words, environment = list(map(str, argv)), self.env(node) | dict(env or {})
-        if ranks:
-            words, environment = under_mpi(words, ranks, self.cluster.nodes), ON_THIS_MACHINE | environment
         mark = f"{self.cluster.shm_dir}/{name}/"
-        output, census = self._output(name), process_list.Census(self.cluster)
-        self._simulations[name] = Simulation(words, environment, mark, self.pins.ranks, output, census.new_ranks, echo)
+        self._simulations[name] = Simulation(
+            words, environment, mark, self.pins.ranks, self._output(name), ranks, self.cluster.nodes, streams
+        )
         process_list.register(self.folder, Process(SIMULATION, name, node, self._simulations[name].pid))
 
     def _close_simulations(self) -> None:
@@ -300,7 +297,7 @@ class LocalCluster:
         return self.wait_simulation(timeout_s, name)
 
     def signal_simulation(self, number: int, name: str = SIMULATION) -> None:
-        """To those of its processes that handle the signal, or else to all."""
+        """To each of its ranks. SIGKILL, SIGSTOP and SIGCONT go to all of its processes."""
         if name not in self._simulations:
             raise UsageError(f"no simulation is named {name!r}")
         self._simulations[name].signal(number)
@@ -310,12 +307,15 @@ class LocalCluster:
         child = self._child(name)
         return None if child.pid else child.exit_code
 
-    def ended_as_asked(self) -> bool:
-        return self._simulations[SIMULATION].ended_as_asked
+    def has_attached(self) -> bool:
+        """Whether any process of the simulation has called `attach`."""
+        return self._simulations[SIMULATION].has_attached
 
     def _check_exit(self, name: str) -> None:
         child = self._child(name)
         if child.pid is None and child.exit_code:
+            if name in self._simulations and (refusal := self._simulations[name].refusal):
+                raise UsageError(refusal)
             raise LaunchError(f"{name} {describe_exit(child.exit_code)}. {tail(self._output(name))}")
 
     # Clients

@@ -6,47 +6,54 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import sysconfig
 from collections.abc import Sequence
 from contextlib import suppress
-from importlib.util import find_spec
 from pathlib import Path
 
-from livesteer.launch.family import RANK_SHELL
+from livesteer.launch.family import KEEPER
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.placement import ranks_of_node
 
-# In a scheduler's job MPICH would start the ranks through the scheduler, on any of the job's machines.
-ON_THIS_MACHINE = {"HYDRA_LAUNCHER": "fork", "HYDRA_RMK": "user"}
+ON_THIS_MACHINE = {
+    # In a scheduler's job MPICH would start the ranks through the scheduler, on any of the job's machines.
+    "HYDRA_LAUNCHER": "fork",
+    "HYDRA_RMK": "user",
+    # Open MPI 4 and 5 would bind every run's ranks to the machine's first cores, whichever cores the run was given.
+    "OMPI_MCA_hwloc_base_binding_policy": "none",
+    "PRTE_MCA_hwloc_default_binding_policy": "none",
+}
 
-# mpiexec merges its ranks' statuses, and may abort all ranks at the first that isn't 0. So a rank that ends with 143
-# when it was asked to must report 0: it would hide another's failure, or cut another's last checkpoint short.
-# If a rank crashes or is killed, its shell dies in the same way, or MPICH may leave the other ranks waiting for ever.
-_RANK = """export LIVESTEER_NODE="$1"; shift
-trap asked=1 TERM; trap : USR1 USR2 XCPU ALRM
-"$@"; code=$?
-[ "$code,$asked" != 143,1 ] || exit 0
-case $code in 132|13[4-79]|143) trap - TERM; ulimit -c 0; kill -$((code - 128)) $$;; esac
-exit $code"""
-
-_OPEN_MPI_LIBRARY = re.compile(r"^\s*libmpi\.so\.[2-9]0 => (/.*) \(", re.MULTILINE)
+_LIBRARY = re.compile(r"\s(/.*/libmpi(?:ch)?\.so\.(\d+))[.\d]*(?: \(|$)", re.MULTILINE)  # in ldd's or /proc's list
+_OPEN_MPI_SONAME_MIN = 20  # MPICH and those that share its interface have 12
 _OPEN_MPI_VERSION = re.compile("Open MPI|OpenRTE")
+_LOAD_MPI4PY = "import mpi4py; mpi4py.rc.initialize = False; import mpi4py.MPI; print(open('/proc/self/maps').read())"
 
 
 def find_mpiexec(argv: Sequence[str] = ()) -> str | None:
-    """The interpreter's own folder comes first: there pip's MPI is, which its mpi4py loads.
+    """That of the MPI which the command will load. Under any other, its ranks would start as separate copies."""
+    scripts = sysconfig.get_path("scripts")  # where pip's MPI is
+    if not (library := _library_of(argv)):
+        return shutil.which("mpiexec", path=os.pathsep.join([scripts, *os.get_exec_path()]))
+    is_open_mpi = int(library[2]) >= _OPEN_MPI_SONAME_MIN
+    for folder in (str(Path(library[1]).parents[1] / "bin"), scripts, *os.get_exec_path()):
+        for name in ("mpiexec", "mpiexec.openmpi" if is_open_mpi else "mpiexec.mpich"):
+            mpiexec = shutil.which(name, path=folder)
+            if mpiexec and bool(_OPEN_MPI_VERSION.search(_output(mpiexec, "--version"))) == is_open_mpi:
+                return mpiexec
+    built_with = "Open MPI" if is_open_mpi else "MPICH"
+    raise LaunchError(f"the command uses {library[1]}, from {built_with}, whose mpiexec is not on the PATH")
 
-    That is MPICH's, under which a program that was built with Open MPI would start as separate copies.
-    """
-    for program in filter(None, map(shutil.which, argv)):
-        if library := _OPEN_MPI_LIBRARY.search(_output("ldd", program)):
-            for folder in (str(Path(library[1]).parents[1] / "bin"), *os.get_exec_path()):
-                for name in ("mpiexec", "mpiexec.openmpi"):
-                    if _OPEN_MPI_VERSION.search(_output(mpiexec := os.path.join(folder, name), "--version")):
-                        return mpiexec
-            raise LaunchError(f"{program} was built with Open MPI, whose mpiexec is not on the PATH")
-    path = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()])
-    return shutil.which("mpiexec", path=path) if find_spec("mpi4py") else None
+
+def _library_of(argv: Sequence[str]) -> re.Match[str] | None:
+    """The MPI that a program of the command is linked with, or else the one that its Python's mpi4py loads."""
+    programs = list(filter(None, map(shutil.which, argv)))
+    for program in programs:
+        if library := _LIBRARY.search(_output("ldd", program)):
+            return library
+    python = next((it for it in programs if re.fullmatch(r"python[\d.]*t?", Path(it).name)), sys.executable)
+    return _LIBRARY.search(_output(python, "-c", _LOAD_MPI4PY))
 
 
 def _output(*argv: str) -> str:
@@ -55,12 +62,15 @@ def _output(*argv: str) -> str:
     return ""
 
 
-def under_mpi(argv: Sequence[str], ranks: int, nodes: Sequence[str]) -> list[str]:
-    """One block of ranks for each local node, told its name. MPICH and Open MPI both read this form."""
+def under_mpi(argv: Sequence[str], ranks: int, nodes: Sequence[str], reports: str = os.devnull) -> list[str]:
+    """One block of ranks for each local node, told its name. MPICH and Open MPI both read this form.
+
+    Each rank's status is added to the file `reports`, since mpiexec merges them: to MPICH, 1 and 2 make 3.
+    """
     if not (mpiexec := find_mpiexec(argv)):
         raise LaunchError("MPI needs mpiexec and mpi4py; `pip install mpich mpi4py` brings both")
     blocks: list[str] = []
     for index, node in enumerate(nodes):
         if count := len(ranks_of_node(index, ranks, len(nodes))):
-            blocks += [":", "-n", str(count), "/bin/sh", "-c", _RANK.replace("\n", "; "), RANK_SHELL, node, *argv]
+            blocks += [":", "-n", str(count), sys.executable, "-I", "-S", KEEPER, node, reports, *argv]
     return [mpiexec, *blocks[1:]]

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import socket
-from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -108,21 +107,6 @@ def _live_etcd(member: Process) -> list[Process]:
 def _live_ranks(folder: Path, since: int) -> list[Process]:
     ranks = msgspec.json.decode((folder / FOLDER / RANKS).read_bytes(), type=list[_Rank])
     return [Process("rank", f"rank{r.rank}", r.node, r.pid) for r in ranks if (started_at(r.pid) or -1) >= since]
-
-
-class Census:
-    """Finds each rank that attaches on this machine, once."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        self._folders, self._seen = [cluster.node_dir(node) for node in cluster.nodes], set[Path]()
-
-    def new_ranks(self) -> Iterator[psutil.Process]:
-        for folder in self._folders:
-            with suppress(OSError, psutil.Error):
-                for path in set(folder.glob("rank-*-*")) - self._seen:
-                    self._seen.add(path)
-                    if pid := life.holder_of(path):
-                        yield psutil.Process(pid)
 
 
 def _attached_ranks(cluster: Cluster) -> list[Process]:

@@ -1,9 +1,12 @@
 """A simulation that a local cluster has started. It is a child of the cluster's owner, and of no steering process.
 
-A signal goes to the outermost processes that handle it. The rest, such as a script, a `tee` or the solver's workers,
-would die of it while the solver still needs them. They get SIGTERM only if they outlast the handlers. Meanwhile
-a script is kept stopped, so that it starts no next stage. If a scheduler has signalled them all, none is told again.
-Nor is one that a script's trap has told. It is held for a moment, so that the signal stays pending, and two are one.
+1. Each rank announces itself as it attaches. It is refused unless only launchers stand between it and the owner. A
+   launcher starts ranks, waits for them and passes their status on, so it needs no signal and can't hide a failure.
+2. A signal goes to each rank once, and to nothing else. A program that hasn't attached yet counts as a rank.
+3. If a scheduler has signalled the whole job, no rank is told again.
+4. A rank may take as long as it needs. What it leaves behind is told only after the last rank has ended.
+
+journal/launch-signals.md gives the reasons.
 """
 
 from __future__ import annotations
@@ -15,33 +18,63 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
-from itertools import chain
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import psutil
 
 from livesteer.launch import family
+from livesteer.launch.arrivals import Arrivals
 from livesteer.launch.folder import LaunchError
+from livesteer.launch.mpi import ON_THIS_MACHINE, under_mpi
 from livesteer.launch.output import Outlet
 from livesteer.launch.sentinel import Sentinel
+from livesteer.launch.system import WARNING_SIGNALS
+from livesteer.wire import launcher
 from livesteer.wire.splice import F_SETPIPE_SZ
 
 SALTMARSH = (sys.executable, "-P", "-m", "saltmarsh")
-ENDED_AS_ASKED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # as we and a shell report it
-STRAGGLE_S = 1.0  # how long a process may outlast the handlers before it is told too
+ENDED_BY_SIGTERM = (-signal.SIGTERM, 128 + signal.SIGTERM)  # as the kernel and a shell report it
+REFUSED = 2  # the status of a simulation that was started wrongly
+STRAGGLE_S = 1.0  # how long a process may outlast the ranks before it is told too
 FLUSH_S = 5.0  # the longest wait for a disk to take the last output
 _POLL_S = 0.05
-_CENSUS_S = 0.5
+_SEARCH_S = 0.5
 _PIPE_BYTES = 1 << 20
-_HEARD = (signal.SIGINT, signal.SIGQUIT, signal.SIGTERM)
+
+_INSIDE = (
+    "{name} stands between `livesteer run` and the solver, and could cut its last save short or hide its status. "
+    "Put scripts, drivers and `timeout` outside: write `livesteer run --` on the solver's own line, or `exec` the "
+    "solver. If {name} is a launcher, which only starts the ranks, waits for them and exits with their status, say "
+    "so with {variable}={name}; shells and `timeout` never count"
+)
+_LEFT_BEHIND = (
+    "the command has left the solver behind, so its status would be lost. Write `livesteer run --` on the solver's own "
+    "line, and put `&` after that"
+)
+_COPIES = (
+    "mpiexec has started separate copies of the solver, each of which attaches as a job of one rank. Give `attach` "
+    "the communicator, and use the mpiexec of the MPI that the solver was built with"
+)
 
 
-def _hear() -> None:
-    """An owner that was started with `&` ignores some of these, and all that it starts would too."""
-    for number in _HEARD:
+@dataclass(frozen=True)
+class Streams:
+    """Where the simulation reads, and where its output is echoed. With one outlet for both, the order is kept."""
+
+    input: int = subprocess.DEVNULL
+    out: Outlet | None = None
+    errors: Outlet | None = None
+
+
+def _set_signals(blocked: Collection[int]) -> None:
+    """An owner that was started with `&` ignores some signals, and all that it starts would too."""
+    for number in (signal.SIGINT, signal.SIGQUIT, signal.SIGTERM):
         signal.signal(number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
 
 
 class Simulation:
@@ -52,50 +85,34 @@ class Simulation:
         mark: str,
         cores: Sequence[int],
         output: Path,
-        new_ranks: Callable[[], Iterable[psutil.Process]],
-        echo: Outlet | None = None,
+        ranks: int | None,
+        nodes: Sequence[str],
+        streams: Streams | None = None,
     ) -> None:
-        self.exit_code: int | None = None  # once all its processes have ended; negative for a signal
-        self._mark, self._echo, self._new_ranks = mark, echo, new_ranks
-        self._timed_ranks: set[tuple[psutil.Process, psutil.Process]] = set()  # each with an inner `timeout` above it
+        """With `ranks`, the command is started under mpiexec and spread over `nodes`."""
+        self.exit_code: int | None = None  # the ranks', once all processes have ended; negative for a signal
+        self.refusal = ""  # why it was ended for being started wrongly
+        self._mark = mark
+        self._rank_count = ranks
+        self._streams = streams or Streams()
         self._turn = threading.Lock()
-        self._present: set[psutil.Process] | None = None  # when it was asked to end
-        self._told: set[psutil.Process] = set()
-        self._awaited: set[psutil.Process] = set()  # those of the told that handle SIGTERM
-        self._paused: dict[psutil.Process, list[psutil.Process]] = {}  # scripts, and their commands that were told
-        self._failure = 0  # of such a command, which its script had no chance to pass on
-        self._held: dict[psutil.Process, tuple[psutil.Process, float]] = {}  # with its command, and until when
-        self._told_by_trap: set[psutil.Process] = set()  # commands, which their scripts may not wait for
-        self._job_is_ending = False  # all its processes have had SIGTERM from outside
-        self._aborted = False  # ranks under mpiexec were asked to end, and none handled that
+        self._attached: dict[psutil.Process, int] = {}  # each rank, with the size of its communicator
+        self._above: set[psutil.Process] = set()  # the launchers of those
+        self._told: set[psutil.Process] = set()  # those that have had SIGTERM, from anybody
+        self._awaited: set[psutil.Process] = set()  # those that may be saving, and are never killed unasked
+        self._ending = False
+        self._cut_down = False  # True if no rank handled our SIGTERM, which mpiexec then reports as a crash.
         self._killed = False
+        self._reports = open(os.memfd_create("statuses"), "rb")  # noqa: SIM115
+        if ranks:
+            argv = under_mpi(argv, ranks, nodes, f"/proc/{os.getpid()}/fd/{self._reports.fileno()}")
+            env = {**ON_THIS_MACHINE, **env}
         self._log = Outlet(os.open(output, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600))
-        reader, writer = os.pipe()
-        with suppress(OSError):
-            fcntl.fcntl(writer, F_SETPIPE_SZ, _PIPE_BYTES)
-        self._carrier = threading.Thread(target=self._carry, args=(reader,), name="simulation output", daemon=True)
-        self._carrier.start()
-        own_cores = os.sched_getaffinity(0)
-        try:
-            os.sched_setaffinity(0, cores or own_cores)  # of this thread, which the child inherits
-            self._process = subprocess.Popen(
-                argv,
-                env={**env, family.MARK: mark},
-                stdin=subprocess.PIPE,  # empty, but not the /dev/null by which a background command is known
-                stdout=writer,
-                stderr=writer,
-                start_new_session=True,
-                preexec_fn=_hear if signal.SIG_IGN in map(signal.getsignal, _HEARD) else None,
-            )
-        except OSError as error:
-            raise LaunchError(f"cannot start {argv[0]}: {error}") from error
-        finally:
-            os.sched_setaffinity(0, own_cores)
-            os.close(writer)
-        assert self._process.stdin
-        self._process.stdin.close()
-        self._timed_out: tuple[int, ...] | None = None  # the statuses that mean so, if the command is a `timeout`
+        self._carriers: list[threading.Thread] = []
+        self._arrivals = Arrivals()
+        self._process = self._start(argv, {**env, family.MARK: mark, launcher.ADDRESS: self._arrivals.name}, cores)
         self._sentinel = Sentinel()
+        self._arrivals.serve(self._admit)
         self._watcher = threading.Thread(target=self._watch, name="simulation", daemon=True)
         self._watcher.start()
 
@@ -104,22 +121,22 @@ class Simulation:
         return self._process.pid
 
     @property
-    def ended_as_asked(self) -> bool:
-        """Not if a scheduler's signal killed the command: nobody saw how a script's solver then fared."""
-        return self.exit_code in ENDED_AS_ASKED and not (self._job_is_ending and self.exit_code == -signal.SIGTERM)
+    def has_attached(self) -> bool:
+        return bool(self._attached)
 
     def signal(self, number: int) -> None:
         """After SIGTERM it may take as long as it needs."""
         with self._turn:
-            found = self._members()
+            if self.exit_code is not None:
+                return
             if number in (signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT):
+                found = self._members()
                 self._killed |= number == signal.SIGKILL and bool(found)
                 family.send(found, number)
             elif number == signal.SIGTERM:
-                self._ask_to_end(found)
-            elif found and not self._sentinel.has_had(number):
-                programs = [process for process in found if family.kind_of(process) == "program"]
-                family.send(family.recipients(found, number).handlers or programs, number)
+                self._ask_to_end()
+            elif not self._sentinel.has_had(number):
+                family.send(self._ranks(self._members()), number)
 
     def close(self, grace_s: float) -> None:
         self.signal(signal.SIGTERM)
@@ -127,168 +144,162 @@ class Simulation:
         self.signal(signal.SIGKILL)
         self._watcher.join()
 
+    # Starting
+
+    def _start(self, argv: Sequence[str], env: Mapping[str, str], cores: Sequence[int]) -> subprocess.Popen[bytes]:
+        writers = {echo: self._carry_to(echo) for echo in {self._streams.out, self._streams.errors}}
+        blocked = (signal.SIGTERM, *WARNING_SIGNALS) if self._rank_count else ()  # keeper.py says why
+        own_cores = os.sched_getaffinity(0)
+        try:
+            os.sched_setaffinity(0, cores or own_cores)  # of this thread, which the child inherits
+            return subprocess.Popen(
+                argv,
+                env=env,
+                stdin=self._streams.input,
+                stdout=writers[self._streams.out],
+                stderr=writers[self._streams.errors],
+                start_new_session=True,
+                preexec_fn=partial(_set_signals, blocked),
+            )
+        except OSError as error:
+            self._arrivals.close()
+            self._reports.close()
+            self._log.close()
+            raise LaunchError(f"cannot start {argv[0]}: {error}") from error
+        finally:
+            os.sched_setaffinity(0, own_cores)
+            for writer in writers.values():
+                os.close(writer)
+
+    def _carry_to(self, echo: Outlet | None) -> int:
+        """The end to write to, of a pipe that a thread empties into the log and `echo`."""
+
+        def carry() -> None:
+            while data := os.read(reader, _PIPE_BYTES):
+                self._log.write(data)
+                if echo and not self._cut_down and not self.refusal:
+                    echo.write(data)
+            os.close(reader)
+
+        reader, writer = os.pipe()
+        with suppress(OSError):
+            fcntl.fcntl(writer, F_SETPIPE_SZ, _PIPE_BYTES)
+        self._carriers.append(threading.Thread(target=carry, name="simulation output", daemon=True))
+        self._carriers[-1].start()
+        return writer
+
+    def _admit(self, rank: psutil.Process, arrival: launcher.Arrival) -> str:
+        with self._turn:
+            above = family.ancestors(rank)
+            refusal = self._fault_in(rank, above, arrival)
+            if not refusal:
+                self._remark_on_size(arrival.ranks)
+                self._attached[rank] = arrival.ranks
+                self._above.update(above)
+            elif self._attached.keys().isdisjoint(above):  # A rank's own helper is refused, and the rank runs on.
+                self.refusal = self.refusal or refusal
+                self._ask_to_end()
+            return refusal
+
+    def _fault_in(self, rank: psutil.Process, above: list[psutil.Process], arrival: launcher.Arrival) -> str:
+        ends = [at for at, it in enumerate(above) if it.pid == os.getpid() or family.name_of(it) == family.STEP_DAEMON]
+        if not ends:
+            return _LEFT_BEHIND
+        for process in above[: ends[0]]:
+            if not family.is_launcher(process, arrival.launchers):
+                return _INSIDE.format(name=family.name_of(process), variable=launcher.LAUNCHERS)
+        has_twin = any(size == 1 and other != rank for other, size in self._attached.items())
+        is_copy = arrival.ranks == 1 and has_twin and any(map(family.is_mpi_launcher, above[: ends[0]]))
+        return _COPIES if is_copy else ""
+
+    def _remark_on_size(self, size: int) -> None:
+        if self._rank_count and size < self._rank_count and not self._attached and self._streams.errors:
+            remark = f"Of {self._rank_count} ranks, the communicator that `attach` was given holds {size}.\n"
+            self._streams.errors.write(remark.encode())
+
+    # Ending
+
     def _members(self) -> list[psutil.Process]:
-        return family.members(self._mark, self._process.pid) if self.exit_code is None else []
+        return family.members(self._mark, self._process.pid)
 
-    def _ask_to_end(self, found: list[psutil.Process]) -> None:
-        if found and (told := self._told_already(found)):
-            self._present = {*found, *(self._present or ())}
-            self._told.update(told)
-            self._awaited.update(told)
-            family.send(found, signal.SIGCONT)
-            reached = {*told, *chain(*map(family.descendants, told))}
-            found = [it for it in found if it not in reached]
-        first = family.recipients(found, signal.SIGTERM)
-        handlers, in_the_way = first.handlers, first.in_the_way
-        self._pause({it: commands for it, commands in first.scripts.items() if it not in self._told})
-        kinds = {it: family.kind_of(it) for it in found}
-        if self._present is None:
-            self._present = set(found)
-            self._aborted = not handlers and any(it.pid == self.pid and kinds[it] == "launcher" for it in found)
-        family.send([it for it in found if kinds[it] == family.RANK_SHELL], signal.SIGTERM)
-        self._tell(handlers + in_the_way or [it for it in found if kinds[it] != "launcher"] or found, handlers)
-        family.send([it for it in found if it not in self._paused and it not in self._held], signal.SIGCONT)
+    def _ranks(self, found: list[psutil.Process]) -> list[psutil.Process]:
+        """Those that have attached, and the command's programs under which none has."""
+        others = [it for it in family.programs(found, self.pid) if it not in self._attached and it not in self._above]
+        return [*filter(family.is_alive, self._attached), *others]
 
-    def _told_already(self, found: list[psutil.Process]) -> list[psutil.Process]:
-        """Those to wait for, if a scheduler or `timeout` has ended it. A saving solver may have no handler left."""
+    def _ask_to_end(self) -> None:
+        if self._ending:
+            return
+        self._ending = True
+        self._notice_scheduler()
+        found = self._members()
+        ranks = self._ranks(found)
+        self._cut_down = bool(ranks) and all(
+            it not in self._told and family.dies_of(it, signal.SIGTERM) for it in ranks
+        )
+        self._tell_ranks(found)
+        family.send(found, signal.SIGCONT)
+
+    def _notice_scheduler(self) -> None:
         if self._sentinel.has_had(signal.SIGTERM):
-            self._job_is_ending = True
-            return found
-        if self._present is not None or self._process.returncode is None:
-            return []
-        # Only its script knows whether an inner one ran out. A rank that outlasts it is the sign.
-        groups = {timer.pid for rank, timer in self._timed_ranks if rank in found and timer not in found}
-        if self._process.returncode in (self._timed_out or ()):
-            groups.add(self.pid)
-        return [it for it in found if family.group_of(it) in groups]
+            found = self._members()
+            self._told.update(found)
+            self._awaited.update(found)
 
-    def _pause(self, scripts: dict[psutil.Process, list[psutil.Process]]) -> None:
-        """What they would have read from their commands goes to the run's output."""
-        fresh = scripts.keys() - self._paused.keys()
-        self._paused |= scripts
-        family.pause(self._paused)
-        for script in fresh:
-            for reader in family.open_what_it_reads(script):
-                threading.Thread(target=self._copy, args=(reader,), name="a script's input", daemon=True).start()
+    def _tell_ranks(self, found: list[psutil.Process]) -> None:
+        """A program that was told before its own ranks attached passes the signal on itself."""
+        family.send(filter(family.is_keeper, found), signal.SIGTERM)
+        for rank in set(self._ranks(found)) - self._awaited:
+            outer = [it for it in family.ancestors(rank) if not family.is_launcher(it)]
+            if self._told.isdisjoint([rank, *outer]):
+                family.send([rank], signal.SIGTERM)
+                self._told.add(rank)
+            self._awaited.add(rank)
 
-    def _tell_scripts(self, overdue: bool) -> bool:
-        """The innermost ones, once all that they started has ended, such as the rest of a pipe."""
-        due = [
-            script
-            for script in self._paused
-            if not any(it in self._paused or (family.is_alive(it) and not overdue) for it in family.descendants(script))
-        ]
-        for script in due:
-            self._note_failures(self._paused.pop(script))
-        self._tell(due, due)
-        family.send(due, signal.SIGCONT)
-        return bool(due)
-
-    def _note_failures(self, commands: Iterable[psutil.Process]) -> None:
-        for code in map(family.exit_code, commands):
-            self._failure = self._failure if code in ENDED_AS_ASKED else code
-
-    def _tell(self, processes: list[psutil.Process], handlers: list[psutil.Process]) -> None:
-        self._told.update(processes)
-        self._awaited.update(handlers)
-        for script in handlers:  # the outer ones first
-            left = {it: command for it, command in family.left_to_trap(script).items() if it not in self._paused}
-            family.pause(left)
-            until = (self._held[script][1] if script in self._held else time.monotonic()) + STRAGGLE_S
-            self._held |= {it: (command, until) for it, command in left.items()}
-        family.send(processes, signal.SIGTERM)
-
-    def _release_held(self) -> None:
-        """As soon as a trap has told one. If we have, a signal from the trap may yet come, and must merge with ours."""
-        for process, (command, until) in list(self._held.items()):
-            is_due = time.monotonic() >= until
-            if signal.SIGTERM in family.pending(process.pid):
-                is_due |= process not in self._told
-                self._told.add(process)
-                self._awaited.add(process)
-                self._told_by_trap.add(command)
-            if is_due:
-                family.send([process], signal.SIGCONT)
-                del self._held[process]
-
-    def _reap_orphans(self) -> None:
-        """Those that the owner has adopted. To a script that waits for one to end, a zombie is still there."""
-        for process in self._present or ():
-            with suppress(psutil.Error, OSError):
-                if (
-                    process.pid != self.pid
-                    and process.status() == psutil.STATUS_ZOMBIE
-                    and process.ppid() == os.getpid()
-                ):
-                    self._note_failures({process} & self._told_by_trap)
-                    os.waitpid(process.pid, os.WNOHANG)
-
-    def _notice_timer(self, command: psutil.Process) -> None:
-        """`env` or a script may become one."""
-        if self._timed_out is None and family.name_of(command) == family.TIMER:
-            self._timed_out = family.statuses_at_limit(command)
-
-    def _notice_inner_timers(self) -> None:
-        for rank in self._new_ranks():
-            timers = [it for it in family.ancestors(rank) if it.pid != self.pid and family.name_of(it) == family.TIMER]
-            self._timed_ranks.update((rank, it) for it in timers if family.statuses_at_limit(it))
+    def _end_stragglers(self, found: list[psutil.Process]) -> None:
+        """Each is told once. One that handles SIGTERM is waited for, and one that ignores it is killed."""
+        if untold := [it for it in found if it not in self._told]:
+            self._awaited.update(it for it in untold if family.catches(it, signal.SIGTERM))
+            self._told.update(untold)
+            family.send(untold, signal.SIGTERM)
+        else:
+            family.send(found, signal.SIGKILL)
 
     def _watch(self) -> None:
-        needed_at, counted_at, command = time.monotonic(), time.monotonic(), psutil.Process(self.pid)
+        needed_at = searched_at = time.monotonic()
         while True:
-            self._notice_timer(command)
             time.sleep(_POLL_S)
-            self._notice_timer(command)  # before it is reaped
             with self._turn:
-                code, overdue = self._process.poll(), time.monotonic() > needed_at + STRAGGLE_S
+                code = self._process.poll()
                 if self._killed or code == -signal.SIGKILL:
                     family.kill(self._mark, self._process.pid)
-                if time.monotonic() > counted_at + _CENSUS_S:
-                    self._notice_inner_timers()
-                    counted_at = time.monotonic()
-                self._release_held()
-                self._reap_orphans()
-                awaited = self._awaited.difference(*map(family.ancestors, self._paused))  # those wait for the paused
-                needed = (code is None and self._present is None) or any(map(family.is_alive, awaited))
-                if needed or self._tell_scripts(overdue):
+                if self._ending and time.monotonic() > searched_at + _SEARCH_S:
+                    self._tell_ranks(self._members())  # A launcher may have started more.
+                    searched_at = time.monotonic()
+                if code is None or any(map(family.is_alive, [*self._awaited, *self._attached])):
                     needed_at = time.monotonic()
-                elif code is not None and not self._members():
+                elif not self._members():
                     break
-                elif overdue:
-                    self._end_stragglers(self._members(), orphans=code is not None)
+                elif time.monotonic() > needed_at + STRAGGLE_S:
+                    self._notice_scheduler()
+                    self._end_stragglers([it for it in self._members() if it not in self._awaited])
                     needed_at = time.monotonic()
-        with self._turn:
-            self._job_is_ending |= code == -signal.SIGTERM and self._sentinel.has_had(signal.SIGTERM)
-            self._sentinel.close()
-        self._note_failures(self._told_by_trap)
-        self._carrier.join(STRAGGLE_S)
-        self._log.flush(FLUSH_S)
-        if self._failure and code in ENDED_AS_ASKED:
-            code = self._failure
-        self.exit_code = -signal.SIGKILL if self._killed else -signal.SIGTERM if self._aborted else code
-
-    def _end_stragglers(self, found: list[psutil.Process], orphans: bool) -> None:
-        """A program that has been started since it was asked, such as a copy of the results, is left to finish."""
-        if self._present is None:
-            return self._ask_to_end(found)
-        first = family.recipients(found, signal.SIGTERM)
-        handlers, in_the_way = first.handlers, first.in_the_way
-        spared = {it for handler in handlers for it in family.descendants(handler)}
-        own = [it for it in self._present.intersection(found) - spared if family.kind_of(it) in ("program", "shell")]
-        own = [it for it in own if not (handlers and family.name_of(it) == family.TIMER)]  # it would tell them again
-        own += self._present.intersection(in_the_way)
-        if untold := [it for it in (found if self._aborted else {*handlers, *own}) if it not in self._told]:
-            self._tell(untold, handlers)
-        elif orphans:
-            family.send([it for it in found if it in self._present], signal.SIGKILL)  # they ignore SIGTERM
-
-    def _carry(self, reader: int) -> None:
-        self._copy(reader)
+        self._arrivals.close()
+        for carrier in self._carriers:
+            carrier.join(STRAGGLE_S)
         self._log.close()
+        self._log.flush(FLUSH_S)
+        with self._turn, self._reports:
+            self._sentinel.close()
+            self.exit_code = self._status(code)
 
-    def _copy(self, reader: int) -> None:
-        while data := os.read(reader, _PIPE_BYTES):
-            self._log.write(data)
-            if self._echo and not self._aborted:  # mpiexec reports the end that was asked for as a crash
-                self._echo.write(data)
-        os.close(reader)
+    def _status(self, command_code: int) -> int:
+        """The first failure of a rank counts. An end by SIGTERM hides no other."""
+        if self.refusal:
+            return REFUSED
+        if self._killed:
+            return -signal.SIGKILL
+        if self._cut_down and command_code:
+            return -signal.SIGTERM
+        codes = [code for code in map(int, self._reports.read().split()) if code] or [command_code]
+        return next((code for code in codes if code not in ENDED_BY_SIGTERM), codes[0])

@@ -78,9 +78,15 @@ Answer = dict[str, JobState] | str  # the children concerned, or what went wrong
 
 
 class Supervisor:
-    def __init__(self, control: socket.socket | None = None, private: Sequence[int] = (), mark: str = "") -> None:
-        """`private` are descriptors that children must not keep open. `mark` is that of the owner's simulations."""
+    def __init__(
+        self, control: socket.socket | None = None, private: Sequence[int] = (), mark: str = "", tells: bool = True
+    ) -> None:
+        """`private` are descriptors that children must not keep open. `mark` is that of the owner's simulations.
+
+        Of an owner's supervisors only one `tells` those to end, so that no rank is signalled twice.
+        """
         self._mark = mark
+        self._tells = tells
         self.children: dict[str, JobState] = {}
         self.gave_up = False
         self._control = control
@@ -236,7 +242,7 @@ class Supervisor:
     def _end_all(self) -> None:
         self._ending = True
         if self._mark:
-            family.end(self._mark, GRACE_S)
+            family.end(self._mark, GRACE_S, self._tells)
         for pid in self._running:
             os.kill(pid, signal.SIGTERM)
             os.kill(pid, signal.SIGCONT)
@@ -292,6 +298,8 @@ def main() -> None:
         roles.log_as("supervisor")
         for kind in setup.kinds:
             roles.preload(kind)
-        Supervisor(socket.socket(fileno=setup.control), setup.locks, f"{setup.shm_dir}/").serve()
+        Supervisor(
+            socket.socket(fileno=setup.control), setup.locks, f"{setup.shm_dir}/", "agent" in setup.kinds
+        ).serve()
     finally:
         shutil.rmtree(setup.shm_dir, ignore_errors=True)

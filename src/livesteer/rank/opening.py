@@ -21,6 +21,7 @@ from livesteer.model.cluster import Cluster, LogPlace, load_cluster
 from livesteer.model.entries import FORMAT, Blob, Command, Entry, Outcome, Progress, Script, genesis, unknown_kind
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.comm import Communicator, from_first
+from livesteer.rank.launched import check_launch
 from livesteer.rank.ledger import decode_command
 from livesteer.rank.takeover import Lookout
 from livesteer.wire import codec
@@ -235,6 +236,7 @@ def open_run(
 
     node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
     if named and (cluster := _on_first_rank(comm, source.describe).cluster):
+        check_launch(comm)
         node = _place(comm, cluster, node)
     opening = _on_first_rank(comm, begin)
     if named and opening.attempt:
