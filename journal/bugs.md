@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and failed, 8 shown to be impossible. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be impossible, 3 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -39,16 +39,10 @@ some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and fa
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
 | [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
 | [341](bug-341-start-up-delete-loses-values.md) | shown to be impossible | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
-| [361](bug-361-second-sigterm-after-inner-timeout.md) | partly fixed | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
-| [390](bug-390-background-taken-for-foreground.md) | partly fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
-| [394](bug-394-next-line-behind-a-program.md) | partly fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
-| [412](bug-412-timed-background-solver-told-twice.md) | partly fixed | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
-| [424](bug-424-python-driver-runs-on.md) | partly fixed | After SIGTERM, a Python driver went on to its next case |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
-| [428](bug-428-driver-with-numpy-runs-on.md) | tried and failed | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
 | [450](bug-450-old-revocation-not-spread.md) | partly fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
 | [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
 | [459](bug-459-resume-forgets-fetches.md) | partly fixed | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
@@ -61,8 +55,6 @@ some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and fa
 | [497](bug-497-index-differs-after-a-skip.md) | tried and failed | After a skip, a replay gives an action another `steering.index` |
 | [510](bug-510-held-view-blocks-stock-queries.md) | not reached | A view that is held back blocks its connection's stock queries |
 | [511](bug-511-waiting-view-counts-as-slow.md) | partly fixed | Polling a cheap view during one slow call has all own views refused |
-| [514](bug-514-timed-job-in-a-loop-told-twice.md) | partly fixed | A background `timeout` that kept its script's input lost its solver's save |
-| [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | not reached | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
 | [516](bug-516-steady-new-array-is-refused.md) | partly fixed | A field was refused for good after a handler had given the solver a steady new array |
 | [517](bug-517-timed-out-view-counts-as-slow.md) | not reached | A cheap view that times out behind one slow call has all own views refused |
 | [518](bug-518-action-deleted-on-a-prediction.md) | not reached | After a resume, a waiting action ends as `deleted` though its object is still there |
@@ -406,6 +398,7 @@ some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and fa
 | [358](bug-358-late-command-overtakes-a-saved-action.md) | fixed | In a resume, a command that had come too late undid a saved action |
 | [359](bug-359-old-job-with-a-skipped-command.md) | fixed | A job that was taken over with a `skip` replaced the live job's checkpoint |
 | [360](bug-360-dead-run-shuts-out-others.md) | fixed | One client's commands filled a dead run's allowance, and shut out the others |
+| [361](bug-361-second-sigterm-after-inner-timeout.md) | fixed | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
 | [362](bug-362-equal-nameless-commands.md) | fixed | Nameless commands that were never answered applied twice |
 | [363](bug-363-other-positions-in-kilometres.md) | fixed | More positions in kilometres were taken for metres |
 | [364](bug-364-typed-numbers-misread.md) | fixed | The shell misread `1e-400` and `1,000` |
@@ -433,9 +426,11 @@ some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and fa
 | [387](bug-387-attempt-number-is-misread.md) | fixed | After going back to an older log, the only job could take no checkpoint |
 | [388](bug-388-unused-slot-of-another-type.md) | fixed | A list's unused slot of another dtype made its field fail |
 | [389](bug-389-held-group-gets-sighup.md) | fixed | A solver behind `timeout` died of SIGHUP when its script ended |
+| [390](bug-390-background-taken-for-foreground.md) | fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
 | [391](bug-391-trap-waits-for-a-paused-script.md) | fixed | `run` hung when a script with a trap ran its solver through an inner script |
 | [392](bug-392-time-limit-misses-the-solver.md) | fixed | A solver that `timeout` hadn't reached ran on for good |
 | [393](bug-393-launcher-steals-a-pipe.md) | fixed | The launcher took half of what a solver wrote to `<(...)` |
+| [394](bug-394-next-line-behind-a-program.md) | fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
 | [395](bug-395-adopted-solver-stays-a-zombie.md) | fixed | A trap that polled for its solver's end waited for good |
 | [396](bug-396-python-without-pipe-sizes.md) | fixed | `livesteer run` failed on a Python that lacks `F_SETPIPE_SZ` |
 | [397](bug-397-checkpoint-needs-a-thread.md) | fixed | `checkpoint()` raised where no thread could start, and nothing was saved |
@@ -451,6 +446,7 @@ some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and fa
 | [409](bug-409-commands-wait-for-an-undone-step.md) | fixed | After a `skip` had moved an action earlier, new commands waited for its old step |
 | [410](bug-410-old-job-saves-after-closing.md) | fixed | After `close()`, only rank 0 of a job that was taken over refused its checkpoint |
 | [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz \| solver`, only zcat got SIGTERM |
+| [412](bug-412-timed-background-solver-told-twice.md) | fixed | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
 | [413](bug-413-held-group-further-down.md) | fixed | A solver behind a `timeout` in a subshell died of SIGHUP |
 | [414](bug-414-timeout-that-names-sigterm.md) | fixed | Behind `timeout -s TERM`, a script's solver got a second SIGTERM at the limit |
 | [415](bug-415-gzip-behind-tee.md) | fixed | In `solver \| tee >(gzip)`, gzip died with the solver's signal |
@@ -462,8 +458,10 @@ some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and fa
 | [421](bug-421-last-kept-of-an-ended-run.md) | fixed | `last_kept` was ignored on a resume that ended before catching up |
 | [422](bug-422-subscriber-misses-closings-commands.md) | fixed | A subscriber that had the last step never saw closing's commands |
 | [423](bug-423-group-fails-elsewhere.md) | fixed | A group that failed at another of its commands on a resume kept its old outcome |
+| [424](bug-424-python-driver-runs-on.md) | fixed | After SIGTERM, a Python driver went on to its next case |
 | [425](bug-425-driver-sees-its-shell-die.md) | fixed | A Python driver reported a good save as a failure |
 | [427](bug-427-scheduled-group-fails-elsewhere.md) | fixed | A scheduled group that fails at another command on a resume keeps its old outcome |
+| [428](bug-428-driver-with-numpy-runs-on.md) | fixed | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
 | [429](bug-429-repaired-handler-is-taken-back.md) | fixed | A group is taken back again on a resume, though its changed handler now builds on the write |
 | [430](bug-430-repeat-behind-a-voided-note.md) | fixed | A nameless command applied twice across kills of its gateway |
 | [431](bug-431-labelled-point-read-backwards.md) | fixed | A point labelled y, x was read as x, y |
@@ -537,4 +535,6 @@ some of them. Of 526: 458 fixed, 45 partly fixed, 11 not reached, 4 tried and fa
 | [509](bug-509-timed-wrappers-helper-hangs-run.md) | fixed | `run` never ends if a wrapper under `timeout` leaves a helper behind |
 | [512](bug-512-upright-box-read-as-flat.md) | fixed | On a 3-D mesh, a box named (xmin, zmin, xmax, zmax) was applied as x and y |
 | [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
+| [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed | A background `timeout` that kept its script's input lost its solver's save |
+| [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
 | [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |

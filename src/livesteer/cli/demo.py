@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import math
 import os
+import shlex
 import shutil
 import signal
 import subprocess
@@ -19,6 +20,7 @@ from typing import Any, NoReturn
 import click
 
 from livesteer.cli import launch_options as options
+from livesteer.cli.console import console_link
 from livesteer.launch import LaunchError, LocalCluster, Pins
 from livesteer.launch.hosts import expand_numbers
 from livesteer.launch.local import load_saved
@@ -53,6 +55,7 @@ class _Terminal:
         is_one_file = os.path.sameopenfile(sys.stdout.fileno(), sys.stderr.fileno())
         self.errors = self.out if is_one_file else Outlet(os.dup(sys.stderr.fileno()))
         self._remarks = self.errors if wraps_a_command else self.out
+        self.is_a_screen = (sys.stderr if wraps_a_command else sys.stdout).isatty()  # where `say` writes
         self._cluster, self._caught = cluster, deque[int](maxlen=64)
         self._ended_at = self._remark_at = math.inf
         _on_signals((*END_SIGNALS, *WARNING_SIGNALS), lambda number, _: self._caught.append(number))
@@ -261,9 +264,18 @@ def _as_last_time(folder: Path, run_id: str | None, saltmarsh: tuple[str, ...]) 
 
 def _announce(cluster: LocalCluster, terminal: _Terminal) -> None:
     terminal.say(f"Run {cluster.cluster.run_id} is ready. Ctrl-C ends it.")
-    terminal.say(f"  Console  {cluster.urls[0]}/#token={cluster.token}")
+    terminal.say(f"  Console  {_way_to_console(cluster, terminal)}")
     terminal.say(f"  Python   livesteer.connect({json.dumps(str(cluster.connection), ensure_ascii=False)})")
     terminal.say(f"  Output   {cluster.logs}")
+
+
+def _way_to_console(cluster: LocalCluster, terminal: _Terminal) -> str:
+    """Only a terminal is given a link, since other output may be kept where others can read it."""
+    command = shlex.join(["livesteer", "console", "--dir", str(cluster.folder)])
+    if terminal.is_a_screen:
+        with suppress(SteeringError):
+            return f"{console_link(cluster.connection)}\n           That link works once. For another: {command}"
+    return f"For a link, run: {command}"
 
 
 def _watch(cluster: LocalCluster, duration_s: float, terminal: _Terminal) -> None:
