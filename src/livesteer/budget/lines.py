@@ -104,7 +104,8 @@ class Lines(Generic[_Item]):
     def shed(self, now: float, since: float, slack_s: float) -> list[_Item]:
         """Take out what a growing backlog loses. Call it several times in PATIENCE_S.
 
-        Waits count from `since` at the earliest, and may be `slack_s` longer, if room comes only that often.
+        Waits count from `since` at the earliest, unless their user was losing requests already. They may be `slack_s`
+        longer, if room comes only that often.
         """
         self._slack_s = slack_s
         pressing = {user: own for user, own in self._users.items() if not own.patient}
@@ -114,7 +115,9 @@ class Lines(Generic[_Item]):
         shed = []
         for user, own in pressing.items():
             before = max(own.queued_at - PATIENCE_S, now - PATIENCE_S_MAX) - slack_s
-            for connection, line in list(own.lines.items()) if since < before else ():
+            if since >= before and now > own.limited_until:
+                continue
+            for connection, line in list(own.lines.items()):
                 while line and line[0][0] < before:
                     shed.append(self._take(user, connection))
                     own.limited_until = now + PATIENCE_S

@@ -124,7 +124,7 @@ class Scheduler:
         if job.opaque and not job.timed:
             self._on_trial[job.kind] = job
 
-    def done(self, job: Job, cost_s: float | None = None, whole: bool = False) -> None:
+    def done(self, job: Job, cost_s: float | None = None, whole: bool = False, learn: bool = True) -> None:
         """Call it when the job has ended, with what it was seen to cost, and again if more of that is heard later.
 
         Unless the cost is of the `whole` job, it is only the least that the job has cost.
@@ -133,7 +133,8 @@ class Scheduler:
             del self._on_trial[job.kind]
         if cost_s is None or (cost_s <= job.cost_s and not whole):
             return
-        self.weights.learn(job.kind, job.guess_s, cost_s)
+        if learn:
+            self.weights.learn(job.kind, job.guess_s, cost_s)
         if cost_s > job.cost_s and (_is_dear(job, cost_s) or self._is_overdrawn(job)):
             job.tier = Tier.DEAR  # A surprise must not use up the room of other users.
         self._charge(job, cost_s - job.cost_s)

@@ -17,7 +17,7 @@ from livesteer.gateway.command_kinds import Guess
 from livesteer.gateway.run_state import RunState
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import BACKLOG_MAX, SCHEDULE, SCHEDULES_MAX
-from livesteer.wire.receipts import ACTIONS, Receipt
+from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 
 DEPTH_S = 6.0  # of the whole budget, so at the default a lone connection may send 100 ms of commands at once
 _RECENT_S, _SCALE_OVER_S = 2.0, 10.0
@@ -36,6 +36,7 @@ class CommandBills:
         self._income = Income()
         self._jobs: dict[tuple[bool, int], Job] = {}  # by whether it is a schedule's action, and by index
         self._batches: dict[Hashable, tuple[int, int, int]] = {}  # by kind: a step, its count, and the count before
+        self._newest = [(0, 0) for _ in SERIES]  # the attempt and number of each one's last receipt
         self._elsewhere = Fading(_RECENT_S)
         # A receipt has one rank's time. Ranks that share a core add up, and all of them wait in reductions.
         # So receipts are scaled to what the ranks have measured for all commands together.
@@ -83,16 +84,20 @@ class CommandBills:
             del self._jobs[next(iter(self._jobs))]
 
     def take(self, receipt: Receipt) -> None:
-        """Call it for a receipt that all the ranks that can be heard are in."""
-        if receipt.fate == "scheduled" or receipt.revises:
+        """Call it for a receipt that all the ranks that can be heard are in. It may come again."""
+        number = self._run_state.attempt, receipt.number
+        is_new = number > self._newest[receipt.series]
+        self._newest[receipt.series] = max(number, self._newest[receipt.series])
+        if not is_new or receipt.fate == "scheduled" or receipt.revises:
             return
         self._unmeasured_s += receipt.cost_s
         cost_s = receipt.cost_s * self._scale
         if not (job := self._jobs.pop((receipt.series == ACTIONS, receipt.index), None)):
             return self._elsewhere.add(cost_s, self._clock())
         job.dear_rate = self._budget()
-        self.scheduler.done(job, cost_s, whole=receipt.fate in _RAN)
-        step, count, before = self._batches.pop(job.kind, (receipt.step, 0, 0))
+        step, count, before = self._batches.pop(job.kind, (None, 0, 0))
+        # One pause of a rank can show in all of a step's receipts, so only the first of a kind teaches its weight.
+        self.scheduler.done(job, cost_s, whole=receipt.fate in _RAN, learn=step != receipt.step)
         self._batches[job.kind] = (step, count + 1, before) if step == receipt.step else (receipt.step, 1, count)
         if len(self._batches) > _KINDS_MAX:
             del self._batches[next(iter(self._batches))]
