@@ -9,8 +9,8 @@ from tests.overload.load import Load
 from tests.races.conftest import boot  # noqa: F401
 
 
-@pytest.mark.parametrize(("rate", "refusal"), [(8000, "more is being asked"), (12000, "this connection already has")])
-def test_an_overload_does_not_keep_them_waiting_until_they_time_out(boot, rate, refusal):  # noqa: F811
+@pytest.mark.parametrize("rate", [8000, 12000])
+def test_an_overload_does_not_keep_them_waiting_until_they_time_out(boot, rate):  # noqa: F811
     world = boot(nodes=2, move_every=1000, delay_s=0.012)
     hasty, patient, excess = Load(world, 2500, 1.4), Load(world, 500, 2.0), Load(world, rate)
     patient.run(0.6)
@@ -29,4 +29,4 @@ def test_an_overload_does_not_keep_them_waiting_until_they_time_out(boot, rate, 
     assert len(hasty.waits) > 2000  # so the node and the queue together lose no more than a fifth
     assert not patient.errors and len(patient.waits) == 350
     excess.run(0.6)  # the gateway sheds nothing until the second tries are done
-    assert any(refusal in str(error) for error in excess.errors)
+    assert any("more is being asked" in str(error) for error in excess.errors)

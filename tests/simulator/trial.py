@@ -268,7 +268,7 @@ class Trial:
             or it._flights._tallies._at_boundary
             or it._parked
             or it.any_waiting
-            or any(window.total for window in it.admission._windows)
+            or any(window.shares.total for window in it.admission._windows)
             or it.admission.scheduler._on_trial
             for it in queries
         )

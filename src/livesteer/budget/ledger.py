@@ -14,6 +14,7 @@ from typing import TypeVar
 
 _Key = TypeVar("_Key")
 _NOTHING = 1e-9
+_NEW = object()
 
 
 class Ledger:
@@ -25,7 +26,7 @@ class Ledger:
         self.users: dict[Hashable, float] = {}
         self._connections: dict[Hashable, dict[Hashable, float]] = {}  # by user
 
-    def room(self, user: Hashable, connection: Hashable = None) -> float:
+    def room(self, user: Hashable, connection: Hashable = _NEW) -> float:
         """The connection may take more if this is above 0. With no connection, it is the room of a new one."""
         if user not in self.users:
             return self.depth - self.total

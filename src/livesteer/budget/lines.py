@@ -18,9 +18,11 @@ from livesteer.budget.fading import Fading
 WAITING_MAX, CONNECTION_WAITING_MAX = 8192, 1024
 # No more than this many requests make a backlog.
 BACKLOG = 16
-# A backlog that is growing loses a request when its user queues another this long after it, or at the latest after
-# the second time.
-PATIENCE_S, PATIENCE_S_MAX = 0.2, 2.0
+# A backlog that is growing loses a request when more are still coming this long after it, from its own connection or
+# from a crowd. It loses any that have waited for the second time.
+PATIENCE_S, PATIENCE_S_MAX = 0.15, 2.0
+_CROWD = 4  # connections of one user, or users
+_TREND_S = 0.1  # Growth is judged over this long, and it is the wait in an overload that lasts.
 _Item = TypeVar("_Item")
 Line = deque[tuple[float, _Item]]  # with when each was queued
 
@@ -31,13 +33,29 @@ class Turn(Enum):
     ALL_WAIT = auto()  # and so do the user's others
 
 
+class _Latest(dict[Hashable, float]):
+    """When each of the last few has queued a request."""
+
+    @property
+    def crowd_at(self) -> float:
+        return next(iter(self.values())) if len(self) == _CROWD else -math.inf
+
+    def note(self, key: Hashable, now: float) -> None:
+        if self.pop(key, None) is None and len(self) == _CROWD:
+            del self[next(iter(self))]
+        self[key] = now
+
+
 class _User(Generic[_Item]):
     def __init__(self, patient: bool) -> None:
-        self.patient = patient  # only their deadlines end the waits
+        self.patient = patient  # Only their deadlines end the waits.
         self.lines: dict[Hashable, Line[_Item]] = {}  # by connection, the next in turn first
-        self.served = Fading(PATIENCE_S)
-        self.queued_at = -math.inf
-        self.limited_until = -math.inf
+        self.served = Fading(2 * _TREND_S)
+        self.latest = _Latest()  # connections
+        self.limited_until: dict[Hashable, float] = {}  # by connection, or None for all
+
+    def is_limited(self, connection: Hashable, now: float) -> bool:
+        return any([now <= self.limited_until.get(it, -math.inf) for it in (connection, None)])
 
 
 class Lines(Generic[_Item]):
@@ -45,7 +63,9 @@ class Lines(Generic[_Item]):
         self.size = 0
         self.count = 0  # of lines
         self._users: dict[Hashable, _User[_Item]] = {}  # the next in turn first
-        self._growth = Fading(PATIENCE_S)
+        self._latest = _Latest()  # users
+        self._excess = 0  # of those that have come over those that have been served
+        self._excesses: deque[tuple[float, int]] = deque()  # lately
         self._slack_s = 0.0
 
     def line(self, user: Hashable, connection: Hashable) -> Line[_Item] | None:
@@ -58,13 +78,12 @@ class Lines(Generic[_Item]):
         if len(line) >= CONNECTION_WAITING_MAX or (self.size >= WAITING_MAX and len(line) * self.count >= self.size):
             return True
         own = self._users[user]
-        if now > own.limited_until:
+        if not own.is_limited(connection, now):
             return False
-        if len(line) * len(own.lines) < own.served.per_s(now) * (PATIENCE_S / 2 + self._slack_s):
+        if len(line) * len(own.lines) < own.served.per_s(now) * (_TREND_S + self._slack_s):
             return False
-        own.queued_at = now
-        own.limited_until = now + PATIENCE_S
-        self._growth.add(1, now)
+        self._note_arrival(user, own, connection, now)
+        own.limited_until[connection if connection in own.limited_until else None] = now + PATIENCE_S
         return True
 
     def put(self, user: Hashable, connection: Hashable, item: _Item, now: float, patient: bool = False) -> _Item | None:
@@ -72,9 +91,9 @@ class Lines(Generic[_Item]):
         own = self._users.get(user) or self._users.setdefault(user, _User(patient))
         self.count += connection not in own.lines
         own.lines.setdefault(connection, deque()).append((now, item))
-        own.queued_at = now
         self.size += 1
-        self._growth.add(not patient, now)
+        if not patient:
+            self._note_arrival(user, own, connection, now)
         if self.size <= WAITING_MAX:
             return None
         user = max(self._users, key=lambda it: sum(map(len, self._users[it].lines.values())))
@@ -92,7 +111,7 @@ class Lines(Generic[_Item]):
                     break
                 if answer is Turn.GO:
                     own.served.add(1, now)
-                    self._growth.add(-(not own.patient), now)
+                    self._excess -= not own.patient
                     self._users[user] = self._users.pop(user)
                     own.lines[connection] = own.lines.pop(connection)
                     self._take(user, connection)
@@ -110,17 +129,19 @@ class Lines(Generic[_Item]):
         self._slack_s = slack_s
         pressing = {user: own for user, own in self._users.items() if not own.patient}
         backlog = sum([sum(map(len, own.lines.values())) for own in pressing.values()])
-        if backlog <= BACKLOG or self._growth.read(now) <= 0:
+        if not self._is_growing(now) or backlog <= BACKLOG:
             return []
         shed = []
         for user, own in pressing.items():
-            before = max(own.queued_at - PATIENCE_S, now - PATIENCE_S_MAX) - slack_s
-            if since >= before and now > own.limited_until:
-                continue
+            crowd_at = max(own.latest.crowd_at, self._latest.crowd_at)
+            own.limited_until = {key: until for key, until in own.limited_until.items() if until >= now}
             for connection, line in list(own.lines.items()):
-                while line and line[0][0] < before:
-                    shed.append(self._take(user, connection))
-                    own.limited_until = now + PATIENCE_S
+                own_at = own.latest.get(connection, line[-1][0])
+                before = max(max(own_at, crowd_at) - PATIENCE_S, now - PATIENCE_S_MAX) - slack_s
+                if line[0][0] < before and (since < before or own.is_limited(connection, now)):
+                    own.limited_until[None if crowd_at > now - PATIENCE_S else connection] = now + PATIENCE_S
+                    while line and line[0][0] < before:
+                        shed.append(self._take(user, connection))
         return shed
 
     def withdraw(self, chosen: Callable[[_Item], bool]) -> list[_Item]:
@@ -140,6 +161,18 @@ class Lines(Generic[_Item]):
 
     def take_line(self, user: Hashable, connection: Hashable) -> list[_Item]:
         return [self._take(user, connection) for _ in range(len(self.line(user, connection) or ()))]
+
+    def _note_arrival(self, user: Hashable, own: _User[_Item], connection: Hashable, now: float) -> None:
+        self._excess += 1
+        self._latest.note(user, now)
+        own.latest.note(connection, now)
+
+    def _is_growing(self, now: float) -> bool:
+        excesses = self._excesses
+        excesses.append((now, self._excess))
+        while len(excesses) > 1 and excesses[1][0] <= now - _TREND_S - self._slack_s:
+            excesses.popleft()
+        return self._excess > excesses[0][1]
 
     def _take(self, user: Hashable, connection: Hashable, place: int = 0) -> _Item:
         lines = self._users[user].lines

@@ -100,7 +100,8 @@ class Scheduler:
             return False
         if job.tier is Tier.DEAR:
             return self.wait_s(job) == 0
-        return self._ledgers[job.tier].room(job.user, None if on_new_connection else job.connection) > 0
+        ledger = self._ledgers[job.tier]
+        return (ledger.room(job.user) if on_new_connection else ledger.room(job.user, job.connection)) > 0
 
     def wait_s(self, job: Job) -> float:
         """The least time until there is room for it."""

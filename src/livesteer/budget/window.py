@@ -1,7 +1,8 @@
 """How much a gateway may have on its way to the agents at once, whatever the budget.
 
 With more, a modest query would wait behind the rest at a node or on a link, and frames would expire before they were
-read. So queries wait in the gateway instead, where they can't go stale. `Ledger`'s rule shares the window out.
+read. So queries wait in the gateway instead, where they can't go stale. `Ledger`'s rule shares the window between users.
+It turns over so quickly that a user's connections need only take turns.
 """
 
 from __future__ import annotations
@@ -18,25 +19,28 @@ _RATE_S, _BLOCKED_S = 0.25, 0.1
 _SHARE_MAX = 0.5  # One slow query leaves room for its user's others.
 
 
-class Window(Ledger):
+class Window:
     """A query takes a share of the window, for its work or for its bytes, whichever is greater."""
 
     def __init__(self) -> None:
-        super().__init__(2.0)
+        self.shares = Ledger(2.0)
         self._landed_bytes = Fading(_RATE_S)
         self._landed_at = 0.0
 
-    def take(self, user: Hashable, connection: Hashable, work_s: float, size: float, now: float) -> float:
-        """Returns the share, which `add` gives back."""
+    def take(self, user: Hashable, work_s: float, size: float, now: float) -> float:
+        """Returns the share, for `free`."""
         share = work_s / _WORK_S
         if size > share * _BYTES_MIN:
             share = max(share, size / max(self._landed_bytes.per_s(now) * _BYTES_AHEAD_S, _BYTES_MIN))
-        self.add(user, connection, share := min(share, _SHARE_MAX))
+        self.shares.add(user, None, share := min(share, _SHARE_MAX))
         return share
+
+    def free(self, user: Hashable, share: float) -> None:
+        self.shares.add(user, None, -share)
 
     def is_blocked(self, now: float) -> bool:
         """Whether it is full and nothing lands, as in a failover. That is no overload."""
-        return self.total >= _SHARE_MAX and now > self._landed_at + _BLOCKED_S
+        return self.shares.total >= _SHARE_MAX and now > self._landed_at + _BLOCKED_S
 
     def note_landed(self, size: int, now: float) -> None:
         self._landed_bytes.add(size, now)

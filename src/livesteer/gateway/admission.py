@@ -19,7 +19,7 @@ from livesteer.wire import tree
 DEPTH_S = 3.0  # of income, so a lone connection may ask for a second's worth at once
 _QUERY_S, _BYTE_S = 5e-5, 5e-10  # Carrying a query and its answer counts as work too.
 _SLOW_S = 0.05  # A query that takes longer gets a thread of an agent's.
-_SPARE = 10.0  # An agent with a core to itself takes only caches from the ranks, so it may do so many times more.
+_SPARE = 8.0  # An agent with a core to itself takes only caches from the ranks, so it may do so many times more.
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
 _EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
 _TOO_MUCH = "more is being asked than can be served"
@@ -86,14 +86,14 @@ class Admission:
 
     def offer(self, flight: Flight, mark: tree.Mark, user: Hashable, now: float) -> Turn:
         """Take what it needs of all three, or else nothing."""
-        bill, caller, from_frame = flight.bill, flight.caller, mark.serial > 0
+        bill, from_frame = flight.bill, mark.serial > 0
         job, window, scheduler = bill.job, self._windows[flight.slow], self.scheduler
         if job.tier is Tier.UNTIMED:
             return Turn.WAIT
         if not (job.rate == math.inf or scheduler.has_room(job)):
             return Turn.WAIT if scheduler.has_room(job, on_new_connection=True) else Turn.ALL_WAIT
-        if from_frame and window.room(user, caller) <= 0:
-            return Turn.WAIT if window.room(user) > 0 else Turn.ALL_WAIT
+        if from_frame and window.shares.room(user) <= 0:
+            return Turn.ALL_WAIT
         if not self.reserve(flight):
             return Turn.WAIT
         scheduler.admit(job)
@@ -102,7 +102,7 @@ class Admission:
         flight.work_s = job.cost_s
         if from_frame:
             size = self._sizes.get(job.kind, bill.guessed_bytes)
-            share = window.take(user, caller, job.cost_s, bill.guessed_bytes if size is None else size, now)
+            share = window.take(user, job.cost_s, bill.guessed_bytes if size is None else size, now)
             bill.share = window, user, share
         return Turn.GO
 
@@ -126,7 +126,7 @@ class Admission:
         bill = flight.bill
         if bill.share:
             window, user, share = bill.share
-            window.add(user, flight.caller, -share)
+            window.free(user, share)
             bill.share = None
         if bill.is_open and not bill.sent:
             self.scheduler.withdraw(bill.job)
@@ -154,8 +154,6 @@ class Admission:
         run_state = self._run_state
         if any([it.is_blocked(now) for it in self._windows]):
             self._blocked_at = now
-        if not self.lines.size:
-            return []
         slack_s = 0.0 if run_state.regular else run_state.vitals.step_s  # Memory is freed only at a boundary.
         return self.lines.shed(now, self._blocked_at, slack_s) + self.lines.withdraw(is_late)
 
