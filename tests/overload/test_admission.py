@@ -310,7 +310,7 @@ def test_a_full_queue_keeps_its_modest_callers(monkeypatch):
     monkeypatch.setattr("livesteer.budget.lines.WAITING_MAX", 400)
     model, (runaway, early, late) = Model("shared"), callers(3)
     model.run(0.15)
-    for caller in (early, *[runaway] * 920, late):
+    for caller in (early, *[runaway] * 1000, late):
         model.ask(caller, CHEAP_S)
     assert len(model.refusals[runaway]) >= 402
     model.run(2)
@@ -497,7 +497,7 @@ def test_an_overload_of_many_users_has_short_waits_too(lane):
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_a_query_that_waits_for_its_users_debt_does_not_stop_a_heavy_caller(lane):
+def test_a_query_that_is_refused_for_its_users_debt_does_not_stop_a_heavy_caller(lane):
     model, (asker, heavy) = Model(lane), callers(2)
     model.run(1)
     model.ask(asker, 10 * SHARE)
@@ -505,6 +505,7 @@ def test_a_query_that_waits_for_its_users_debt_does_not_stop_a_heavy_caller(lane
     model.ask(asker, 30 * SHARE)
     model.run(0.5, load)
     model.ask(asker, 10 * SHARE)
+    assert model.refusals[asker]
     model.run(3, load)
     model.run(3, load)
-    assert model.queries.any_waiting and len(model.waits[heavy]) > CHEAP_RATE
+    assert len(model.waits[heavy]) > CHEAP_RATE

@@ -115,6 +115,13 @@ class Scheduler:
         all_s = sum([min(it, DEAR_DEPTH_S) for it in users.values()]) - _DEEP_DEBTORS_MAX * DEAR_DEPTH_S
         return max(own_s, all_s, 0.0)
 
+    def shortage(self, job: Job) -> float:
+        """From 0, if its user owes little or much less than others do, to 1 when that user is about to wait."""
+        if job.tier not in (Tier.PROMPT, Tier.PATIENT):
+            return 0.0
+        ledger = self._ledgers[job.tier]
+        return min(min(ledger.users.get(job.user, 0.0) * len(ledger.users), ledger.total) * 3 / ledger.depth, 1.0)
+
     def held_back(self) -> dict[Hashable, float]:
         """The users whose next dear request has to wait, and for how long at least."""
         return {user: wait_s for user in self._dear.users if (wait_s := self.dear_wait_s(user))}

@@ -1,8 +1,8 @@
 """How much a gateway may have on its way to the agents at once, whatever the budget.
 
 With more, a modest query would wait behind the rest at a node or on a link, and frames would expire before they were
-read. So queries wait in the gateway instead, where they can't go stale. `Ledger`'s rule shares the window between users.
-It turns over so quickly that a user's connections need only take turns.
+read. So queries wait in the gateway instead, where they can't go stale. `Ledger`'s rule shares the window between
+users. It turns over so quickly that a user's connections need only take turns.
 """
 
 from __future__ import annotations

@@ -1,7 +1,8 @@
 """Puts queries that have been let in into batches, one for each lane, and says when those go.
 
 Each batch wakes nodes, and a wake costs more than most answers. So batches are spaced out where there are many nodes,
-or agents share the ranks' cores.
+or agents share the ranks' cores. They are spaced further for users who are running short of budget: an overload first
+makes replies slower, and only then fewer. A query of any other user takes the waiting ones along.
 """
 
 from __future__ import annotations
@@ -15,8 +16,9 @@ from livesteer.gateway.run_state import RunState
 
 AGENTS, RANKS = LANES = (0, 1)
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN = 2e-5, 0.01, 0.001
-_SHARED_GAP_S, _GAP_S_MAX = 0.004, 0.04
-_FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 8  # in a step
+_SHARED_GAP_S, _GAP_S_MAX = 0.004, 0.125
+_FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 4  # in a step
+_SHORT_GAPS_S = (0.0, 0.025, 0.05, 0.1, 0.1)  # for each quarter of shortage
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
 _BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
 _EARLY = 0.55  # of the shortest recent step: no boundary is expected so soon after the last, so nothing is sent
@@ -30,6 +32,7 @@ class Boarding:
         self._loop = asyncio.get_running_loop()
         self._flights: list[list[Flight]] = [[] for _ in LANES]
         self._sent_at = [-math.inf for _ in LANES]
+        self._held_until = [math.inf for _ in LANES]
         self._timers: list[asyncio.Handle | None] = [None for _ in LANES]
 
     @property
@@ -41,14 +44,24 @@ class Boarding:
         """Whether a query for the agents would have neither company nor a gap to wait for."""
         return not (self._timers[AGENTS] or self._frame_gap_s())
 
-    def add(self, lane: int, flight: Flight) -> None:
+    def add(self, lane: int, flight: Flight, shortage: float) -> None:
         self._flights[lane].append(flight)
-        if not self._timers[lane]:
+        if (held_until := self._company_due_at(shortage)) < self._held_until[lane]:
+            self._held_until[lane] = held_until
+            if timer := self._timers[lane]:
+                timer.cancel()
             self._time_batch(lane)
 
     def close(self) -> None:
         for timer in filter(None, self._timers):
             timer.cancel()
+
+    def _company_due_at(self, shortage: float) -> float:
+        """Gaps are counted from the ranks' last report, so that all gateways wake the nodes at the same steps."""
+        if not (gap_s := _SHORT_GAPS_S[int(4 * shortage)]):
+            return -math.inf
+        reported_at = self._run_state.allowance_at
+        return reported_at + gap_s * math.ceil((self._loop.time() - reported_at) / gap_s)
 
     def _frame_gap_s(self) -> float:
         vitals, gap_s = self._run_state.vitals, self._nodes_gap_s
@@ -65,6 +78,7 @@ class Boarding:
 
     def _time_batch(self, lane: int) -> None:
         due_at = self._boundary_due_at() if lane == RANKS else self._sent_at[AGENTS] + self._frame_gap_s()
+        due_at = max(due_at, self._held_until[lane])
         if due_at < self._loop.time() + _GAP_S_MIN / 2:
             self._timers[lane] = self._loop.call_soon(self._send_batch, lane)
         else:
@@ -74,6 +88,7 @@ class Boarding:
         flights, now = self._flights[lane], self._loop.time()
         self._flights[lane] = []
         self._timers[lane] = None
+        self._held_until[lane] = math.inf
         if lane == AGENTS:
             gap_s = self._frame_gap_s()
             now = min(max(self._sent_at[AGENTS] + gap_s, now - _SAVED_TURNS * gap_s), now)

@@ -61,7 +61,7 @@ class RunState:
         self.regular = False  # frames are fresh, so the agents answer
         self._stalls: set[str] = set()
         self.stuck = self.dead = False  # no step finishes; and a rank has died, so none will
-        self.stepped_at = self.lasting_at = self.answered_at = self._clock()
+        self.stepped_at = self.allowance_at = self.lasting_at = self.answered_at = self._clock()
 
     @property
     def members(self) -> list[tree.Member]:
@@ -343,6 +343,7 @@ class RunState:
     def _take_step(self, step: int, time: float, allowance: Allowance, now: float) -> None:
         if allowance.period > self.allowance.period:
             self.allowance = allowance
+            self.allowance_at = now
         if self.mark and self.mark.step > step:
             step, time = self.mark.step, self.mark.time
         if step > self.step:
