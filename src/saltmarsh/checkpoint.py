@@ -18,6 +18,7 @@ from typing import BinaryIO
 
 import msgspec
 import numpy as np
+from numpy.lib.recfunctions import require_fields
 
 from saltmarsh.errors import SaltmarshError
 from saltmarsh.gauges import GAUGE, Gauges
@@ -29,7 +30,7 @@ from saltmarsh.placement import after_widest_gap
 from saltmarsh.quadtree import Grid
 from saltmarsh.regrid import Counts
 
-FORMAT = 1
+FORMAT = 2  # Format 1 lacks the manifest's `holds` and the patches' `built`.
 MANIFEST = "checkpoint.json"
 _PREFIX = "saltmarsh-step-"
 
@@ -51,6 +52,7 @@ class Manifest(_Versioned):
     gauge_ids: list[int]
     stretches: list[tuple[int, int]]  # each file's first and last root, round the ring; -1 if it is empty
     steering: bytes | None
+    holds: list[tuple[tuple[float, ...], int]] = []
 
 
 @contextmanager
@@ -109,6 +111,7 @@ def save(directory: Path, model: Model, steering: bytes | None) -> None:
         gauge_ids=sorted(model.gauges.all_ids),
         stretches=[(first, last) for first, last in stretches.tolist()],
         steering=steering,
+        holds=list(model.holds.items()),
     )
     with _synced(folder / MANIFEST) as file:
         file.write(msgspec.json.encode(manifest))
@@ -127,9 +130,9 @@ class Checkpoint(Origin):
     def __init__(self, directory: Path, options: Options) -> None:
         text = (directory / MANIFEST).read_bytes()
         try:
-            if (version := msgspec.json.decode(text, type=_Versioned).format) != FORMAT:
+            if (version := msgspec.json.decode(text, type=_Versioned).format) not in (1, FORMAT):
                 raise SaltmarshError(
-                    f"the checkpoint in {directory} has format {version}, and this Saltmarsh reads {FORMAT}; "
+                    f"the checkpoint in {directory} has format {version}, and this Saltmarsh reads 1 to {FORMAT}; "
                     "resume with the version that wrote it"
                 )
             self.manifest = msgspec.json.decode(text, type=Manifest)
@@ -148,7 +151,7 @@ class Checkpoint(Origin):
         between = np.searchsorted(roots, last, "right") - np.searchsorted(roots, first) + len(roots) * (first > last)
         for rank in np.flatnonzero(between > 0).tolist():
             with np.load(self._folder / f"{rank}.npz") as file:
-                self._files[rank] = file["patches"], file["gauges"]
+                self._files[rank] = require_fields(file["patches"], PATCH), file["gauges"]
         table = np.concatenate([np.zeros(0, PATCH), *(table for table, _ in self._files.values())])
         table = table[np.isin(self._grid.root_of(table["key"]), roots)]
         return table[np.argsort(table["key"])]
@@ -174,6 +177,7 @@ class Checkpoint(Origin):
         saved = self.manifest
         model.step, model.time = saved.step, saved.time
         model.upheaval, model.breach = saved.upheaval, saved.breach
+        model.holds = dict(saved.holds)
         if model.comm.rank == 0:
             model.mesh.counts = Counts(*saved.counts)
 

@@ -15,7 +15,7 @@ from saltmarsh.comm import Communicator
 from saltmarsh.options import Options
 from saltmarsh.origin import Origin, Scenario, deal
 from saltmarsh.patches import STATIC, Memory
-from saltmarsh.quadtree import FINEST, ROOT_SIDE, Grid
+from saltmarsh.quadtree import FINEST, ROOT_SIDE, Grid, span
 from saltmarsh.turns import Timetable
 
 FOR_EVER = 2**62
@@ -32,6 +32,9 @@ class Area(Protocol):
     def contains(self, x: np.ndarray, y: np.ndarray) -> np.ndarray: ...
 
 
+Box = tuple[float, ...]
+
+
 class Model:
     """The state at the boundary after `step`. `dt` is that of the next step."""
 
@@ -46,6 +49,7 @@ class Model:
         self.breach: Mapping[str, float] = dict(BREACH_DEFAULTS)
         self.step, self.time, self.dt = 0, 0.0, 0.0
         self.upheaval = (0.0, 0)  # the fraction to move, and at how many more regrids
+        self.holds: dict[Box, int] = {}  # the bounds of each refined region, and the step up to which it is held
         self.moved_fraction = 0.0  # what this step's regrid aimed to move
         self.sweeping_s = 0.0  # the CPU time of this step's stencil
         self.timetable = Timetable(options.turn or 0.0)
@@ -146,6 +150,8 @@ class Model:
         table["floor"][which] = np.minimum(table["level"][which] + 1, FINEST)
         until = FOR_EVER if hold_steps is None else self.step + hold_steps
         table["until"][which] = np.maximum(table["until"][which], until)
+        self.holds = {box: end for box, end in self.holds.items() if end > self.step}
+        self.holds[tuple(region.bounds)] = max(until, self.holds.get(tuple(region.bounds), 0))
         return len(which)
 
     def deepen(self, region: Area, levels: int, hold_steps: int | None) -> None:
@@ -163,11 +169,47 @@ class Model:
         self.refresh_dt()
         return touched
 
-    def release(self, region: Area) -> int:
-        """Let later regrids coarsen the region again."""
-        which = self._patches_in(region)
-        self.patches.table["until"][which] = 0
+    def release(self, region: Area, with_siblings: bool = True) -> int:
+        """Let later regrids coarsen the region again. Patches merge in fours, so their siblings must go too."""
+        table, which = self.patches.table, self._patches_in(region)
+        x0, y0, x1, y1 = region.bounds
+        self.holds = {
+            box: end
+            for box, end in self.holds.items()
+            if end > self.step and not (box[0] < x1 and x0 < box[2] and box[1] < y1 and y0 < box[3])
+        }
+        if with_siblings:
+            which = np.union1d(which, self._split_for(region))
+        table["until"][which] = 0
         return len(which)
+
+    def _split_for(self, region: Area) -> np.ndarray:
+        """The held patches that came of splitting one in the region's bounds, and in those of no other hold."""
+        table = self.patches.table
+        held = np.flatnonzero((table["floor"] > 0) & (table["until"] > self.step))
+        level = np.minimum(table["floor"][held] - 1, table["level"][held])
+        corner, side = self.grid.boxes(table["key"][held] & -span(level), level)
+
+        def meeting(box: Box) -> np.ndarray:
+            return ((corner < box[2:]) & (corner + side[:, None] > box[:2])).all(axis=1)
+
+        freed = meeting(region.bounds)
+        for box in self.holds:
+            freed &= ~meeting(box)
+        return held[freed]
+
+    def follow_bed(self, rows: np.ndarray, old_bed: np.ndarray) -> None:
+        """Call it after changing the bed in some rows. Lowered ground keeps its depth, and raised ground its level.
+
+        Regrids then keep what was built. It leaves dt to be refreshed.
+        """
+        patches, bed = self.patches, self.patches.fields["bed"][rows]
+        level = patches.edit("level", rows)
+        before = level[rows]
+        dug = (bed < old_bed) & (before >= old_bed)  # A level below the old bed has just been set for the new one.
+        level[rows] = np.where(dug, bed + (before - old_bed), np.maximum(before, bed))
+        patches.note_change("level", rows)
+        patches.table["built"][np.isin(patches.row, rows[(bed != old_bed).any(axis=(1, 2))])] = 1
 
     def reset(self, region: Area) -> int:
         """Put the level and the velocity back to their initial values. It leaves dt to be refreshed."""

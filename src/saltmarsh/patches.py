@@ -20,8 +20,9 @@ MEASURED = ("level", "u", "v", "bed")
 FLAT_BED_M = -10.0  # under the one-field mode
 BLOCK_CELLS = 1 << 16
 
-# `floor` is the level that a refine command holds a patch at, up to the step `until`.
-PATCH = np.dtype([("key", "<i8"), ("level", "<i8"), ("floor", "<i8"), ("until", "<i8")])
+# `floor` is the level that a refine command holds a patch at, up to the step `until`. `built` is 1 if a command has
+# changed the patch's bed, which no merge may then flatten.
+PATCH = np.dtype([("key", "<i8"), ("level", "<i8"), ("floor", "<i8"), ("until", "<i8"), ("built", "<i8")])
 _CHANGED = -1.0  # no depth is negative
 _HUGE_PAGE_BYTES = 2 << 20
 
@@ -105,6 +106,17 @@ class Patches:
         """Whether each patch holds the water's edge."""
         measured = self.measured[self.row]
         return (measured[:, stencil.SHALLOWEST] <= DRY_M) & (measured[:, stencil.DEEPEST] > DRY_M)
+
+    @property
+    def earthworks(self) -> np.ndarray:
+        """Whether each patch has a built bed that a merge would move by more than the depth of a dry cell."""
+        found, half = np.zeros(len(self), bool), self.grid.patch_size // 2
+        for block in self.blocks(np.flatnonzero(self.table["built"])):
+            bed = self.fields["bed"][self.row[block]].reshape(-1, half, 2, half, 2)
+            corners = [bed[:, :, j, :, i] for j in range(2) for i in range(2)]
+            merged = ((corners[0] + corners[1]) + (corners[2] + corners[3])) * 0.25
+            found[block] = np.any([(np.abs(it - merged) > DRY_M).any(axis=(1, 2)) for it in corners], axis=0)
+        return found
 
     def blocks(self, which: np.ndarray | None = None) -> Iterator[np.ndarray]:
         """Indices into the table, a few at a time, so that temporary arrays stay small."""

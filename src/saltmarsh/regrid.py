@@ -113,7 +113,7 @@ def _children(parents: np.ndarray) -> np.ndarray:
 def _parents(siblings: np.ndarray) -> np.ndarray:
     parents = siblings[::4].copy()
     parents["level"] -= 1
-    for hold in ("floor", "until"):
+    for hold in ("floor", "until", "built"):
         parents[hold] = siblings[hold].reshape(-1, 4).max(axis=1)
     return parents
 
@@ -158,7 +158,7 @@ class Mesh:
         table["floor"][expired] = table["until"][expired] = 0
         shore = self.patches.shore
         priority = self._coast.priority(self.patches.key, self.patches.level, shore, step)
-        held = (table["floor"] >= table["level"]) & ~expired
+        held = (table["floor"] >= table["level"]) & ~expired | self.patches.earthworks
         opinion = np.zeros(len(halo.key), np.int64)
         opinion[halo.mine] = np.where(held, BINS - 1, priority) * 2 + shore
         loads = halo.share(opinion, dict.fromkeys(givers, len(table)), takers)

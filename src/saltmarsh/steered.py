@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -27,12 +28,12 @@ REFINES_PER_STEP = 3  # each takes a regrid, which the budget doesn't count
 
 _SPACE: dict[str, Any] = {"domain": DOMAIN, "unit": "m", "time_unit": "s"}
 _VELOCITY: dict[str, Any] = {"low": -VELOCITY_MAX, "high": VELOCITY_MAX, "effects": ("dt",)}
-_HEIGHT: dict[str, Any] = {"low": -100.0, "high": 100.0, "effects": ("dt",)}
+_HEIGHT: dict[str, Any] = {"low": -100.0, "high": 100.0}
 _WATER = {
-    "level": Field("m", **_HEIGHT, doc="The water's surface; the bed's height where it is dry."),
+    "level": Field("m", **_HEIGHT, effects=("dt",), doc="The water's surface; the bed's height where it is dry."),
     "u": Field("m/s", **_VELOCITY, doc="Eastward velocity."),
     "v": Field("m/s", **_VELOCITY, doc="Northward velocity."),
-    "bed": Field("m", static=True, **_HEIGHT, doc="The height of the ground."),
+    "bed": Field("m", static=True, **_HEIGHT, effects=("dt", "ground"), doc="The height of the ground."),
     "inflow": Field("mm/h", static=True, low=-1e6, high=1e6, doc="Water added per unit area; negative drains it."),
     "age": Field("steps", writable=False, doc="A witness: equals the step in every cell."),
 }
@@ -105,6 +106,8 @@ class Steered:
         self.checkpoint = self._steering.checkpoint
         self._shown_patches = self._shown_gauges = 0  # the revisions that Livesteer has been given
         self._refinements: list[tuple[Region, int, int | None]] = []
+        self._is_commanded = False  # True while any edit of a field is a stock command's.
+        self._old_bed: tuple[np.ndarray, np.ndarray] | None = None  # the rows that one is writing, and their values
 
     def declare(self, model: Model) -> None:
         self._model = model
@@ -117,7 +120,7 @@ class Steered:
         )
         if isinstance(self.memory, _Lent):
             self.memory.water = self._water
-        self._water.on_edit = model.patches.note_change
+        self._water.on_edit = self._note_edit
         if model.patches.full:
             self._water.view("volume", "saltmarsh.views:Volume")
         self._gauges = steering.points("gauges", fields=_GAUGES, **_SPACE)
@@ -136,6 +139,7 @@ class Steered:
         self._declare_water_commands(model)
         self._declare_gauge_commands(model)
         steering.react("regrid", self._refine, per_step=REFINES_PER_STEP)
+        steering.react("ground", self._follow_bed, per_step=sys.maxsize)
         self._show()
 
     def _water_field(self, name: str) -> np.ndarray:
@@ -167,7 +171,7 @@ class Steered:
         @self._water.command
         def release(target: livesteer.Mesh, region: Region) -> int:
             """Let a refined region coarsen again."""
-            return model.release(region)
+            return model.release(region, with_siblings=self._steering.log_format >= 4)
 
         @self._water.command(effects=("dt",))
         def reset(target: livesteer.Mesh, region: Region) -> int:
@@ -220,12 +224,26 @@ class Steered:
             while self._refinements:
                 self._model.deepen(*self._refinements.pop(0))
 
+    def _note_edit(self, name: str, rows: np.ndarray | None) -> None:
+        """A write of the bed from before log format 4 has no effect "ground", and so is replayed as it ran."""
+        patches = self._model.patches
+        patches.note_change(name, rows)
+        if name == "bed" and rows is not None and self._is_commanded and self._steering.log_format >= 4:
+            self._old_bed = rows, patches.fields["bed"][rows]
+
+    def _follow_bed(self) -> None:
+        if self._old_bed:
+            self._model.follow_bed(*self._old_bed)
+        self._old_bed = None
+
     def apply_and_publish(self, last: bool) -> None:
         """Collective, after `agree`."""
         model = self._model
         if looking := last or self._steering.looking:
             self._show()
+        self._is_commanded = True
         effects = self._steering.apply(model.step, model.time, last=last)
+        self._is_commanded = False
         if effects:
             self._read_back()
         if "dt" in effects:
@@ -238,6 +256,7 @@ class Steered:
     def close(self) -> bool:
         """End the run. Returns whether it repeated commands that an earlier release applied as it closed."""
         self._show()
+        self._is_commanded = True
         effects = self._steering.close()
         self._read_back()
         self._model.gauges.record(self._model.step)
@@ -247,9 +266,11 @@ class Steered:
     def _changing(self) -> Iterator[None]:
         """Change the model in the middle of a batch of commands."""
         self._read_back()
+        self._is_commanded = False
         try:
             yield
         finally:
+            self._is_commanded = True
             self._show()
 
     def _read_back(self) -> None:

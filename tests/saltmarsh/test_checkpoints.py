@@ -69,7 +69,7 @@ def test_checkpoints_that_do_not_fit_are_refused_and_kept(tmp_path):
     with pytest.raises(SaltmarshError, match="wrong length"):
         run(small(checkpoint_dir=tmp_path, resume=True))
 
-    for text, message in (('{"format": 2}', "has format 2"), ('{"format": 1, "fol', "damaged")):
+    for text, message in (('{"format": 3}', "has format 3"), ('{"format": 1, "fol', "damaged")):
         (tmp_path / "checkpoint.json").write_text(text)
         with pytest.raises(SaltmarshError, match=message):
             run(small(checkpoint_dir=tmp_path, resume=True))

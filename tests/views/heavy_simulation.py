@@ -47,7 +47,7 @@ if __name__ == "__main__":
     drops.set_rows(np.arange(POINTS) * size + rank, np.full((POINTS, 2), 0.5))
     ones = np.ones(POINTS)
     for name in "abcd":
-        drops[name] = lambda ones=ones: ones
+        drops[name] = ones
     for step in range(1, 20_000):
         time.sleep(0.05)
         steering.agree(1.0)
