@@ -1,6 +1,6 @@
 # Bug 492: a DataArray that was scattered in adjacent parts left a column unwritten
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing the clients, with data at 0.1 degrees on a mesh of 0.2. Both parts were `applied`. It showed at 20 of 46 cuts with 32-bit coordinates, and at 3 with 64.
 
@@ -15,5 +15,5 @@ Of about 3,870 random pairs of a grid and an array, checked against exact fracti
 
 **Cost.** A cell whose centre is outside an array by less than that allowance counts as on its edge. Plain arrays go to the box that is given, as before.
 
-**What is left.** Coordinates that are rounded by over 1% of a cell, such as 32-bit longitudes near 340 at 3 arc-seconds, can still leave a seam, or give a centre on an edge the element before.
-Allowing more mended some of those, but moved exact grids whose numbers can't be told from rounded ones. The last test in that file is expected to fail.
+**The rest.** Coordinates that are rounded by over 1% of a cell, such as 32-bit longitudes near 340 at 3 arc-seconds, could still leave a seam, or give a centre on an edge the element before.
+Allowing more mended some of those, but moved exact grids whose numbers can't be told from rounded ones. So they are now refused: see [inputs that arrive](inputs-that-arrive.md).

@@ -50,7 +50,7 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [487](bug-487-binding-after-apply-loses-commands.md) | tried and failed | A solver that binds a new array only after `apply` loses commands, with no error |
 | [490](bug-490-doubtful-command-before-the-step-seen.md) | partly fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
-| [492](bug-492-tiles-leave-a-seam.md) | partly fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
+| [492](bug-492-tiles-leave-a-seam.md) | fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
 | [495](bug-495-cycle-loses-a-command-on-a-resume.md) | partly fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
 | [497](bug-497-index-differs-after-a-skip.md) | tried and failed | After a skip, a replay gives an action another `steering.index` |
 | [510](bug-510-held-view-blocks-stock-queries.md) | not reached | A view that is held back blocks its connection's stock queries |

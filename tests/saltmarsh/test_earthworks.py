@@ -15,7 +15,7 @@ from saltmarsh import launch, run
 from saltmarsh.patches import PATCH
 from tests.saltmarsh.helpers import result, small
 
-LEVEE, AROUND = [9000.0, 6000.0, 9063.0, 7000.0], [8900.0, 6000.0, 9112.0, 7000.0]
+LEVEE, AROUND = [9000.0, 6500.0, 9063.0, 7000.0], [8400.0, 6000.0, 9600.0, 7000.0]
 BASIN, SEA = [10000.0, 2000.0, 11000.0, 3000.0], [0.0, 0.0, 2000.0, 2000.0]
 
 
@@ -36,7 +36,9 @@ def log_of(folder, commands, is_old=False):
             ground = ("ground",) * (args.get("field") == "bed" and not is_old)
             effects = {"refine": ("regrid", "dt"), "release": ()}.get(name, ("dt", *ground))
             traits = {"effects": effects, "stock": "field" in args, "after_step": 0, "format": 0 if is_old else 4}
-            await log.submit(Submission("client", 0, index, b"", codec.encode(Command("water#0", name, args, **traits))))
+            await log.submit(
+                Submission("client", 0, index, b"", codec.encode(Command("water#0", name, args, **traits)))
+            )
         await log.save_outcomes(1, [Outcome(index, index) for index in range(1, len(commands) + 1)])
         await export(log, folder / "commands.sqlite")
         await log.close()
@@ -57,7 +59,7 @@ def crest(model):
 
 
 def levels_in(box):
-    return lambda model: int(model.patches.level[model._patches_in(Region.parse(box))].max())
+    return lambda model: int(model.patches.level[model._patches_in(Region.parse(box))].min(initial=4))
 
 
 @pytest.mark.parametrize("frames", ["lent", "copied", "shared"])
@@ -90,9 +92,11 @@ def test_raised_ground_is_never_above_the_level(tmp_path):
 
 
 def test_a_released_region_coarsens_and_its_neighbour_stays_fine(tmp_path):
-    beside = [9150.0, 6000.0, 9300.0, 7000.0]
+    beside = [9700.0, 6000.0, 10600.0, 7000.0]
     log = log_of(tmp_path, [refine(AROUND), refine(beside), ("release", {"region": AROUND})])
-    assert set(watched(log, levels_in(beside))[0][2:]) == {4}
+    kept, freed = (watched(log, levels_in(it))[0] for it in (beside, AROUND))
+    assert min(kept[3:]) >= kept[2] >= 3
+    assert min(freed[3:]) <= freed[2] - 2
     (tmp_path / "both").mkdir()
     releases = [("release", {"region": it}) for it in (AROUND, beside)]
     held, _ = watched(log_of(tmp_path / "both", [refine(AROUND), refine(beside), *releases]), held_patches)

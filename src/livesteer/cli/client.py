@@ -147,10 +147,10 @@ def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, 
     \b
     livesteer command breach set inflow=400
     livesteer command water add inflow 25 region=town
-    livesteer command water scatter bed @survey.npy region=0,0,3000,2000
+    livesteer command water scatter bed @survey.npy region=0,0,3000,2000 resample=max
 
-    Exits with 1 if it was refused or not applied, and with 3 if it may yet apply: then look in `livesteer history`
-    before you send it again.
+    Exits with 1 if it was refused or not applied, with 4 if only part of it applied, and with 3 if it may yet apply:
+    then look in `livesteer history` before you send it again.
     """
     target = run[name]
     values, named = _command_arguments(target, command, words)

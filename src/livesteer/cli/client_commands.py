@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from livesteer.model.entries import Outcome
 
 EXIT_IN_DOUBT = 3
-EXIT_RAN_WITH_A_MISS = 4
+EXIT_RAN_IN_PART = 4
 _ENDINGS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 wait_option = click.option(
@@ -37,7 +37,7 @@ def follow(run: Run, send: Callable[[], Ticket], wait: bool, as_json: bool) -> N
     try:
         ticket = send()
         outcome = ticket.wait() if wait else None
-        if outcome is not None and outcome.status == "applied":
+        if outcome is not None and outcome.status in ("applied", "partial"):
             _wait_until_shown(run, outcome.step or 0)
         interrupts.clear()
     except KeyboardInterrupt:
@@ -56,10 +56,15 @@ def follow(run: Run, send: Callable[[], Ticket], wait: bool, as_json: bool) -> N
         )
         failure.exit_code = EXIT_IN_DOUBT  # type: ignore[misc]
         raise failure
-    if outcome is not None and outcome.status == "missed" and (outcome.pieces or outcome.error.startswith("all ")):
-        raise click.exceptions.Exit(EXIT_RAN_WITH_A_MISS)  # a group, whose other commands have applied
+    if outcome is not None and _ran_in_part(outcome):
+        raise click.exceptions.Exit(EXIT_RAN_IN_PART)
     if outcome is not None and outcome.status != "applied":
         raise click.exceptions.Exit(EXIT_IN_DOUBT if outcome.status == "not_applied" else 1)
+
+
+def _ran_in_part(outcome: Outcome) -> bool:
+    """Some of its input has arrived, so it must not be sent again. If a group has missed, its other commands have."""
+    return outcome.status == "partial" or (outcome.status == "missed" and bool(outcome.part or outcome.pieces))
 
 
 @contextmanager

@@ -141,7 +141,11 @@ def _call(command: Command) -> str:
 def fate(outcome: Outcome | None) -> str:
     if outcome is None:
         return "waiting"
-    words = {"deleted": "not applied: its object was deleted", "not_applied": "not applied: the run ended first"}
+    words = {
+        "partial": "applied only in part",
+        "deleted": "not applied: its object was deleted",
+        "not_applied": "not applied: the run ended first",
+    }
     text = words.get(outcome.status, outcome.status) + ("" if outcome.step is None else f" at step {outcome.step}")
     if outcome.status == "applied" and outcome.pieces:
         text += f" to {outcome.pieces} piece{'s' * (outcome.pieces != 1)}"

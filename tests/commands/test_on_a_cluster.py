@@ -1,0 +1,86 @@
+"""On real ranks, `applied` means that the input arrived, and every client says so when it has not."""
+
+import json
+import sys
+import urllib.request
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from livesteer.model.shortfall import Shortfall
+from tests.found.still_solver_support import shell
+from tests.support import new_key, wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    solver = Path(__file__).with_name("flood_solver.py")
+    return start_cluster(command=[sys.executable, solver], nodes=2, ranks=2, mpi=True, budget=0.5)
+
+
+def post(cluster, path, args):
+    connection = json.loads((cluster.folder / "connection.json").read_text())
+    headers = {"Authorization": f"Bearer {connection['token']}", "Content-Type": "application/json"} | new_key()
+    request = urllib.request.Request(connection["gateways"][0] + path, json.dumps(args).encode(), headers)
+    with urllib.request.urlopen(request, timeout=60) as response:
+        return json.load(response)
+
+
+def test_a_write_that_falls_short_is_partial_in_every_client(cluster):
+    with cluster.connect(timeout=60) as run:
+        clipped = run["water"].add("depth", 5).wait()
+        assert (clipped.status, clipped.shortfall) == ("partial", Shortfall(clipped=100, asked=500, changed=200))
+        rounded = run["water"].add("lake", 5e-5, region=[0, 0, 100, 100]).wait()
+        assert (rounded.status, rounded.shortfall) == ("partial", Shortfall(rounded=1, asked=5e-5))
+        assert run["water"].add("depth", -1).wait().status == "applied"
+        assert run.history()[0].outcome == clipped
+    said = shell(cluster, "command", "water", "add", "depth", "2")
+    assert said.returncode == 4
+    assert "applied only in part" in said.stdout
+    assert "got 100 of the 200 that was asked" in said.stdout
+    outcome = post(cluster, "/api/objects/water/commands/add?wait=true", {"field": "depth", "value": 1})["outcome"]
+    assert (outcome["status"], outcome["shortfall"]["clipped"]) == ("partial", 100)
+
+
+def test_a_write_with_nowhere_to_go_changes_nothing(cluster):
+    with cluster.connect(timeout=60) as run:
+        wells, land = run["wells"], run["land"]
+        unknown = wells.scatter("flow", [10, 20, 900], ids=[0, 3, 7]).wait()
+        assert (unknown.status, "id 7" in unknown.error, wells.sum("flow").value) == ("rejected", True, 0)
+        writes = [("wells", "set", {"field": "flow", "value": 1, "ids": [it]}) for it in (0, 7)]
+        assert (run.command_all(writes).wait().status, wells.sum("flow").value) == ("rejected", 0)
+        assert wells.set("flow", 1, region=wells.domain).wait().pieces == 4
+        assert wells.sum("flow", region=wells.domain).value == 4
+        assert land.set("bed", 5, region=[330, 330, 370, 370]).wait().status == "rejected"
+        assert not land.gather("bed").value.any()
+        assert land.set("bed", 5, region=[320, 320, 380, 380]).wait().status == "applied"
+
+
+def test_every_client_can_choose_how_a_scatter_resamples(cluster, tmp_path):
+    source = np.zeros((100, 100))
+    source[41, 72] = 3600
+    np.save(tmp_path / "source.npy", source)
+    with cluster.connect(timeout=60) as run:
+        water = run["water"]
+        assert water.scatter("inflow", source).wait().status == "applied"
+        assert water.sum("inflow").value == pytest.approx(360_000)
+        saved, window = water.gather(["inflow", "depth"], region=[600, 300, 900, 600]), water.window("inflow")
+        words = "command", "water", "scatter", "inflow", f"@{tmp_path}/source.npy", "resample=max"
+        assert shell(cluster, *words).returncode == 0
+        assert water.max("inflow").value == 3600
+        for earlier in saved, window:
+            sampled = {"field": "inflow", "values": source.tolist(), "resample": "sample"}
+            step = post(cluster, "/api/objects/water/commands/scatter?wait=true", sampled)["outcome"]["step"]
+            wait_until(lambda step=step: water.max("inflow").step >= step)
+            assert water.max("inflow").value == 0
+            assert water.scatter("inflow", earlier).wait().status == "applied"
+            assert water.sum("inflow").value == pytest.approx(360_000)
+
+
+def test_status_names_a_parameter_in_which_the_ranks_differ(cluster):
+    with cluster.connect(timeout=60) as run:
+        run["pump"].set(is_uneven=True).wait()
+        wait_until(lambda: "in the power of pump" in str(run.status()))
+        run["pump"].set(is_uneven=False).wait()
+        wait_until(lambda: "in the power of pump" not in str(run.status()))
