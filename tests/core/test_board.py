@@ -10,6 +10,7 @@ from random import Random
 import pytest
 
 from livesteer._native import arrive
+from livesteer.budget.allowance import KINDS, Allowance
 from livesteer.frames import board, outbox
 from livesteer.frames.board import QUESTIONS_BYTES, Board
 from livesteer.frames.outbox import Outbox
@@ -145,15 +146,19 @@ def test_answers_are_left_out_when_shared_memory_is_full(tmp_path, monkeypatch):
 
 def test_the_ranks_state_is_never_read_half_written(sides):
     agent, rank = sides
-    words = len(board.STATE.unpack(bytes(board.STATE.size)))
-    rank.write_state(*[1] * words)
+
+    def state(number):
+        allowance = Allowance(number, number, number, (number,) * len(KINDS), *[number] * 5)
+        return board.LastBoundary(number, number, number, number, allowance)
+
+    rank.write_state(*state(1))
     if not (pid := os.fork()):
         while True:
             for number in range(1, 1000):
-                rank.write_state(*[number] * words)
+                rank.write_state(*state(number))
     try:
-        seen = {agent.read_state() for _ in range(500_000)} - {()}
+        seen = {agent.read_state() for _ in range(500_000)} - {board.LastBoundary()}
     finally:
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
-    assert seen and not [state for state in seen if len(set(state)) > 1 or not state[0]]
+    assert seen and all(it == state(it.step) for it in seen)

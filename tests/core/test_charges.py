@@ -1,4 +1,4 @@
-"""Bug 426: a rank that steps as Saltmarsh does, on a clock that each of the library's Python calls moves."""
+"""A rank that steps as Saltmarsh does, on a clock that each of the library's Python calls moves."""
 
 import gc
 import sys
@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 import livesteer
+from livesteer.budget import clock, cores
 from livesteer.frames import board
 from livesteer.frames.board import Board
-from livesteer.rank import clock
 from tests.core.test_quiet import Run
 
 LIBRARY = str(Path(livesteer.__file__).parent)
@@ -29,7 +29,9 @@ class Marsh(Run):
             for clock_name in ("monotonic", "perf_counter", "thread_time"):
                 if name.startswith(("livesteer.rank", "livesteer.frames")) and hasattr(module, clock_name):
                     monkeypatch.setattr(module, clock_name, lambda: self.now + self.cpu_s)
-        monkeypatch.setattr(clock, "_queued_s", float)
+        monkeypatch.setattr(clock, "now_s", lambda: self.now + self.cpu_s)
+        monkeypatch.setattr(clock, "cpu_s", lambda: self.cpu_s)
+        monkeypatch.setattr(clock, "queued_s", float)
         self.start()
         self.steering.delete("water")
         fields = dict.fromkeys(FIELDS, "m") | {"bed": livesteer.Field("m", static=True)}
@@ -51,7 +53,7 @@ class Marsh(Run):
             steering.release(old)
         if self.step % 4 == 0:
             self.water.edit("bed", [0])[0], self.regridded = self.step, True
-        self.board.floats[board.AGENT_S] += self.agent_s
+        self.board.cores[cores.ELSEWHERE + cores.AGENT] += self.agent_s
         steering.agree(0.5)
         if steering.looking and self.regridded:
             self.water.set_layout(np.zeros(PATCHES), self.lo, self.lo + 4)
@@ -80,7 +82,7 @@ class Marsh(Run):
                     sys.setprofile(None)
         spent_s = self.cpu_s - began_s
         kept = (boundary._voter.published - frames) / steps
-        return spent_s / (spent_s + steps * STEP_S), sum(boundary._grant.shares), kept
+        return spent_s / (steps * STEP_S), boundary.accounts.controller.allowance.share, kept
 
 
 @pytest.fixture
@@ -97,13 +99,12 @@ def test_nearly_all_of_the_librarys_calls_are_charged(marsh, watched_until):
     assert 0.85 * taken < charged < 1.05 * taken
 
 
-def test_steps_that_nobody_has_asked_for_are_not_kept_if_that_would_take_half_of_the_budget(marsh):
-    marsh.agent_s = 0.005 * STEP_S
+def test_every_step_is_kept_while_steering_is_under_its_target(marsh):
     taken, _, kept = marsh.measure()
-    assert taken < 0.025 and 0.49 < kept < 0.7
+    assert taken < 0.04 and kept == 1
 
 
-def test_a_subscriber_still_gets_every_step(marsh):
-    marsh.board.floats[board.FOLLOWED_UNTIL], marsh.agent_s = np.inf, 0.005 * STEP_S
-    taken, _, kept = marsh.measure()
-    assert taken < 0.05 and kept == 1
+def test_every_second_step_is_kept_once_it_is_at_its_target(marsh):
+    marsh.agent_s = 0.025 * STEP_S
+    _, charged, kept = marsh.measure()
+    assert charged < 0.05 and 0.49 < kept < 0.7

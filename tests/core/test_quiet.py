@@ -5,19 +5,19 @@ import pytest
 
 import livesteer
 from livesteer.agent.frames import NodeFrames
+from livesteer.budget import clock, cores
+from livesteer.budget.controller import Controller
 from livesteer.frames import board, control
 from livesteer.frames.board import Board
 from livesteer.frames.mailbox import Mailbox
-from livesteer.grant.grant import Grant
 from livesteer.model.cluster import Cluster, GatewayPlace
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank import boundary, commands, costs, voter
 from livesteer.rank.comm import Alone
 from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 SHAPE = (1, 4, 4)
-CLOCK_S = 5e-5  # between two readings of the CPU clock, so that a ballot is too dear for each short step
+CLOCK_S = 2e-5  # between two readings of a clock, so that a ballot is too dear for each short step
 
 
 class Run(Alone):
@@ -44,6 +44,9 @@ class Run(Alone):
     def cpu_time(self):
         self.cpu_s += CLOCK_S
         return self.cpu_s
+
+    def wall_time(self):
+        return self.now + self.cpu_time()
 
     def minimum(self, values):
         self.widths.append(len(values))
@@ -76,10 +79,9 @@ class Run(Alone):
 @pytest.fixture
 def run(tmp_path, monkeypatch):
     made = Run(tmp_path)
-    for module in (boundary, costs, voter):
-        monkeypatch.setattr(module, "monotonic", lambda: made.now)
-    for module in (boundary, commands, voter):
-        monkeypatch.setattr(module, "thread_time", made.cpu_time)
+    monkeypatch.setattr(clock, "now_s", made.wall_time)
+    monkeypatch.setattr(clock, "cpu_s", made.cpu_time)
+    monkeypatch.setattr(clock, "queued_s", float)
     made.start()
     for _ in range(1000):
         made.advance()
@@ -88,8 +90,8 @@ def run(tmp_path, monkeypatch):
 
 @pytest.fixture
 def periods(run, monkeypatch):
-    settled, settle = [], Grant.settle
-    monkeypatch.setattr(Grant, "settle", lambda self, *period: (settled.append(period), settle(self, *period)))
+    settled, settle = [], Controller.settle
+    monkeypatch.setattr(Controller, "settle", lambda self, *it: (settled.append(it[0]), settle(self, *it)))
     return settled
 
 
@@ -122,8 +124,8 @@ def test_each_period_is_settled_with_its_own_steps(run, periods, step_s, trials)
     for _ in range(300):
         run.advance(step_s, trials)
     assert len(periods) >= 10
-    for usage, steps, *_ in periods[3:]:
-        assert usage.elapsed_us == pytest.approx(1e6 * steps * step_s, abs=2)
+    for reading in periods[3:]:
+        assert round(reading.elapsed_s / step_s - sum(reading.spent) / step_s) == pytest.approx(reading.steps, rel=0.03)
 
 
 @pytest.mark.parametrize("agrees", [1, 2, 3])
@@ -147,7 +149,7 @@ def test_the_steps_until_a_later_publish_are_not_charged_to_commands(run, period
         while run.knobs["gain"] != gain:
             run.advance(publishes=False)
         run.advance()
-    assert max(usage.commands_us for usage, *_ in periods) < 2000
+    assert max(reading.spent.commands for reading in periods) < 0.002
 
 
 def test_every_step_shows_the_agent_that_the_run_has_not_stalled(run):
@@ -189,16 +191,14 @@ def test_a_bindings_own_time_is_charged_as_upkeep_apart_from_starting_up(run, pe
     def upkeep_share():
         for _ in range(4000):
             run.advance()
-        late = [usage for usage, *_ in periods[-5:]]
-        return sum(it.upkeep_us for it in late) / sum(it.elapsed_us for it in late)
+        return sum(it.spent.upkeep for it in periods[-5:]) / sum(it.elapsed_s for it in periods[-5:])
 
     plain = upkeep_share()
     run.steering.charge_binding(lambda: 1000 + 0.01 * run.now)
     assert upkeep_share() - plain == pytest.approx(0.01, abs=0.002)
 
 
-def test_with_no_reduction_waits_after_commands_space_out_commands_and_not_ballots(run, monkeypatch):
-    monkeypatch.setattr(commands, "monotonic", lambda: run.now)
+def test_with_no_reduction_waits_after_commands_count_as_theirs_and_leave_ballots_as_they_are(run, periods):
     ballots, meetings = [], []
 
     def minimum(values):
@@ -213,10 +213,21 @@ def test_with_no_reduction_waits_after_commands_space_out_commands_and_not_ballo
         run.advance(0.04, trials=0)
     ballots.clear()
     for gain in range(300):
-        run.stage(float(gain))
+        if gain % 10 == 0:
+            run.stage(float(gain))
         run.advance(0.04, trials=0)
-    assert len(ballots) == 300
-    assert 0.005 < 0.005 * len(meetings) / (300 * 0.04) < 0.015
-    for _ in range(20):
-        run.advance(0.04, trials=0)
-    assert run.knobs["gain"] == 299
+    assert len(ballots) == 300 and run.knobs["gain"] == 290
+    assert sum(it.spent.commands for it in periods) == pytest.approx(0.005 * len(meetings), rel=0.1)
+
+
+def test_no_time_passes_and_nothing_is_counted_while_the_clock_is_stopped(run, periods):
+    table = Board(run.cluster.node_dir("n"), 1, 1).cores
+    for _ in range(300):
+        run.advance(0.025)
+        run.steering.stop_clock()
+        run.now += 1.0
+        table[cores.ELSEWHERE + cores.AGENT] += 0.5
+        run.steering.stop_clock()
+        run.steering.start_clock()
+    assert sum(it.elapsed_s for it in periods) == pytest.approx(300 * 0.025, rel=0.06)
+    assert not any(it.spent.agents > 1e-9 for it in periods)

@@ -1,4 +1,4 @@
-"""Where an agent with no core of its own runs, and what the step loses by it, on a made-up machine."""
+"""Where an agent with no core of its own runs, on a made-up machine."""
 
 from __future__ import annotations
 
@@ -15,8 +15,8 @@ STEP_S = 0.1
 class Machine:
     def __init__(self, monkeypatch, waits):
         self.now, self.core = 0.0, 0
+        self.waits = dict(sorted(waits, reverse=True))
         monkeypatch.setattr(slack, "monotonic", lambda: self.now)
-        monkeypatch.setattr(slack, "current_core", lambda: self.core)
         monkeypatch.setattr(os, "sched_setaffinity", lambda _, cores: setattr(self, "core", min(cores)))
         self.slack = Slack(frozenset(range(4)))
         self.slack.hear(waits, STEP_S)
@@ -24,8 +24,11 @@ class Machine:
     def step(self, spells, spell_s):
         """The core of each spell of work, and how much longer the step has become."""
         self.now += STEP_S
-        used = [(self.core, self.slack.use(spell_s)) for _ in range(spells)]
-        return [core for core, _ in used], sum(longer_s for _, longer_s in used)
+        used = []
+        for _ in range(spells):
+            used.append(self.core)
+            self.slack.use(self.core, spell_s)
+        return used, max(0.0, *[used.count(core) * spell_s - self.waits.get(core, 0.0) for core in used])
 
 
 def test_it_goes_to_the_core_that_waits_and_then_costs_the_step_nothing(monkeypatch):
@@ -45,7 +48,7 @@ def test_it_moves_only_once_it_has_taken_enough_to_be_worth_a_move(monkeypatch):
     assert machine.step(12, 2.6e-4)[0] == [0] * 4 + [1] * 4 + [2] * 4
 
 
-def test_work_beyond_all_slack_is_charged(monkeypatch):
+def test_work_beyond_all_slack_is_spread_evenly(monkeypatch):
     machine = Machine(monkeypatch, [(0, 0.004), (1, 0.004), (2, 0.0), (3, 0.0)])
     assert 0.005 <= machine.step(56, 0.0005)[1] <= 0.0065
 

@@ -6,8 +6,7 @@ import numpy as np
 import pytest
 
 import livesteer
-from livesteer.grant.grant import Grant
-from livesteer.rank import boundary
+from livesteer.budget import clock
 from tests.core.test_quiet import run  # noqa: F401
 
 
@@ -31,16 +30,15 @@ def add_points(steering, name):
 def test_a_command_is_charged_though_publish_comes_from_a_thread_that_has_computed_less(run, monkeypatch):  # noqa: F811
     def publish_from_another_thread(step, time):
         with monkeypatch.context() as patch:
-            patch.setattr(boundary, "thread_time", lambda: run.cpu_time() - 1000)
+            patch.setattr(clock, "cpu_s", lambda: run.cpu_time() - 1000)
             publish(step, time)
 
-    publish, charged_us, settle = run.steering.publish, [], Grant.settle
+    publish = run.steering.publish
     monkeypatch.setattr(run.steering, "publish", publish_from_another_thread)
-    monkeypatch.setattr(Grant, "settle", lambda *it: (charged_us.append(it[1].commands_us), settle(*it)))
     run.stage(1.0)
     for _ in range(300):
         run.advance()
-    assert run.knobs["gain"] == 1 and min(charged_us) >= 0 and 0 < sum(charged_us) < 10_000
+    assert run.knobs["gain"] == 1 and 0 < run.steering._boundary.accounts.controller.allowance.commands_s < 0.01
 
 
 def test_reading_a_list_runs_no_python_for_each_patch():

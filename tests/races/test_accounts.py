@@ -12,6 +12,10 @@ from tests.races.support import answered, outcome
 from tests.simulator.toy import PATCHES, Knobbed, Toy
 
 
+def allowance_of(rank):
+    return rank.steering._boundary.accounts.controller.allowance
+
+
 def test_looking_is_alike_on_all_ranks_and_nothing_is_used_without_it(boot):
     seen = defaultdict(set)
 
@@ -78,15 +82,15 @@ def test_commands_that_wait_for_credit_cause_no_binding_of_arrays(boot):
     assert len(waiting) > 100 and sum(waiting) < len(waiting) / 2
 
 
-def test_under_load_on_shared_cores_the_ranks_grants_stay_equal_and_every_answer_is_whole(boot):
+def test_under_load_on_shared_cores_the_ranks_allowances_stay_equal_and_every_answer_is_whole(boot):
     world = boot(shared_cores=True, cpu_s=6e-5)
     user, balances = world.user("ann").ready(), set()
     for _ in range(1500):
         user.ask("sum", len(user.asked) % 6, 7 + len(user.asked) % 5)
         world.run(0.004)
-        balances.update(rank.steering._boundary._grant.funds() for rank in world.job.ranks)
+        balances.update(allowance_of(rank) for rank in world.job.ranks)
     world.until(lambda: all(asked.finished for asked in user.asked), "queries have not ended", 30)
-    assert len({funds[0] for funds in balances}) == len(balances) > 20
+    assert len({it.period for it in balances}) == len(balances) > 20
     replies = [asked.reply for asked in user.asked if asked.reply]
     assert len(replies) > 100 and all(reply.complete for reply in replies)
 
@@ -160,7 +164,7 @@ def test_a_raised_budget_holds_while_an_agent_is_lost(boot):
     for budget in (0.001, 0.2, 0.01):
         user.call(lambda run, budget=budget: run.set_budget(budget))
         world.run(2)
-        assert {rank.steering._boundary._grant.budget for rank in world.job.ranks} == {budget}
+        assert {allowance_of(rank).budget for rank in world.job.ranks} == {budget}
         if "agent1" in world.roles:
             world.kill("agent1")
     world.start("agent1")

@@ -7,11 +7,9 @@ from contextlib import suppress
 
 import pytest
 
-from livesteer.grant.grant import Grant
 from livesteer.model.errors import SteeringError
-from tests.grant.test_grant import settle
 from tests.races.support import steer
-from tests.races.test_accounts import Binding, share_of_binding
+from tests.races.test_accounts import Binding, allowance_of, share_of_binding
 from tests.races.test_commands import Heavy
 from tests.races.test_dear_commands import SMALL, Toiling, applied, schedule
 from tests.races.test_drift import APART, Swaying
@@ -94,7 +92,7 @@ def test_writers_keep_their_rate_within_the_budget_while_the_gateway_is_killed_a
     most = 0.0
     for _ in range(8):
         world.run(2.5)
-        most = max(most, sum(world.job.ranks[0].steering._boundary._grant.shares))
+        most = max(most, allowance_of(world.job.ranks[0]).share)
         world.kill("gateway0")
         world.run(0.5)
         world.start("gateway0")
@@ -140,17 +138,3 @@ def test_a_burst_is_spread_after_its_handler_has_grown_dear(boot):
 @pytest.mark.xfail(strict=True, reason="bug 157: the solver's own binding is charged, but can't be refused")
 def test_a_solver_that_binds_at_every_step_is_within_the_budget(boot):
     assert share_of_binding(boot(toy=type("Eager", (Binding,), {"eager": True}), step_s=0.025, **ALONE), 5) < 0.05
-
-
-@pytest.mark.parametrize("views", [2, 3])
-def test_slow_views_in_a_row_leave_credit_for_small_queries(views):
-    grant = settle(Grant(0.05), 10)
-    for _ in range(views):
-        settle(settle(grant, views_us=600_000), 5)
-    assert grant.queries_us > 0
-
-
-@pytest.mark.xfail(strict=True, reason="bugs 161 and 167: upkeep that takes the whole budget leaves requests only 0.3%")
-def test_a_run_whose_upkeep_takes_the_budget_still_pays_for_ten_commands_a_second():
-    grant = settle(Grant(0.05), 100, commands=2, commands_us=2000, upkeep_us=8000, frames_us=3000, answers_us=1000)
-    assert grant.commands_us > 0

@@ -1,9 +1,10 @@
-"""Bug 426: with no time to spare, the ranks keep or answer at each short step only while somebody subscribes."""
+"""With no time to spare, the ranks keep or answer at each short step only while somebody subscribes."""
 
 import numpy as np
 import pytest
 
-from livesteer.grant import constants
+from livesteer.budget import rhythm
+from livesteer.budget.sensor import Sensor
 from livesteer.wire.tree import FOLLOWED_S
 from tests.races.test_accounts import Binding
 
@@ -20,7 +21,9 @@ def test_each_step_is_kept_while_somebody_subscribes_and_no_longer(boot, monkeyp
         async for reply in user.run["row"].subscribe("sum", "level"):
             steps.append(reply.step)
 
-    monkeypatch.setattr(constants, "LAVISH_SHARE", 0.0)
+    # A frame costs more than its share of a 25 ms step, and less than that of 50 ms.
+    monkeypatch.setattr(Sensor, "note_frame", lambda it, *_, **__: setattr(it, "frame_s", frame_s))
+    frame_s = (rhythm.FRAMES_SHARE + rhythm.FOLLOWED_SHARE) / 2 * 0.05 * 0.025
     world, steps = boot(step_s=0.025, unevenness=0, stations=stations), []
     user = world.user("ann").ready()
     user.call(lambda run: run["row"].sum("level"))
